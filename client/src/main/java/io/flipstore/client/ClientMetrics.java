@@ -1,0 +1,28 @@
+package io.flipstore.client;
+
+import java.time.Duration;
+
+/**
+ * A snapshot of one client's metrics. Counters start at zero when the client is built and count
+ * each key of a batch separately.
+ *
+ * @param lookupCount completed lookups, failed ones included
+ * @param errorCount lookups that failed
+ * @param hedgeCount extra requests sent while an earlier request was still unanswered
+ * @param retryCount requests repeated after an error, a closed connection or a version change
+ * @param crossZoneAnswerCount lookups answered by a server outside the client's zone
+ * @param pendingLookupCount lookups that have started and not completed
+ * @param connectionCount open connections
+ * @param routingRevision revision of the routing in use
+ * @param hedgeDelay current value of the adaptive hedge delay
+ */
+public record ClientMetrics(
+    long lookupCount,
+    long errorCount,
+    long hedgeCount,
+    long retryCount,
+    long crossZoneAnswerCount,
+    int pendingLookupCount,
+    int connectionCount,
+    long routingRevision,
+    Duration hedgeDelay) {}

@@ -1,0 +1,92 @@
+package io.flipstore.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Looks up keys in a Flipstore cluster. Thread-safe: create one instance per process.
+ *
+ * <p>A lookup that starts after another lookup of the same instance has completed never returns a
+ * lower version of the same table. To extend that order to another process, pass it {@link
+ * LookupResult#version()} as {@code minVersion}.
+ *
+ * <p>A failed lookup throws, or completes its future with, a {@link FlipstoreException}; it is
+ * never reported as an absent key. An invalid argument throws {@link IllegalArgumentException} from
+ * the call itself.
+ *
+ * <p>Futures complete on an I/O thread that is shared by all clients of the JVM, so their dependent
+ * actions must not block. Key arrays are copied and may be reused as soon as the call returns.
+ */
+public interface FlipstoreClient extends AutoCloseable {
+  /** The {@code minVersion} that every version satisfies. */
+  long ANY_VERSION = 0;
+
+  /** The maximum number of keys in one {@link #getAll} call. */
+  int MAX_BATCH_KEYS = 10_000;
+
+  static FlipstoreClientBuilder builder() {
+    return new FlipstoreClientBuilder();
+  }
+
+  default LookupResult get(String table, byte[] key) {
+    return get(table, key, ANY_VERSION);
+  }
+
+  default LookupResult get(String table, String key) {
+    return get(table, key, ANY_VERSION);
+  }
+
+  default LookupResult get(String table, String key, long minVersion) {
+    return get(table, key.getBytes(UTF_8), minVersion);
+  }
+
+  /**
+   * Looks up {@code key} in a version of {@code table} that is at least {@code minVersion}.
+   *
+   * @throws VersionUnavailableException if no zone has activated such a version
+   */
+  LookupResult get(String table, byte[] key, long minVersion);
+
+  default CompletableFuture<LookupResult> getAsync(String table, byte[] key) {
+    return getAsync(table, key, ANY_VERSION);
+  }
+
+  default CompletableFuture<LookupResult> getAsync(String table, String key) {
+    return getAsync(table, key, ANY_VERSION);
+  }
+
+  default CompletableFuture<LookupResult> getAsync(String table, String key, long minVersion) {
+    return getAsync(table, key.getBytes(UTF_8), minVersion);
+  }
+
+  /** The asynchronous form of {@link #get(String, byte[], long)}. */
+  CompletableFuture<LookupResult> getAsync(String table, byte[] key, long minVersion);
+
+  default List<LookupResult> getAll(String table, List<?> keys) {
+    return getAll(table, keys, ANY_VERSION);
+  }
+
+  /**
+   * Looks up all {@code keys} in one version of {@code table}. The call fails if any key fails.
+   *
+   * @param keys each a {@code byte[]} or a {@code String}
+   * @return one result per key, in the order of {@code keys}
+   */
+  List<LookupResult> getAll(String table, List<?> keys, long minVersion);
+
+  default CompletableFuture<List<LookupResult>> getAllAsync(String table, List<?> keys) {
+    return getAllAsync(table, keys, ANY_VERSION);
+  }
+
+  /** The asynchronous form of {@link #getAll(String, List, long)}. */
+  CompletableFuture<List<LookupResult>> getAllAsync(String table, List<?> keys, long minVersion);
+
+  /** Returns a snapshot of this client's counters and gauges. */
+  ClientMetrics getMetrics();
+
+  /** Closes all connections and fails pending lookups with {@link ClientClosedException}. */
+  @Override
+  void close();
+}

@@ -1,0 +1,70 @@
+package io.flipstore.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/** The value of one key, or its absence, in one version of a table. */
+public final class LookupResult {
+  private final long version;
+  private final byte @Nullable [] value;
+
+  /** Creates a result. A null {@code value} means that the key is absent. */
+  public LookupResult(long version, byte @Nullable [] value) {
+    this.version = version;
+    this.value = value;
+  }
+
+  /** Returns the table version that answered. */
+  public long version() {
+    return version;
+  }
+
+  /** Returns whether the key exists. A key with an empty value is present. */
+  public boolean isPresent() {
+    return value != null;
+  }
+
+  /**
+   * Returns the value, without copying it.
+   *
+   * @throws NoSuchElementException if the key is absent
+   */
+  public byte[] value() {
+    if (value == null) {
+      throw new NoSuchElementException("The key is absent in version " + version);
+    }
+    return value;
+  }
+
+  /** Returns the value, or null if the key is absent. */
+  public byte @Nullable [] valueOrNull() {
+    return value;
+  }
+
+  /** Returns {@link #value()} decoded as UTF-8. */
+  public String valueAsString() {
+    return new String(value(), UTF_8);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof LookupResult result
+        && version == result.version
+        && Arrays.equals(value, result.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(version) + Arrays.hashCode(value);
+  }
+
+  /** Omits the value, so that a result can be logged. */
+  @Override
+  public String toString() {
+    String content = value == null ? "absent" : value.length + " bytes";
+    return "LookupResult[version " + version + ", " + content + "]";
+  }
+}

@@ -1,0 +1,24 @@
+package io.flipstore.control.heartbeat;
+
+import java.util.List;
+
+/**
+ * Everything that the leader needs to know of one server. Each heartbeat replaces the one before,
+ * so a new leader rebuilds its soft state from one round.
+ *
+ * @param sequence grows with each heartbeat of one incarnation, so that a delayed one is ignored
+ * @param isStopping whether the process is shutting down and should leave rotation
+ * @param routingRevision the revision that the server holds now; the response has the updates since
+ * @param highestRevision the highest revision that this data directory has ever seen
+ * @param builds the builds that the server holds or is downloading
+ * @param versions the versions on which the server holds a lease
+ */
+public record Heartbeat(
+    ServerIdentity identity,
+    long sequence,
+    boolean isStopping,
+    long routingRevision,
+    long highestRevision,
+    ServerResources resources,
+    List<BuildReport> builds,
+    List<VersionReport> versions) {}

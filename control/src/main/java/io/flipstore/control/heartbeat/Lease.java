@@ -1,0 +1,14 @@
+package io.flipstore.control.heartbeat;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Permission to answer from one version. Staged versions have leases too, so that a server answers
+ * from one as soon as a client names it.
+ *
+ * @param durationMillis the validity, counted from when the server sent the heartbeat
+ * @param deadlineRemainingMillis while the version's swap is pending, the time left for the server
+ *     to download its share
+ */
+public record Lease(
+    String table, long version, long durationMillis, @Nullable Long deadlineRemainingMillis) {}

@@ -1,0 +1,50 @@
+package io.flipstore.protocol.routing;
+
+import java.util.Map;
+
+/**
+ * The desired state of a cluster, as servers and clients see it. Immutable.
+ *
+ * <p>Maps iterate in key order.
+ *
+ * @param revision the leader's epoch in the high 32 bits and a counter in the low 32 bits, so it
+ *     grows across leaders too
+ * @param servers every registered server, by {@link ServerInfo#number()}
+ * @param transferGroups for each zone, the replica group whose turn it is to transfer and that
+ *     clients avoid; no entry while no group has the turn
+ * @param tables every table, by name
+ */
+public record Routing(
+    String clusterId,
+    long revision,
+    Map<Integer, ServerInfo> servers,
+    Map<String, Integer> transferGroups,
+    Map<String, TableRouting> tables) {
+
+  /** The state of a process that has received no routing. */
+  public static final Routing EMPTY = new Routing("", 0, Map.of(), Map.of(), Map.of());
+
+  public Routing {
+    servers = SortedMaps.copyOf(servers);
+    transferGroups = SortedMaps.copyOf(transferGroups);
+    tables = SortedMaps.copyOf(tables);
+  }
+
+  public static long createRevision(long epoch, long counter) {
+    return (epoch << 32) + counter;
+  }
+
+  public static long getEpoch(long revision) {
+    return revision >>> 32;
+  }
+
+  public Routing withRevision(long newRevision) {
+    return new Routing(clusterId, newRevision, servers, transferGroups, tables);
+  }
+
+  /** Returns whether it is the turn of {@code server}'s replica group to transfer. */
+  public boolean hasTransferTurn(ServerInfo server) {
+    Integer group = transferGroups.get(server.zone());
+    return group != null && group == server.group();
+  }
+}

@@ -1,0 +1,222 @@
+package io.flipstore.protocol.routing;
+
+import static io.flipstore.protocol.wire.Fields.readCount;
+import static io.flipstore.protocol.wire.Fields.readEnum;
+import static io.flipstore.protocol.wire.Fields.readString;
+import static io.flipstore.protocol.wire.Fields.readVarint;
+import static io.flipstore.protocol.wire.Fields.writeEnum;
+import static io.flipstore.protocol.wire.Fields.writeString;
+import static io.flipstore.protocol.wire.Fields.writeVarint;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.wire.Fields;
+import io.flipstore.protocol.wire.Frames;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Encodes the difference between two {@link Routing} values. A snapshot is the difference from
+ * {@link Routing#EMPTY}.
+ *
+ * <pre>
+ * update  = protocolVersion:u16 baseRevision:i64 revision:i64 clusterId
+ *           changes(servers) changes(transferGroups) changes(tables)
+ * changes = count removedKey... count (key value)...
+ * table   = changes(activeVersions) count version...
+ * version = number:i64 buildId:i64 hashSeed:i64 phase:u8 count (index count replica...)...
+ * </pre>
+ */
+final class RoutingCodec {
+  private RoutingCodec() {}
+
+  static byte[] encodeUpdate(Routing base, Routing next) {
+    ByteBuf out = Unpooled.buffer();
+    out.writeShort(Frames.PROTOCOL_VERSION).writeLong(base.revision()).writeLong(next.revision());
+    writeString(out, next.clusterId());
+    writeChanges(
+        out, base.servers(), next.servers(), Fields::writeVarint, RoutingCodec::writeServer);
+    writeChanges(
+        out,
+        base.transferGroups(),
+        next.transferGroups(),
+        Fields::writeString,
+        Fields::writeVarint);
+    writeChanges(
+        out,
+        base.tables(),
+        next.tables(),
+        Fields::writeString,
+        (buffer, table) -> writeTable(buffer, getTableOrEmpty(base, table.name()), table));
+    return ByteBufUtil.getBytes(out);
+  }
+
+  /** The revisions that an update leads from and to. */
+  record Header(long baseRevision, long revision) {}
+
+  static Header readHeader(ByteBuf in) {
+    Frames.checkProtocolVersion(in.readUnsignedShort());
+    return new Header(in.readLong(), in.readLong());
+  }
+
+  static Routing readBody(ByteBuf in, Routing base, long revision) {
+    return new Routing(
+        readString(in),
+        revision,
+        readChanges(in, base.servers(), Fields::readVarint, number -> readServer(in, number)),
+        readChanges(in, base.transferGroups(), Fields::readString, zone -> readVarint(in)),
+        readChanges(
+            in,
+            base.tables(),
+            Fields::readString,
+            name -> readTable(in, getTableOrEmpty(base, name))));
+  }
+
+  private static <K, V> void writeChanges(
+      ByteBuf out,
+      Map<K, V> base,
+      Map<K, V> next,
+      BiConsumer<ByteBuf, K> keyWriter,
+      BiConsumer<ByteBuf, V> valueWriter) {
+    List<K> removed = base.keySet().stream().filter(key -> !next.containsKey(key)).toList();
+    writeVarint(out, removed.size());
+    removed.forEach(key -> keyWriter.accept(out, key));
+    List<Map.Entry<K, V>> changed =
+        next.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(base.get(entry.getKey())))
+            .toList();
+    writeVarint(out, changed.size());
+    for (Map.Entry<K, V> entry : changed) {
+      keyWriter.accept(out, entry.getKey());
+      valueWriter.accept(out, entry.getValue());
+    }
+  }
+
+  private static <K, V> Map<K, V> readChanges(
+      ByteBuf in, Map<K, V> base, Function<ByteBuf, K> keyReader, Function<K, V> valueReader) {
+    Map<K, V> result = new TreeMap<>();
+    result.putAll(base);
+    for (int remaining = readCount(in); remaining > 0; remaining--) {
+      result.remove(keyReader.apply(in));
+    }
+    for (int remaining = readCount(in); remaining > 0; remaining--) {
+      K key = keyReader.apply(in);
+      result.put(key, valueReader.apply(key));
+    }
+    return result;
+  }
+
+  private static void writeServer(ByteBuf out, ServerInfo server) {
+    writeString(out, server.id());
+    writeString(out, server.zone());
+    writeVarint(out, server.group());
+    writeString(out, server.lookupAddress());
+    writeString(out, server.httpAddress());
+    writeEnum(out, server.state());
+  }
+
+  private static ServerInfo readServer(ByteBuf in, int number) {
+    return new ServerInfo(
+        number,
+        readString(in),
+        readString(in),
+        readVarint(in),
+        readString(in),
+        readString(in),
+        readEnum(in, ServerState.values()));
+  }
+
+  private static void writeTable(ByteBuf out, TableRouting base, TableRouting next) {
+    writeChanges(
+        out, base.activeVersions(), next.activeVersions(), Fields::writeString, ByteBuf::writeLong);
+    writeVarint(out, next.versions().size());
+    for (VersionRouting version : next.versions()) {
+      out.writeLong(version.version())
+          .writeLong(version.buildId().value())
+          .writeLong(version.hashSeed());
+      writeEnum(out, version.phase());
+      writePartitions(
+          out,
+          getPartitionsOrEmpty(base, version.version(), version.buildId()),
+          version.partitions());
+    }
+  }
+
+  private static TableRouting readTable(ByteBuf in, TableRouting base) {
+    Map<String, Long> activeVersions =
+        readChanges(in, base.activeVersions(), Fields::readString, zone -> in.readLong());
+    List<VersionRouting> versions = new ArrayList<>();
+    for (int remaining = readCount(in); remaining > 0; remaining--) {
+      long version = in.readLong();
+      BuildId buildId = new BuildId(in.readLong());
+      versions.add(
+          new VersionRouting(
+              version,
+              buildId,
+              in.readLong(),
+              readEnum(in, VersionPhase.values()),
+              readPartitions(in, getPartitionsOrEmpty(base, version, buildId))));
+    }
+    return new TableRouting(base.name(), activeVersions, versions);
+  }
+
+  // The partition count of a build is fixed, so base is either empty or as long as next.
+  private static void writePartitions(
+      ByteBuf out, List<List<Replica>> base, List<List<Replica>> next) {
+    int[] changed =
+        IntStream.range(0, next.size())
+            .filter(index -> base.isEmpty() || !next.get(index).equals(base.get(index)))
+            .toArray();
+    writeVarint(out, changed.length);
+    for (int index : changed) {
+      writeVarint(out, index);
+      writeVarint(out, next.get(index).size());
+      for (Replica replica : next.get(index)) {
+        writeVarint(out, replica.serverNumber() * 2 + (replica.isReady() ? 1 : 0));
+      }
+    }
+  }
+
+  private static List<List<Replica>> readPartitions(ByteBuf in, List<List<Replica>> base) {
+    int changedCount = readCount(in);
+    if (changedCount == 0) {
+      return base;
+    }
+    List<List<Replica>> partitions = new ArrayList<>(base);
+    Map<Integer, Replica> sharedReplicas = new HashMap<>();
+    for (int i = 0; i < changedCount; i++) {
+      int index = readVarint(in);
+      Replica[] replicas = new Replica[readCount(in)];
+      for (int j = 0; j < replicas.length; j++) {
+        replicas[j] =
+            sharedReplicas.computeIfAbsent(
+                readVarint(in), code -> new Replica(code / 2, code % 2 == 1));
+      }
+      if (index == partitions.size()) {
+        partitions.add(List.of(replicas));
+      } else {
+        partitions.set(index, List.of(replicas));
+      }
+    }
+    return partitions;
+  }
+
+  private static TableRouting getTableOrEmpty(Routing routing, String name) {
+    TableRouting table = routing.tables().get(name);
+    return table != null ? table : new TableRouting(name, Map.of(), List.of());
+  }
+
+  private static List<List<Replica>> getPartitionsOrEmpty(
+      TableRouting table, long version, BuildId buildId) {
+    VersionRouting found = table.findVersion(version);
+    return found != null && found.buildId().equals(buildId) ? found.partitions() : List.of();
+  }
+}

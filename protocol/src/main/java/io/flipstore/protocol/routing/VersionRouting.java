@@ -1,0 +1,25 @@
+package io.flipstore.protocol.routing;
+
+import io.flipstore.protocol.BuildId;
+import java.util.List;
+
+/**
+ * The placement of one version. After a rollback, two versions have the same {@code buildId}.
+ *
+ * @param partitions the replicas of each partition, by partition index; the inner lists must be
+ *     immutable
+ */
+public record VersionRouting(
+    long version,
+    BuildId buildId,
+    long hashSeed,
+    VersionPhase phase,
+    List<List<Replica>> partitions) {
+  public VersionRouting {
+    partitions = List.copyOf(partitions);
+  }
+
+  public int partitionCount() {
+    return partitions.size();
+  }
+}

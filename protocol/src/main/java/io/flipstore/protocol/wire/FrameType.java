@@ -1,0 +1,38 @@
+package io.flipstore.protocol.wire;
+
+/** The kinds of frame. Ordinals are part of the wire format. */
+public enum FrameType {
+  /** The client's first frame: {@link Hello}. Requests may follow it without waiting. */
+  HELLO,
+  /** The server's reply to {@link #HELLO}: {@link HelloReply}. */
+  HELLO_REPLY,
+  /**
+   * A refused request: {@link ErrorReply}. With request id 0 the server then closes the connection.
+   */
+  ERROR,
+  /**
+   * A request for one key of one version. Answered by {@link #VALUE}, {@link #ABSENT} or {@link
+   * #ERROR}.
+   */
+  LOOKUP,
+  /** The payload is the value. */
+  VALUE,
+  /** The version has no such key. No payload. */
+  ABSENT,
+  /**
+   * Asks for {@link #ROUTING} frames from a revision on. May be repeated to name another revision.
+   */
+  SUBSCRIBE,
+  /** {@link RoutingPush}, sent at once, on every change and at least every second. */
+  ROUTING,
+  /** Ends the {@link #ROUTING} frames. No payload. */
+  UNSUBSCRIBE,
+  /** No payload. */
+  PING,
+  /** The reply to {@link #PING}. No payload. */
+  PONG,
+  /**
+   * The server is about to stop. It still answers, but new lookups belong elsewhere. No payload.
+   */
+  GOAWAY
+}

@@ -1,0 +1,66 @@
+package io.flipstore.blobstore;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A bucket of objects. Keys are relative to the configured prefix. An object becomes visible whole
+ * or not at all. Every call blocks, retries transient errors and has a timeout. Thread-safe.
+ */
+public interface BlobStore extends AutoCloseable {
+  /** Creates a client without sending a request. */
+  static BlobStore open(BlobStoreSettings settings) throws IOException {
+    return new S3BlobStore(new S3Bucket(settings));
+  }
+
+  void put(String key, byte[] content) throws IOException;
+
+  /** Uploads a file without buffering it in the heap. */
+  void putFile(String key, Path file) throws IOException;
+
+  /**
+   * Creates the object atomically unless it exists.
+   *
+   * @return false if the object exists, which may be the result of an earlier attempt of this call
+   */
+  boolean putIfAbsent(String key, byte[] content) throws IOException;
+
+  /** Starts a streaming upload of unknown size. */
+  BlobUpload startUpload(String key) throws IOException;
+
+  /** Returns the content of a small object, or empty if it does not exist. */
+  Optional<byte[]> get(String key) throws IOException;
+
+  /**
+   * Streams {@code length} bytes from {@code offset}, or fewer if the object ends first. The open
+   * and each read fail once they have been blocked for {@code progressTimeout}.
+   *
+   * @param length {@link Long#MAX_VALUE} reads to the end
+   * @throws BlobNotFoundException if the object does not exist
+   */
+  BlobDownload openRange(String key, long offset, long length, Duration progressTimeout)
+      throws IOException;
+
+  /** Returns the object's metadata, or empty if it does not exist. */
+  Optional<BlobInfo> head(String key) throws IOException;
+
+  /** Returns every object whose key starts with {@code keyPrefix}, sorted by key. */
+  List<BlobInfo> list(String keyPrefix) throws IOException;
+
+  /**
+   * Returns the sorted names between {@code keyPrefix}, which ends in a slash, and the next slash.
+   */
+  List<String> listDirectories(String keyPrefix) throws IOException;
+
+  /** Deletes the object if it exists. */
+  void delete(String key) throws IOException;
+
+  /** Discards the parts of all incomplete uploads under {@code keyPrefix}. */
+  void abortUploads(String keyPrefix) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,53 @@
+package io.flipstore.blobstore;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
+import java.util.Locale;
+
+/**
+ * The object keys of a cluster.
+ *
+ * <pre>
+ * tables/TABLE/builds/BUILD_ID/in-progress.json   refreshed while the builder runs
+ * tables/TABLE/builds/BUILD_ID/00000.partition
+ * tables/TABLE/builds/BUILD_ID/manifest.json      written last
+ * tables/TABLE/versions/N.json                    publish record
+ * </pre>
+ */
+public final class BucketLayout {
+  public static final String TABLES_PREFIX = "tables/";
+
+  private BucketLayout() {}
+
+  public static String getBuildsPrefix(String table) {
+    return getTablePrefix(table) + "builds/";
+  }
+
+  public static String getBuildPrefix(String table, BuildId buildId) {
+    return getBuildsPrefix(table) + buildId + "/";
+  }
+
+  public static String getPartitionKey(String table, BuildId buildId, int partition) {
+    return getBuildPrefix(table, buildId) + String.format(Locale.ROOT, "%05d.partition", partition);
+  }
+
+  public static String getManifestKey(String table, BuildId buildId) {
+    return getBuildPrefix(table, buildId) + "manifest.json";
+  }
+
+  public static String getMarkerKey(String table, BuildId buildId) {
+    return getBuildPrefix(table, buildId) + "in-progress.json";
+  }
+
+  public static String getVersionsPrefix(String table) {
+    return getTablePrefix(table) + "versions/";
+  }
+
+  public static String getPublishRecordKey(String table, long version) {
+    return getVersionsPrefix(table) + version + ".json";
+  }
+
+  private static String getTablePrefix(String table) {
+    return TABLES_PREFIX + Limits.checkTableName(table) + "/";
+  }
+}

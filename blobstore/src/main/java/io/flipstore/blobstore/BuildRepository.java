@@ -1,0 +1,136 @@
+package io.flipstore.blobstore;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.ManifestCodec;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Manifests, publish records and build markers, stored by {@link BucketLayout}. Thread-safe. */
+public final class BuildRepository {
+  private static final Pattern BUILD_OBJECT = Pattern.compile("([0-9a-f]{16})/.+");
+  private static final Pattern PUBLISH_RECORD = Pattern.compile("([1-9][0-9]{0,17})\\.json");
+
+  private final BlobStore store;
+
+  public BuildRepository(BlobStore store) {
+    this.store = store;
+  }
+
+  /** Marks a build as in progress. Call it before the first upload; close it after the manifest. */
+  public BuildMarker startBuild(String table, BuildId buildId) throws IOException {
+    return new BuildMarker(
+        store, BucketLayout.getMarkerKey(table, buildId), BuildMarker.REFRESH_INTERVAL);
+  }
+
+  /** Completes a build. All its partition files must have been uploaded. */
+  public void writeManifest(Manifest manifest) throws IOException {
+    store.put(
+        BucketLayout.getManifestKey(manifest.table(), manifest.buildId()),
+        ManifestCodec.encode(manifest));
+  }
+
+  /** Returns empty if the build does not exist or is incomplete. */
+  public Optional<Manifest> readManifest(String table, BuildId buildId) throws IOException {
+    String key = BucketLayout.getManifestKey(table, buildId);
+    Optional<byte[]> json = store.get(key);
+    if (json.isEmpty()) {
+      return Optional.empty();
+    }
+    Manifest manifest = ManifestCodec.decode(json.get(), key);
+    checkLocation(key, BucketLayout.getManifestKey(manifest.table(), manifest.buildId()));
+    return Optional.of(manifest);
+  }
+
+  /**
+   * Stores {@code record} unless its version has one.
+   *
+   * @return the stored record, whose build id differs from that of {@code record} if the version
+   *     number was already used for another build
+   */
+  public PublishRecord createPublishRecord(PublishRecord record) throws IOException {
+    String key = BucketLayout.getPublishRecordKey(record.table(), record.version());
+    if (store.putIfAbsent(key, record.toJson())) {
+      return record;
+    }
+    return readPublishRecord(record.table(), record.version())
+        .orElseThrow(() -> new BlobNotFoundException(key));
+  }
+
+  public Optional<PublishRecord> readPublishRecord(String table, long version) throws IOException {
+    String key = BucketLayout.getPublishRecordKey(table, version);
+    Optional<byte[]> json = store.get(key);
+    if (json.isEmpty()) {
+      return Optional.empty();
+    }
+    PublishRecord record = PublishRecord.parse(json.get(), key);
+    checkLocation(key, BucketLayout.getPublishRecordKey(record.table(), record.version()));
+    return Optional.of(record);
+  }
+
+  /** Returns the tables that have a build or a publish record. */
+  public List<String> listTables() throws IOException {
+    return store.listDirectories(BucketLayout.TABLES_PREFIX);
+  }
+
+  /** Returns the version numbers that have a publish record, in ascending order. */
+  public List<Long> listVersions(String table) throws IOException {
+    String prefix = BucketLayout.getVersionsPrefix(table);
+    return store.list(prefix).stream()
+        .map(object -> PUBLISH_RECORD.matcher(object.key().substring(prefix.length())))
+        .filter(Matcher::matches)
+        .map(matcher -> Long.parseLong(matcher.group(1)))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns all builds of {@code table}, including running and abandoned ones. */
+  public List<StoredBuild> listBuilds(String table) throws IOException {
+    String prefix = BucketLayout.getBuildsPrefix(table);
+    Map<BuildId, List<BlobInfo>> objectsByBuild = new TreeMap<>();
+    for (BlobInfo object : store.list(prefix)) {
+      Matcher matcher = BUILD_OBJECT.matcher(object.key().substring(prefix.length()));
+      if (matcher.matches()) {
+        objectsByBuild
+            .computeIfAbsent(BuildId.parse(matcher.group(1)), unused -> new ArrayList<>())
+            .add(object);
+      }
+    }
+    return objectsByBuild.entrySet().stream()
+        .map(entry -> summarizeBuild(table, entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Deletes a build, manifest first, so that a partly deleted build cannot be published. */
+  public void deleteBuild(String table, BuildId buildId) throws IOException {
+    String prefix = BucketLayout.getBuildPrefix(table, buildId);
+    store.delete(BucketLayout.getManifestKey(table, buildId));
+    store.abortUploads(prefix);
+    for (BlobInfo object : store.list(prefix)) {
+      store.delete(object.key());
+    }
+  }
+
+  private static StoredBuild summarizeBuild(String table, BuildId buildId, List<BlobInfo> objects) {
+    List<String> keys = objects.stream().map(BlobInfo::key).toList();
+    return new StoredBuild(
+        buildId,
+        keys.contains(BucketLayout.getManifestKey(table, buildId)),
+        keys.contains(BucketLayout.getMarkerKey(table, buildId)),
+        objects.stream().mapToLong(BlobInfo::sizeBytes).sum(),
+        objects.stream().map(BlobInfo::lastModified).max(Instant::compareTo).orElseThrow());
+  }
+
+  private static void checkLocation(String actualKey, String expectedKey) throws IOException {
+    if (!actualKey.equals(expectedKey)) {
+      throw new IOException("Object " + actualKey + " has the content of " + expectedKey);
+    }
+  }
+}

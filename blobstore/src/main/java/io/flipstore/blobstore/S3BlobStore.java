@@ -1,0 +1,242 @@
+package io.flipstore.blobstore;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+
+/** Implements {@link BlobStore} with the S3 API. */
+final class S3BlobStore implements BlobStore {
+  private static final long MAX_SINGLE_PUT_BYTES = 5_000_000_000L;
+
+  private final S3Bucket bucket;
+
+  S3BlobStore(S3Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  @Override
+  public void put(String key, byte[] content) throws IOException {
+    putObject(key, RequestBody.fromBytes(content), null);
+  }
+
+  @Override
+  public void putFile(String key, Path file) throws IOException {
+    if (Files.size(file) <= MAX_SINGLE_PUT_BYTES) {
+      putObject(key, RequestBody.fromFile(file), null);
+      return;
+    }
+    try (BlobUpload upload = startUpload(key)) {
+      Files.copy(file, upload);
+      upload.complete();
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) throws IOException {
+    try {
+      putObject(key, RequestBody.fromBytes(content), "*");
+      return true;
+    } catch (IOException e) {
+      if (S3Errors.hasStatus(e.getCause(), S3Errors.PRECONDITION_FAILED)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private void putObject(String key, RequestBody body, @Nullable String ifNoneMatch)
+      throws IOException {
+    S3Location location = bucket.locateObject(key);
+    PutObjectRequest request =
+        location
+            .createPutRequest(body.optionalContentLength().orElseThrow())
+            .ifNoneMatch(ifNoneMatch)
+            .build();
+    location.sendRequest("write", client -> client.putObject(request, body));
+  }
+
+  @Override
+  public BlobUpload startUpload(String key) {
+    return new S3Upload(bucket.locateObject(key), S3Upload.PART_BYTES, S3Upload.MAX_PART_COUNT);
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) throws IOException {
+    S3Location location = bucket.locateObject(key);
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .overrideConfiguration(location.createOverrides())
+            .build();
+    try {
+      return Optional.of(
+          location
+              .sendRequest("read", client -> client.getObjectAsBytes(request))
+              .asByteArrayUnsafe());
+    } catch (BlobNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public BlobDownload openRange(String key, long offset, long length, Duration progressTimeout)
+      throws IOException {
+    if (offset < 0 || length < 0) {
+      throw new IllegalArgumentException("Invalid range: offset " + offset + ", length " + length);
+    }
+    S3Location location = bucket.locateObject(key);
+    try {
+      if (length > 0) {
+        return S3Download.open(location, offset, length, progressTimeout);
+      }
+    } catch (IOException e) {
+      if (!S3Errors.hasStatus(e.getCause(), S3Errors.RANGE_NOT_SATISFIABLE)) {
+        throw e;
+      }
+    }
+    return new EmptyDownload(
+        head(key).orElseThrow(() -> new BlobNotFoundException(location.toString())).sizeBytes());
+  }
+
+  @Override
+  public Optional<BlobInfo> head(String key) throws IOException {
+    S3Location location = bucket.locateObject(key);
+    HeadObjectRequest request =
+        HeadObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .overrideConfiguration(location.createOverrides())
+            .build();
+    try {
+      HeadObjectResponse response =
+          location.sendRequest("read metadata of", client -> client.headObject(request));
+      return Optional.of(
+          new BlobInfo(
+              key,
+              response.contentLength(),
+              response.lastModified(),
+              Objects.toString(response.eTag(), "")));
+    } catch (BlobNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<BlobInfo> list(String keyPrefix) throws IOException {
+    return listPages(keyPrefix, null).stream()
+        .flatMap(page -> page.contents().stream())
+        .map(object ->
+            new BlobInfo(
+                bucket.getRelativeKey(object.key()),
+                object.size(),
+                object.lastModified(),
+                Objects.toString(object.eTag(), "")))
+        .sorted(Comparator.comparing(BlobInfo::key))
+        .toList();
+  }
+
+  @Override
+  public List<String> listDirectories(String keyPrefix) throws IOException {
+    return listPages(keyPrefix, "/").stream()
+        .flatMap(page -> page.commonPrefixes().stream())
+        .map(directory -> bucket.getRelativeKey(directory.prefix()))
+        .map(directory -> directory.substring(keyPrefix.length(), directory.length() - 1))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter)
+      throws IOException {
+    List<ListObjectsV2Response> pages = new ArrayList<>();
+    for (S3Location location : bucket.locatePrefix(keyPrefix)) {
+      ListObjectsV2Request request =
+          ListObjectsV2Request.builder()
+              .bucket(location.bucket())
+              .prefix(location.key())
+              .delimiter(delimiter)
+              .overrideConfiguration(location.createOverrides())
+              .build();
+      pages.addAll(
+          location.sendRequest(
+              "list", client -> client.listObjectsV2Paginator(request).stream().toList()));
+    }
+    return pages;
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    S3Location location = bucket.locateObject(key);
+    location.sendRequest(
+        "delete",
+        client ->
+            client.deleteObject(request ->
+                request
+                    .bucket(location.bucket())
+                    .key(location.key())
+                    .overrideConfiguration(location.createOverrides())));
+  }
+
+  @Override
+  public void abortUploads(String keyPrefix) throws IOException {
+    for (S3Location location : bucket.locatePrefix(keyPrefix)) {
+      ListMultipartUploadsRequest request =
+          ListMultipartUploadsRequest.builder()
+              .bucket(location.bucket())
+              .prefix(location.key())
+              .overrideConfiguration(location.createOverrides())
+              .build();
+      List<MultipartUpload> uploads =
+          location.sendRequest(
+              "list uploads of",
+              client -> client.listMultipartUploadsPaginator(request).uploads().stream().toList());
+      for (MultipartUpload upload : uploads) {
+        S3Upload.abortUpload(location.withKey(upload.key()), upload.uploadId());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    bucket.close();
+  }
+
+  /** A range without bytes, which HTTP cannot express. */
+  private static final class EmptyDownload extends BlobDownload {
+    private final long objectSizeBytes;
+
+    EmptyDownload(long objectSizeBytes) {
+      this.objectSizeBytes = objectSizeBytes;
+    }
+
+    @Override
+    public long getObjectSizeBytes() {
+      return objectSizeBytes;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) {
+      return length == 0 ? 0 : -1;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

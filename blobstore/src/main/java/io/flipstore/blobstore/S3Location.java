@@ -1,0 +1,67 @@
+package io.flipstore.blobstore;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+
+/**
+ * The target of a request: a full object key or key prefix on one server.
+ *
+ * @param endpoint null for AWS
+ */
+record S3Location(S3Client client, @Nullable String endpoint, String bucket, String key) {
+  private static final Duration BASE_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024;
+  private static final S3EndpointProvider DEFAULT_PROVIDER = S3EndpointProvider.defaultProvider();
+
+  /** Runs {@code request} and converts its failure to an exception that names this location. */
+  <T> T sendRequest(String operation, Function<S3Client, T> request) throws IOException {
+    try {
+      return request.apply(client);
+    } catch (SdkException | UncheckedIOException e) {
+      throw S3Errors.convertError(operation, toString(), e);
+    }
+  }
+
+  AwsRequestOverrideConfiguration createOverrides() {
+    return createOverrides(0);
+  }
+
+  /** Selects the server, and bounds each attempt because a socket write has no timeout. */
+  AwsRequestOverrideConfiguration createOverrides(long uploadBytes) {
+    AwsRequestOverrideConfiguration.Builder overrides =
+        AwsRequestOverrideConfiguration.builder()
+            .apiCallAttemptTimeout(
+                BASE_ATTEMPT_TIMEOUT.plusSeconds(uploadBytes / MIN_UPLOAD_BYTES_PER_SECOND));
+    if (endpoint != null) {
+      S3EndpointProvider provider =
+          parameters ->
+              DEFAULT_PROVIDER.resolveEndpoint(parameters.toBuilder().endpoint(endpoint).build());
+      overrides.endpointProvider(provider);
+    }
+    return overrides.build();
+  }
+
+  PutObjectRequest.Builder createPutRequest(long sizeBytes) {
+    return PutObjectRequest.builder()
+        .bucket(bucket)
+        .key(key)
+        .overrideConfiguration(createOverrides(sizeBytes));
+  }
+
+  S3Location withKey(String fullKey) {
+    return new S3Location(client, endpoint, bucket, fullKey);
+  }
+
+  @Override
+  public String toString() {
+    return "s3://" + bucket + "/" + key + (endpoint == null ? "" : " at " + endpoint);
+  }
+}

@@ -1,0 +1,18 @@
+package io.flipstore.blobstore;
+
+import io.flipstore.protocol.BuildId;
+import java.time.Instant;
+
+/**
+ * The objects of one complete or incomplete build, as a listing shows them.
+ *
+ * @param lastModified the time of the latest write to any of them, by the blob store's clock
+ */
+public record StoredBuild(
+    BuildId buildId, boolean hasManifest, boolean hasMarker, long sizeBytes, Instant lastModified) {
+
+  /** Returns whether a builder may still be writing, in which case cleanup must skip the build. */
+  public boolean isInProgress(Instant now) {
+    return (hasMarker || !hasManifest) && now.isBefore(lastModified.plus(BuildMarker.EXPIRY));
+  }
+}

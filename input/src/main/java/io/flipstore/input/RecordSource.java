@@ -1,0 +1,17 @@
+package io.flipstore.input;
+
+import java.io.IOException;
+import java.util.List;
+
+/** The records of one build. A source can be read any number of times. */
+public interface RecordSource {
+  String getKeyColumn();
+
+  List<String> getValueColumns();
+
+  /** Estimates the total size of all keys and values. The same input gives the same estimate. */
+  long estimateRecordBytes() throws IOException;
+
+  /** Starts one pass over all records. */
+  SplitReader openReader() throws IOException;
+}

@@ -1,0 +1,51 @@
+package io.flipstore.cli;
+
+import io.flipstore.service.Configuration;
+import io.flipstore.service.ConfigurationException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --config} and {@code --set} options. */
+public final class ConfigOptions {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "Configuration file. Default: FLIPSTORE_CONFIG, else the local cluster's.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "Override a setting of the configuration file. Repeatable.")
+  private List<String> overrides = new ArrayList<>();
+
+  /** Returns the directory of the local cluster when {@code --dir} is not given. */
+  public static Path getDefaultLocalDirectory() {
+    String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+    return Path.of(home, ".flipstore", "local");
+  }
+
+  public Path getConfigFile() {
+    if (file != null) {
+      return file;
+    }
+    String variable = System.getenv("FLIPSTORE_CONFIG");
+    if (variable != null && !variable.isEmpty()) {
+      return Path.of(variable);
+    }
+    Path localFile = getDefaultLocalDirectory().resolve("client.yaml");
+    if (!Files.exists(localFile)) {
+      throw new ConfigurationException(
+          "No cluster is configured. Pass --config FILE, set FLIPSTORE_CONFIG, or run 'flipstore local start'");
+    }
+    return localFile;
+  }
+
+  public Configuration loadConfiguration() {
+    return Configuration.load(getConfigFile()).withOverrides(overrides);
+  }
+}

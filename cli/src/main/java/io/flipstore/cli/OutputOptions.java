@@ -1,0 +1,32 @@
+package io.flipstore.cli;
+
+import io.flipstore.service.Json;
+import java.io.PrintWriter;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code --json} option. Results go to standard output, progress to standard error. */
+public final class OutputOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(names = "--json", description = "Print the result as JSON.")
+  private boolean isJson;
+
+  public boolean isJson() {
+    return isJson;
+  }
+
+  /** Prints {@code result} as JSON with {@code --json}, and {@code text} otherwise. */
+  public void printResult(Object result, Supplier<String> text) {
+    PrintWriter output = command.commandLine().getOut();
+    output.println(isJson ? Json.toText(result) : text.get());
+    output.flush();
+  }
+
+  public void printProgress(String message) {
+    command.commandLine().getErr().println(message);
+  }
+}

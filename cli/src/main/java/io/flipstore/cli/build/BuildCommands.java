@@ -1,0 +1,10 @@
+package io.flipstore.cli.build;
+
+import java.util.List;
+
+/** The top-level commands of this package. */
+public final class BuildCommands {
+  public static final List<Class<?>> COMMANDS = List.of();
+
+  private BuildCommands() {}
+}

@@ -1,0 +1,129 @@
+package io.flipstore.service;
+
+import io.flipstore.service.auth.TokenStore;
+import io.flipstore.service.http.HttpService;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+
+/**
+ * What every service process has: an identity, a locked data directory, the configuration, the
+ * accepted tokens and a metrics registry. Thread-safe.
+ */
+public final class NodeContext implements AutoCloseable {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
+
+  private final String id;
+  private final Path dataDirectory;
+  private final Configuration configuration;
+  private final boolean isInsecure;
+  private final FileChannel lockFile;
+  private final TokenStore tokenStore;
+  private final PrometheusRegistry metricsRegistry = new PrometheusRegistry();
+
+  /**
+   * Creates {@code dataDirectory} if needed, and locks it against other processes.
+   *
+   * @param isInsecure whether non-loopback addresses are allowed without TLS and tokens
+   */
+  public NodeContext(String id, Path dataDirectory, Configuration configuration, boolean isInsecure)
+      throws IOException {
+    this.id = checkName("node id", id);
+    this.dataDirectory = Files.createDirectories(dataDirectory).toAbsolutePath();
+    this.configuration = configuration;
+    this.isInsecure = isInsecure;
+    lockFile = lockDirectory(dataDirectory);
+    try {
+      tokenStore = TokenStore.open(configuration);
+    } catch (RuntimeException e) {
+      lockFile.close();
+      throw e;
+    }
+  }
+
+  /** Returns {@code name}, a node id, zone or token name, if it is safe in paths, URLs and logs. */
+  public static String checkName(String description, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "Invalid %s '%s': expected 1 to 128 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
+              .formatted(description, name));
+    }
+    return name;
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  public Configuration getConfiguration() {
+    return configuration;
+  }
+
+  public TokenStore getTokenStore() {
+    return tokenStore;
+  }
+
+  public PrometheusRegistry getMetricsRegistry() {
+    return metricsRegistry;
+  }
+
+  /** Lookups need a token with TLS. Without TLS the port is on loopback or explicitly insecure. */
+  public boolean isLookupTokenRequired() {
+    return configuration.findTls().isPresent();
+  }
+
+  /** Refuses a non-loopback address without TLS and tokens, unless the process is insecure. */
+  public void checkListenAddress(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      throw new ConfigurationException("Cannot resolve listen host " + address.getHostString());
+    }
+    boolean isSecure =
+        configuration.findTls().isPresent() && configuration.findPath("tokens_file").isPresent();
+    if (!isSecure && !isInsecure && !address.getAddress().isLoopbackAddress()) {
+      throw new ConfigurationException(
+          "Refusing to listen on non-loopback address "
+              + address.getHostString()
+              + " without the tls and tokens_file settings. Create them with 'flipstore init', or pass --insecure");
+    }
+  }
+
+  /**
+   * Checks and binds {@code address}, and adds the metrics and health routes. The caller adds its
+   * own routes, then starts and closes the result.
+   */
+  public HttpService createHttpService(InetSocketAddress address, BooleanSupplier isReady)
+      throws IOException {
+    checkListenAddress(address);
+    HttpService service =
+        new HttpService(address, configuration.findTls().orElse(null), tokenStore);
+    new MonitoringRoutes(metricsRegistry, isReady, isLookupTokenRequired()).addTo(service);
+    return service;
+  }
+
+  @Override
+  public void close() throws IOException {
+    tokenStore.close();
+    lockFile.close();
+  }
+
+  private static FileChannel lockDirectory(Path directory) throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            directory.resolve("process.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("Data directory " + directory + " is in use by another process");
+    }
+    return channel;
+  }
+}

@@ -1,0 +1,42 @@
+package io.flipstore.service;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The PEM files of the {@code tls} section. Clients need only {@code caFile}. */
+public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable Path keyFile) {
+  public Path requireCertificateFile() {
+    return requireFile(certificateFile, "tls.certificate_file");
+  }
+
+  public Path requireKeyFile() {
+    return requireFile(keyFile, "tls.key_file");
+  }
+
+  /** Creates a context that trusts only the CA, and presents the certificate if there is one. */
+  public SSLContext createSslContext() {
+    try {
+      SslContextBuilder builder =
+          SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(caFile.toFile());
+      if (certificateFile != null) {
+        builder.keyManager(certificateFile.toFile(), requireKeyFile().toFile());
+      }
+      return ((JdkSslContext) builder.build()).context();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new ConfigurationException("Invalid tls settings: " + Errors.describe(e), e);
+    }
+  }
+
+  private static Path requireFile(@Nullable Path file, String setting) {
+    if (file == null) {
+      throw new ConfigurationException(
+          "Setting " + setting + " is required to accept TLS connections");
+    }
+    return file;
+  }
+}

@@ -1,0 +1,9 @@
+package io.flipstore.control.status;
+
+/**
+ * A decision or observation of the leader.
+ *
+ * @param sequence counts from 1 under each leader
+ */
+public record ClusterEvent(
+    long sequence, long occurredAtMillis, boolean isWarning, String message) {}

@@ -1,0 +1,36 @@
+package io.flipstore.control.status;
+
+import io.flipstore.protocol.BuildId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a publish, a rollback or a dry run.
+ *
+ * @param version set when {@code state} is RESERVED or PUBLISHED
+ * @param reason set when {@code state} is WAITING or REJECTED
+ * @param requiredBytes the disk space that the build takes over all replicas
+ * @param requiredBytesPerServer the largest share of one server
+ * @param estimatedMillis the estimated duration of the swap
+ */
+public record PublishResult(
+    String table,
+    BuildId buildId,
+    State state,
+    @Nullable Long version,
+    @Nullable String reason,
+    long requiredBytes,
+    long requiredBytesPerServer,
+    long estimatedMillis) {
+  /** How far the request has come. */
+  public enum State {
+    /** Dry run only: the publish would be accepted now. */
+    ADMISSIBLE,
+    /** Not admitted yet. Send the same request again. */
+    WAITING,
+    /** The version number is taken and the publish record is being written. Send it again. */
+    RESERVED,
+    /** Committed: the swap has started. */
+    PUBLISHED,
+    REJECTED
+  }
+}

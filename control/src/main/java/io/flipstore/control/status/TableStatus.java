@@ -1,0 +1,26 @@
+package io.flipstore.control.status;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table.
+ *
+ * @param activeVersions for each zone, the version that its clients ask for
+ * @param dataAgeMillis the age of the oldest active build, from its data time if it has one and
+ *     from its creation otherwise; a rollback does not reset it
+ * @param coverage the replicas of each zone's active version
+ * @param versions in ascending order
+ * @param purgePendingServerIds the servers that may still hold files of a purged build
+ */
+public record TableStatus(
+    String name,
+    boolean isFrozen,
+    boolean isDropped,
+    TablePolicy policy,
+    Map<String, Long> activeVersions,
+    @Nullable Long dataAgeMillis,
+    List<ZoneCoverage> coverage,
+    List<VersionStatus> versions,
+    List<String> purgePendingServerIds) {}

@@ -1,0 +1,12 @@
+package io.flipstore.control.status;
+
+/** What created a version. */
+public enum VersionKind {
+  PUBLISH,
+  /** An operator published an earlier build again. */
+  ROLLBACK,
+  /** The coordinator published the previous build again because a swap failed. */
+  AUTOMATIC_ROLLBACK,
+  /** The newest known build was published again after the coordinators' state was lost. */
+  RESTORE
+}

@@ -1,0 +1,14 @@
+package io.flipstore.reconciler.state;
+
+import java.util.List;
+
+/**
+ * The durable state. Immutable. From one snapshot to the next, {@code servers} and each element of
+ * {@code tables} and {@code placements} is the same object unless it changed.
+ *
+ * <p>It holds no monotonic time, which would mean nothing to the next leader.
+ */
+public record ClusterState(
+    List<ServerRecord> servers, List<TableRecord> tables, List<PlacementRecord> placements) {
+  public static final ClusterState EMPTY = new ClusterState(List.of(), List.of(), List.of());
+}

@@ -1,0 +1,30 @@
+package io.flipstore.reconciler.state;
+
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionStage;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The durable state of one version. Times are epoch milliseconds, for display only. */
+public record VersionRecord(
+    Publication publication,
+    VersionStage stage,
+    SwapOutcome outcome,
+    @Nullable String reason,
+    List<Flag> flags,
+    @Nullable Long publishedAtMillis,
+    Map<String, Long> activatedAtMillis,
+    @Nullable Long finishedAtMillis) {
+  /** A fact that stays true once set. */
+  public enum Flag {
+    /** Its publish record is in the bucket, or is no longer needed. */
+    RECORDED,
+    /** A rollback moved away from it, so no later rollback chooses its build by default. */
+    ABANDONED,
+    /** Its build is no longer in the bucket. */
+    BUILD_DELETED,
+    /** Its build must be deleted everywhere and can never be published again. */
+    PURGED
+  }
+}

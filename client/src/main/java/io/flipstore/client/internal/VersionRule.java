@@ -1,0 +1,77 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which version of one table a client requests and which replies it delivers, so that
+ * delivered versions never decrease. Its only state is the floor, the highest delivered version.
+ * Thread-safe, with no I/O and no clock.
+ */
+public final class VersionRule {
+  private final AtomicLong floor = new AtomicLong();
+
+  public long getFloor() {
+    return floor.get();
+  }
+
+  /**
+   * Returns the lowest version that is at least the zone's active version, the floor and {@code
+   * minVersion}, or null if {@code table} has none. A staging version qualifies only if it has
+   * already been delivered, so {@code minVersion} cannot expose one.
+   *
+   * @param zone the client's zone, or null if it has none
+   * @param minVersion the request's version token, or 0; it does not change the floor
+   */
+  public @Nullable VersionRouting selectVersion(
+      TableRouting table, @Nullable String zone, long minVersion) {
+    long delivered = floor.get();
+    Long active = zone == null ? null : table.activeVersions().get(zone);
+    long lowerBound = Math.max(Math.max(delivered, minVersion), active == null ? 0 : active);
+    for (VersionRouting candidate : table.versions()) {
+      if (candidate.version() >= lowerBound && isRequestable(candidate, delivered)) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the version to request once no replica answers {@code refusedVersion}: the next
+   * activated version, else the staged successor, else null.
+   *
+   * @param successorVersion the highest successor that a server's error named, or 0
+   */
+  public @Nullable VersionRouting selectSuccessor(
+      TableRouting table, long refusedVersion, long successorVersion) {
+    long lowerBound = Math.max(refusedVersion + 1, floor.get());
+    VersionRouting staged = null;
+    for (VersionRouting candidate : table.versions()) {
+      if (candidate.version() >= lowerBound && isRequestable(candidate, successorVersion)) {
+        if (candidate.phase() == VersionPhase.ACTIVATED) {
+          return candidate;
+        }
+        staged = candidate;
+      }
+    }
+    return staged;
+  }
+
+  /**
+   * Raises the floor to {@code version} and returns true, or returns false for a late reply from
+   * below the floor, which must be retried instead of delivered.
+   */
+  public boolean tryDeliver(long version) {
+    long current = floor.get();
+    return version == current || floor.accumulateAndGet(version, Math::max) == version;
+  }
+
+  private static boolean isRequestable(VersionRouting candidate, long allowedStagingVersion) {
+    return candidate.phase() == VersionPhase.ACTIVATED
+        || (candidate.phase() == VersionPhase.STAGING
+            && candidate.version() == allowedStagingVersion);
+  }
+}

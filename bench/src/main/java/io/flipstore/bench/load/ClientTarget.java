@@ -1,0 +1,96 @@
+package io.flipstore.bench.load;
+
+import io.flipstore.client.ClientMetrics;
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.FlipstoreClientBuilder;
+import io.flipstore.client.LookupResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/** Sends requests through one instance of the Java client. */
+public final class ClientTarget implements LoadTarget {
+  private final String zone;
+  private final FlipstoreClient client;
+
+  private ClientTarget(String zone, FlipstoreClient client) {
+    this.zone = zone;
+    this.client = client;
+  }
+
+  /** Connects {@code clientsPerZone} clients in each zone. */
+  public static List<LoadTarget> connectClients(
+      FlipstoreClientBuilder builder, List<String> zones, int clientsPerZone) {
+    if (zones.isEmpty() || clientsPerZone < 1) {
+      throw new IllegalArgumentException(
+          "Expected at least one zone and one client per zone, got %s and %d"
+              .formatted(zones, clientsPerZone));
+    }
+    List<LoadTarget> targets = new ArrayList<>();
+    try {
+      for (String zone : zones) {
+        for (int index = 0; index < clientsPerZone; index++) {
+          targets.add(new ClientTarget(zone, builder.zone(zone).build()));
+        }
+      }
+      return targets;
+    } catch (RuntimeException e) {
+      targets.forEach(LoadTarget::close);
+      throw e;
+    }
+  }
+
+  @Override
+  public String getZone() {
+    return zone;
+  }
+
+  @Override
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // An exception leaves the request pending, which is an error.
+  public void sendRequest(String table, List<byte[]> keys, ResponseListener listener) {
+    if (keys.size() == 1) {
+      client
+          .getAsync(table, keys.getFirst())
+          .whenComplete((result, error) -> {
+            if (error == null) {
+              reportResults(List.of(result), listener);
+            } else {
+              reportFailure(error, listener);
+            }
+          });
+    } else {
+      client
+          .getAllAsync(table, keys)
+          .thenAccept(results -> reportResults(results, listener))
+          .exceptionally(error -> {
+            reportFailure(error, listener);
+            return null;
+          });
+    }
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    ClientMetrics metrics = client.getMetrics();
+    return new Statistics(metrics.hedgeCount(), metrics.crossZoneAnswerCount());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static void reportResults(List<LookupResult> results, ResponseListener listener) {
+    for (int position = 0; position < results.size(); position++) {
+      listener.onAnswer(
+          position, results.get(position).version(), results.get(position).valueOrNull());
+    }
+    listener.onSuccess();
+  }
+
+  private static void reportFailure(Throwable error, ResponseListener listener) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+    listener.onFailure((cause == null ? error : cause).getClass().getSimpleName());
+  }
+}

@@ -1,0 +1,183 @@
+package io.flipstore.bench.load;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.flipstore.bench.data.Dataset;
+import io.flipstore.bench.history.HistoryEvent;
+import io.flipstore.bench.history.HistoryEvent.Interval;
+import io.flipstore.bench.history.HistoryEvent.TargetKind;
+import io.flipstore.bench.history.HistoryWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives targets with a workload, checks every answer, and appends to a history file once a second.
+ * One thread sends and one reports; answers are checked on the targets' threads.
+ */
+public final class LoadGenerator implements AutoCloseable {
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
+  private final TargetKind kind;
+  private final List<LoadTarget> targets;
+  private final Map<String, ZoneRecorder> recorders = new TreeMap<>();
+  private final List<TableChecker> checkers;
+  private final HistoryWriter history;
+  private final long firstMeasuredSecond;
+  private final Thread sender;
+  private final Thread reporter;
+  private final AtomicLong measuredAnswerCount = new AtomicLong();
+  private volatile @Nullable Throwable failure;
+  private boolean isClosed;
+
+  // Owned by the reporter thread until it has ended.
+  private long currentSecond = LoadClock.toEpochMillis(System.nanoTime()) / 1000;
+  private Duration warmUpCpuTime = getProcessCpuTime();
+
+  private LoadGenerator(
+      TargetKind kind,
+      List<LoadTarget> targets,
+      Dataset dataset,
+      Workload workload,
+      Duration warmUp,
+      Path historyDirectory)
+      throws IOException {
+    this.kind = kind;
+    this.targets = targets;
+    targets.stream()
+        .collect(groupingBy(LoadTarget::getZone))
+        .forEach((zone, members) -> recorders.put(zone, new ZoneRecorder(zone, members)));
+    String processId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    List<LoadClient> clients = new ArrayList<>();
+    for (LoadTarget target : targets) {
+      clients.add(
+          new LoadClient(
+              clients.size(),
+              processId + "-" + clients.size(),
+              target,
+              requireNonNull(recorders.get(target.getZone()))));
+    }
+    checkers = dataset.getTables().stream().map(table -> new TableChecker(table, clients)).toList();
+    long warmUpEndMillis = LoadClock.toEpochMillis(System.nanoTime() + warmUp.toNanos());
+    firstMeasuredSecond = warmUp.isZero() ? currentSecond : Math.round(warmUpEndMillis / 1000.0);
+    history = new HistoryWriter(historyDirectory, kind.name().toLowerCase(Locale.ROOT));
+    Thread.Builder threads =
+        Thread.ofPlatform().daemon().uncaughtExceptionHandler((_, error) -> failure = error);
+    sender =
+        threads
+            .name("load-sender")
+            .unstarted(new RequestScheduler(workload, clients, checkers, warmUp.toNanos() / 2));
+    reporter = threads.name("load-reporter").unstarted(this::reportIntervals);
+  }
+
+  /**
+   * Starts the load, and takes ownership of {@code targets}. During {@code warmUp}, which ends at
+   * the nearest whole second, answers are checked but latencies are not part of the result.
+   */
+  public static LoadGenerator start(
+      TargetKind kind,
+      List<LoadTarget> targets,
+      Dataset dataset,
+      Workload workload,
+      Duration warmUp,
+      Path historyDirectory)
+      throws IOException {
+    try {
+      LoadGenerator generator =
+          new LoadGenerator(kind, targets, dataset, workload, warmUp, historyDirectory);
+      generator.reporter.start();
+      generator.sender.start();
+      return generator;
+    } catch (IOException | RuntimeException e) {
+      targets.forEach(LoadTarget::close);
+      throw e;
+    }
+  }
+
+  /** Returns the number of keys answered after warm-up, updated once a second. */
+  public long getAnswerCount() {
+    return measuredAnswerCount.get();
+  }
+
+  /** Returns the time since the end of warm-up, which is negative during warm-up. */
+  public Duration getMeasuredTime() {
+    return Duration.ofNanos(System.nanoTime() - LoadClock.toNanoTime(firstMeasuredSecond * 1000));
+  }
+
+  /** Blocks until {@code duration} has passed since the end of warm-up. */
+  public void awaitMeasuredTime(Duration duration) throws InterruptedException {
+    Thread.sleep(duration.minus(getMeasuredTime()));
+  }
+
+  /** Stops sending, waits for pending requests, completes the history and closes the targets. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    try (history) {
+      stopThread(sender);
+      long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+      for (ZoneRecorder recorder : recorders.values()) {
+        while (recorder.getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
+          Thread.sleep(1);
+        }
+        recorder.recordFailures("NoResponse", recorder.getPendingCount());
+      }
+      stopThread(reporter);
+      writeInterval(true);
+      double cpuSeconds = getProcessCpuTime().minus(warmUpCpuTime).toNanos() / 1e9;
+      history.writeEvents(List.of(new HistoryEvent.CpuUsage(kind, cpuSeconds, getAnswerCount())));
+    } catch (InterruptedException e) {
+      reporter.interrupt();
+      Thread.currentThread().interrupt();
+      throw new IOException("Interrupted while stopping the load generator", e);
+    } finally {
+      targets.forEach(LoadTarget::close);
+    }
+    if (failure != null) {
+      throw new IOException("The load generator failed: " + failure, failure);
+    }
+  }
+
+  private void reportIntervals() {
+    while (LoadClock.sleepUntil(LoadClock.toNanoTime((currentSecond + 1) * 1000))) {
+      writeInterval(false);
+      if (++currentSecond == firstMeasuredSecond) {
+        warmUpCpuTime = getProcessCpuTime();
+      }
+    }
+  }
+
+  private void writeInterval(boolean isFinal) {
+    boolean isWarmUp = currentSecond < firstMeasuredSecond;
+    List<HistoryEvent> events = new ArrayList<>();
+    for (ZoneRecorder recorder : recorders.values()) {
+      Interval interval = recorder.drainInterval(kind, currentSecond, isWarmUp);
+      measuredAnswerCount.addAndGet(isWarmUp ? 0 : interval.counts().answers());
+      events.add(interval);
+    }
+    checkers.forEach(checker -> checker.drainEvents(events, isFinal));
+    history.writeEvents(events);
+  }
+
+  private static void stopThread(Thread thread) throws InterruptedException {
+    thread.interrupt();
+    thread.join();
+  }
+
+  private static Duration getProcessCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+}

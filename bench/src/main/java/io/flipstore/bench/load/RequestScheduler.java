@@ -1,0 +1,113 @@
+package io.flipstore.bench.load;
+
+import io.flipstore.bench.load.CheckedRequest.Continuation;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Sends a workload's requests until its thread is interrupted. The open loop raises its rate
+ * linearly during the first {@code rampNanos}, so that a cold JVM builds no backlog.
+ */
+final class RequestScheduler implements Runnable {
+  private static final double INITIAL_RATE = 100;
+
+  private final Workload workload;
+  private final List<LoadClient> clients;
+  private final List<TableChecker> checkers;
+  private final long rampNanos;
+
+  // Unseeded, so that load processes and repeated runs do not warm caches for each other.
+  private final SplittableRandom random = new SplittableRandom();
+  private final BlockingQueue<ClosedLoop> idleLoops = new LinkedBlockingQueue<>();
+  private volatile boolean isStopped;
+
+  RequestScheduler(
+      Workload workload, List<LoadClient> clients, List<TableChecker> checkers, long rampNanos) {
+    this.workload = workload;
+    this.clients = clients;
+    this.checkers = checkers;
+    this.rampNanos = rampNanos;
+  }
+
+  @Override
+  public void run() {
+    if (workload.concurrency() == 0) {
+      runOpenLoop();
+    } else {
+      runClosedLoops();
+    }
+  }
+
+  private void runOpenLoop() {
+    LoadClock.minimizeTimerSlack();
+    KeySampler sampler = createSampler();
+    long startNanos = System.nanoTime();
+    long intendedNanos = startNanos;
+    while (LoadClock.sleepUntil(intendedNanos)) {
+      sendRequest(clients.get(random.nextInt(clients.size())), sampler, intendedNanos, _ -> {});
+      double rate = workload.getRate(LoadClock.toEpochMillis(intendedNanos));
+      if (intendedNanos - startNanos < rampNanos) {
+        rate = Math.min(rate, INITIAL_RATE + rate * (intendedNanos - startNanos) / rampNanos);
+      }
+      intendedNanos += Math.round(random.nextExponential() * 1e9 / rate);
+    }
+  }
+
+  private void runClosedLoops() {
+    for (int index = 0; index < workload.concurrency(); index++) {
+      idleLoops.add(new ClosedLoop(clients.get(index % clients.size()), createSampler()));
+    }
+    try {
+      while (true) {
+        idleLoops.take().sendNextRequest();
+      }
+    } catch (InterruptedException e) {
+      isStopped = true;
+    }
+  }
+
+  private KeySampler createSampler() {
+    return new KeySampler(
+        checkers.stream().map(TableChecker::getTable).toList(),
+        workload.distribution(),
+        workload.absentFraction(),
+        random.split());
+  }
+
+  private void sendRequest(
+      LoadClient client, KeySampler sampler, long intendedNanos, Continuation continuation) {
+    int tableIndex = sampler.drawTableIndex();
+    long[] keyIndexes = new long[workload.batchSize()];
+    for (int position = 0; position < keyIndexes.length; position++) {
+      keyIndexes[position] = sampler.drawKeyIndex(tableIndex);
+    }
+    new CheckedRequest(client, checkers.get(tableIndex), keyIndexes, intendedNanos, continuation)
+        .sendToTarget();
+  }
+
+  /** Keeps one request in flight, sending the next from the completion callback if it can. */
+  private final class ClosedLoop implements Continuation {
+    private final LoadClient client;
+    private final KeySampler sampler;
+
+    ClosedLoop(LoadClient client, KeySampler sampler) {
+      this.client = client;
+      this.sampler = sampler;
+    }
+
+    void sendNextRequest() {
+      sendRequest(client, sampler, System.nanoTime(), this);
+    }
+
+    @Override
+    public void onCompletion(boolean canSendInline) {
+      if (canSendInline && !isStopped) {
+        sendNextRequest();
+      } else {
+        idleLoops.add(this);
+      }
+    }
+  }
+}

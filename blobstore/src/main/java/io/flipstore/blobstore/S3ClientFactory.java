@@ -50,7 +50,6 @@ final class S3ClientFactory {
             // Partition files carry their own CRC32C, and many S3 servers reject checksum trailers.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
             .overrideConfiguration(overrides ->
                 overrides.retryStrategy(
                     AwsRetryStrategy.standardRetryStrategy().toBuilder()

@@ -1,0 +1,120 @@
+package io.flipstore.blobservice;
+
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.ConfigurationException;
+import io.flipstore.service.Errors;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.TlsSettings;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.gaul.s3proxy.S3Proxy;
+import org.gaul.s3proxy.auth.AuthenticationType;
+
+/** An S3 server for the configured bucket, backed by a local directory. */
+final class BlobService implements Closeable {
+  private static final long STOP_TIMEOUT_MILLIS = 2_000;
+  // A paced download stops reading while the other replica group has its turn.
+  private static final long IDLE_TIMEOUT_MILLIS = 180_000;
+  // Each running download occupies a thread.
+  private static final int MAX_THREAD_COUNT = 1_024;
+
+  private final S3Proxy proxy;
+
+  /** Creates the bucket if needed and starts to listen on {@code address}. */
+  BlobService(NodeContext context, InetSocketAddress address, PathSyncer syncer)
+      throws IOException {
+    context.checkListenAddress(address);
+    BlobStoreSettings settings =
+        context
+            .getConfiguration()
+            .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
+    if (settings.accessKey() == null || settings.secretKey() == null) {
+      throw new ConfigurationException(
+          "The blob service requires blob_store.access_key and blob_store.secret_key");
+    }
+    Path rootDirectory =
+        prepareDirectories(context.getDataDirectory().toRealPath(), settings.bucket(), syncer);
+    GaugeWithCallback.builder()
+        .name("flipstore_blob_disk_free_bytes")
+        .help("Free space on the data directory's disk")
+        .callback(callback -> callback.call((double) rootDirectory.toFile().getUsableSpace()))
+        .register(context.getMetricsRegistry());
+    proxy =
+        configureEndpoint(address, context.getConfiguration().findTls())
+            .blobStore(new DurableBackend(rootDirectory, syncer, context.getMetricsRegistry()))
+            .awsAuthentication(
+                AuthenticationType.AWS_V4, settings.accessKey(), settings.secretKey())
+            .jettyMaxThreads(MAX_THREAD_COUNT)
+            .jettyIdleTimeout(IDLE_TIMEOUT_MILLIS)
+            .stopTimeout(STOP_TIMEOUT_MILLIS)
+            .build();
+    try {
+      proxy.start();
+    } catch (Exception e) {
+      throw new IOException("Cannot listen on " + address + ": " + Errors.describe(e), e);
+    }
+  }
+
+  boolean isRunning() {
+    return proxy.getState().equals("STARTED");
+  }
+
+  int getPort() {
+    return Math.max(proxy.getPort(), proxy.getSecurePort());
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      proxy.stop();
+    } catch (Exception e) {
+      throw new IOException("Cannot stop the S3 server: " + Errors.describe(e), e);
+    }
+  }
+
+  private static S3Proxy.Builder configureEndpoint(
+      InetSocketAddress address, Optional<TlsSettings> tls) {
+    String authority =
+        Addresses.formatAddress(address.getAddress().getHostAddress(), address.getPort());
+    if (tls.isEmpty()) {
+      return S3Proxy.builder().endpoint(URI.create("http://" + authority));
+    }
+    tls.get().requireCertificateFile();
+    return S3Proxy.builder()
+        .secureEndpoint(URI.create("https://" + authority))
+        .sslContext(tls.get().createSslContext());
+  }
+
+  /** Creates the bucket, deletes the temporary files of a crashed run and returns the root. */
+  private static Path prepareDirectories(Path dataDirectory, String bucket, PathSyncer syncer)
+      throws IOException {
+    if (!bucket.matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
+      throw new ConfigurationException(
+          "Invalid blob_store.bucket '"
+              + bucket
+              + "': expected 3 to 63 lowercase letters, digits, '.' or '-'");
+    }
+    Path rootDirectory = dataDirectory.resolve("buckets");
+    Path temporaryDirectory =
+        Files.createDirectories(
+            rootDirectory.resolve(bucket, SyncingFileSystemProvider.TEMPORARY_DIRECTORY));
+    try (DirectoryStream<Path> temporaryFiles = Files.newDirectoryStream(temporaryDirectory)) {
+      for (Path file : temporaryFiles) {
+        Files.delete(file);
+      }
+    }
+    for (Path directory : List.of(rootDirectory, dataDirectory)) {
+      syncer.syncPath(directory);
+    }
+    return rootDirectory;
+  }
+}

@@ -1,0 +1,67 @@
+package io.flipstore.blobservice;
+
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.Errors;
+import io.flipstore.service.Logging;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.Shutdown;
+import io.flipstore.service.http.HttpService;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The process behind {@code flipstore blob-service}, which has a class path of its own. */
+@Command(name = "flipstore blob-service")
+public final class BlobServiceMain implements Callable<Integer> {
+  @Option(names = "--config", required = true)
+  private Path configurationFile;
+
+  @Option(names = "--set")
+  private List<String> overrides = new ArrayList<>();
+
+  @Option(names = "--id")
+  private String id = "blob-service";
+
+  @Option(names = "--data-dir", required = true)
+  private Path dataDirectory;
+
+  @Option(names = "--listen", required = true)
+  private String listenAddress;
+
+  @Option(names = "--insecure")
+  private boolean isInsecure;
+
+  public static void main(String[] arguments) {
+    Logging.configure("info");
+    CommandLine commandLine = new CommandLine(new BlobServiceMain()).setExpandAtFiles(false);
+    commandLine.setExecutionExceptionHandler((error, command, _) -> {
+      command.getErr().println("error: " + Errors.describe(error));
+      return CommandLine.ExitCode.SOFTWARE;
+    });
+    System.exit(commandLine.execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    Configuration configuration = Configuration.load(configurationFile).withOverrides(overrides);
+    InetSocketAddress address = Addresses.resolveAddress(listenAddress);
+    InetSocketAddress monitoringAddress =
+        new InetSocketAddress(address.getAddress(), address.getPort() + 1);
+    try (NodeContext context = new NodeContext(id, dataDirectory, configuration, isInsecure);
+        BlobService service = new BlobService(context, address, PathSyncer.FSYNC);
+        HttpService monitoring = context.createHttpService(monitoringAddress, service::isRunning)) {
+      monitoring.start();
+      LoggerFactory.getLogger(BlobServiceMain.class)
+          .info("Serving the S3 API on {}", listenAddress);
+      Shutdown.runUntilSignal(service);
+    }
+    return CommandLine.ExitCode.OK;
+  }
+}

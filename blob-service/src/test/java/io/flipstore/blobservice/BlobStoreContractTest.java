@@ -1,0 +1,196 @@
+package io.flipstore.blobservice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.blobstore.BlobDownload;
+import io.flipstore.blobstore.BlobInfo;
+import io.flipstore.blobstore.BlobNotFoundException;
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.blobstore.BlobUpload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Tests the S3 client against two blob services, or against the S3 server named by the system
+ * property {@code flipstore.test.s3.endpoint}.
+ */
+class BlobStoreContractTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int MULTIPART_BYTES = 16 * 1024 * 1024;
+  private static final List<TestBlobService> services = new ArrayList<>();
+  private static BlobStoreSettings settings;
+  private static BlobStore store;
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void startServices() throws IOException {
+    String endpoint = System.getProperty("flipstore.test.s3.endpoint");
+    if (endpoint == null) {
+      services.add(new TestBlobService(directory.resolve("first"), _ -> {}));
+      services.add(new TestBlobService(directory.resolve("second"), _ -> {}));
+    }
+    settings =
+        TestBlobService.createSettings(
+            "test/" + UUID.randomUUID(),
+            endpoint == null
+                ? services.stream().map(TestBlobService::getEndpoint).toList()
+                : List.of(endpoint));
+    store = BlobStore.open(settings);
+  }
+
+  @AfterAll
+  static void stopServices() throws IOException {
+    store.close();
+    for (TestBlobService service : services) {
+      service.close();
+    }
+  }
+
+  @Test
+  void storesReplacesAndDeletesObjectWithReservedCharactersInKey() throws IOException {
+    String key = "names/day=1/a b+c%20&é?.csv";
+    store.put(key, new byte[] {1});
+    String firstTag = store.head(key).orElseThrow().entityTag();
+    store.put(key, new byte[] {2});
+    assertThat(store.get(key).orElseThrow()).containsExactly(2);
+    assertThat(store.head(key).orElseThrow().entityTag()).isNotEqualTo(firstTag);
+    assertThat(store.list("names/")).extracting(BlobInfo::key).containsExactly(key);
+
+    store.delete(key);
+    store.delete(key);
+    assertThat(store.get(key)).isEmpty();
+    assertThat(store.head(key)).isEmpty();
+    assertThatThrownBy(() -> readRange(key, 0, 1)).isInstanceOf(BlobNotFoundException.class);
+  }
+
+  @Test
+  void clampsRangesToObject() throws IOException {
+    store.put("range", new byte[] {0, 1, 2, 3});
+    store.put("empty", new byte[0]);
+    assertThat(readRange("range", 1, 2)).containsExactly(1, 2);
+    assertThat(readRange("range", 2, 100)).containsExactly(2, 3);
+    assertThat(readRange("range", 3, Long.MAX_VALUE)).containsExactly(3);
+    assertThat(readRange("range", 4, Long.MAX_VALUE)).isEmpty();
+    assertThat(readRange("range", 1, 0)).isEmpty();
+    assertThat(readRange("empty", 0, Long.MAX_VALUE)).isEmpty();
+  }
+
+  @Test
+  void uploadIsInvisibleUntilComplete() throws IOException {
+    for (int size : new int[] {0, 100_000, MULTIPART_BYTES, MULTIPART_BYTES + 1}) {
+      byte[] content = createContent(size);
+      try (BlobUpload upload = store.startUpload("upload-" + size + "/file")) {
+        upload.write(content);
+        assertThat(store.list("upload-" + size + "/")).isEmpty();
+        upload.complete();
+      }
+      assertThat(readRange("upload-" + size + "/file", 0, Long.MAX_VALUE)).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void uploadsFile() throws IOException {
+    byte[] content = createContent(1_000_003);
+    store.putFile("file", Files.write(directory.resolve("file"), content));
+    assertThat(store.get("file").orElseThrow()).isEqualTo(content);
+  }
+
+  @Test
+  void abortsOnlyUploadsUnderPrefix() throws IOException {
+    try (BlobUpload abandoned = store.startUpload("abandoned/file");
+        BlobUpload running = store.startUpload("running/file")) {
+      abandoned.write(createContent(MULTIPART_BYTES));
+      running.write(createContent(MULTIPART_BYTES));
+      store.abortUploads("abandoned/");
+      running.complete();
+      assertThatThrownBy(abandoned::complete).isInstanceOf(IOException.class);
+    }
+    assertThat(store.head("abandoned/file")).isEmpty();
+  }
+
+  @Test
+  void exactlyOneConditionalWriterSucceeds() throws Exception {
+    List<Boolean> results =
+        runConcurrently(
+            IntStream.range(0, 16)
+                .<Callable<Boolean>>mapToObj(
+                    index -> () -> store.putIfAbsent("race", new byte[] {(byte) index}))
+                .toList());
+    assertThat(results).containsOnlyOnce(true);
+    assertThat(store.get("race").orElseThrow()).containsExactly(results.indexOf(true));
+  }
+
+  @Test
+  void listsPastFirstPageOfEveryEndpoint() throws Exception {
+    List<String> keys = IntStream.range(0, 2_300).mapToObj("paging/%04d/part"::formatted).toList();
+    runConcurrently(
+        keys.stream()
+            .<Callable<Boolean>>map(key -> () -> store.putIfAbsent(key, new byte[0]))
+            .toList());
+    assertThat(store.list("paging/")).extracting(BlobInfo::key).isEqualTo(keys);
+    assertThat(store.listDirectories("paging/"))
+        .hasSameSizeAs(keys)
+        .startsWith("0000")
+        .endsWith("2299");
+    for (String endpoint : settings.endpoints()) {
+      try (BlobStore shard =
+          BlobStore.open(TestBlobService.createSettings(settings.prefix(), List.of(endpoint)))) {
+        assertThat(shard.list("paging/")).hasSizeGreaterThan(1_000);
+      }
+    }
+  }
+
+  @Test
+  void wrongSecretAndMissingBucketAreErrorsAndNotAbsentObjects() throws IOException {
+    BlobStoreSettings wrongSecret =
+        new BlobStoreSettings(
+            "bucket", "", "us-east-1", settings.endpoints(), "access", "wrong-secret", null);
+    for (BlobStoreSettings invalid : List.of(wrongSecret, settings.withBucketRoot("missing"))) {
+      try (BlobStore invalidStore = BlobStore.open(invalid)) {
+        assertThatThrownBy(() -> invalidStore.get("key"))
+            .isExactlyInstanceOf(IOException.class)
+            .hasMessageNotContaining(invalid.secretKey());
+        assertThatThrownBy(() -> invalidStore.list("")).isExactlyInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  private static List<Boolean> runConcurrently(List<Callable<Boolean>> tasks) throws Exception {
+    List<Boolean> results = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(16)) {
+      for (Future<Boolean> result : executor.invokeAll(tasks)) {
+        results.add(result.get());
+      }
+    }
+    return results;
+  }
+
+  private static byte[] readRange(String key, long offset, long length) throws IOException {
+    try (BlobDownload download = store.openRange(key, offset, length, TIMEOUT)) {
+      return download.readAllBytes();
+    }
+  }
+
+  private static byte[] createContent(int sizeBytes) {
+    byte[] content = new byte[sizeBytes];
+    new Random(sizeBytes).nextBytes(content);
+    return content;
+  }
+}

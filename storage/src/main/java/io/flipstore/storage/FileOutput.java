@@ -1,0 +1,69 @@
+package io.flipstore.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.util.zip.CRC32C;
+
+/** Appends to a channel through a buffer, tracking the size and CRC32C of the output. */
+final class FileOutput implements Closeable {
+  private static final int BUFFER_BYTES = 128 * 1024;
+
+  private final SeekableByteChannel channel;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private final CRC32C checksum = new CRC32C();
+  private long flushedBytes;
+
+  FileOutput(SeekableByteChannel channel) {
+    this.channel = channel;
+  }
+
+  void writeBytes(byte[] source, int offset, int length) throws IOException {
+    writeBuffer(ByteBuffer.wrap(source, offset, length));
+  }
+
+  /** Writes the remaining bytes of {@code source}, leaving its position unchanged. */
+  void writeBuffer(ByteBuffer source) throws IOException {
+    for (int offset = source.position(); offset < source.limit(); ) {
+      int length = Math.min(source.limit() - offset, buffer.remaining());
+      buffer.put(buffer.position(), source, offset, length).position(buffer.position() + length);
+      offset += length;
+      if (!buffer.hasRemaining()) {
+        flush();
+      }
+    }
+  }
+
+  /** Appends everything written so far to {@code destination}. No more writes may follow. */
+  void transferTo(FileOutput destination) throws IOException {
+    flush();
+    channel.position(0);
+    while (channel.read(buffer.clear()) >= 0) {
+      destination.writeBuffer(buffer.flip());
+    }
+  }
+
+  void flush() throws IOException {
+    checksum.update(buffer.flip());
+    buffer.rewind();
+    while (buffer.hasRemaining()) {
+      flushedBytes += channel.write(buffer);
+    }
+    buffer.clear();
+  }
+
+  long getSizeBytes() {
+    return flushedBytes + buffer.position();
+  }
+
+  /** Returns the CRC32C of the flushed bytes. */
+  int getChecksum() {
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

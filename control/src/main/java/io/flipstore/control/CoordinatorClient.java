@@ -1,0 +1,212 @@
+package io.flipstore.control;
+
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.AdminException.Code;
+import io.flipstore.control.admin.CoordinatorRole;
+import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.admin.IdempotencyKey;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.PurgeResult;
+import io.flipstore.control.admin.RestoreRequest;
+import io.flipstore.control.admin.RestoreResult;
+import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.protocol.Limits;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.service.Errors;
+import io.flipstore.service.Json;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking client for the coordinator API. Thread-safe, and holds nothing that needs closing.
+ *
+ * <p>Every call finds the leader and throws {@link AdminException} on failure. All but {@link
+ * #sendHeartbeat} retry through a failover. {@link SwapWaiter} adds the calls that poll.
+ */
+public final class CoordinatorClient {
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ServiceClient client;
+  private final List<CoordinatorAddress> coordinators;
+  private final LeaderConnection connection;
+  private final Duration retryTimeout;
+
+  private CoordinatorClient(Configuration configuration, Duration retryTimeout) {
+    client = new ServiceClient(configuration);
+    coordinators = configuration.getCoordinators();
+    connection = new LeaderConnection(client, coordinators);
+    this.retryTimeout = retryTimeout;
+  }
+
+  public static CoordinatorClient create(Configuration configuration) {
+    return create(configuration, FAILOVER_TIMEOUT);
+  }
+
+  /** Creates a client whose calls wait for a leader for {@code retryTimeout}, which may be zero. */
+  public static CoordinatorClient create(Configuration configuration, Duration retryTimeout) {
+    return new CoordinatorClient(configuration, retryTimeout);
+  }
+
+  /** Tries each coordinator once. The caller retries with a new heartbeat. */
+  public HeartbeatResponse sendHeartbeat(Heartbeat heartbeat) {
+    return parseResponse(
+        connection.sendRequest(CoordinatorApi.HEARTBEAT_PATH, heartbeat, Duration.ZERO),
+        HeartbeatResponse.class);
+  }
+
+  public ClusterStatus getStatus() {
+    return callLeader(CoordinatorApi.STATUS_PATH, null, ClusterStatus.class);
+  }
+
+  /** Returns the table with its version history. */
+  public TableStatus getTableStatus(String table) {
+    return callLeader(getTablePath(table), null, TableStatus.class);
+  }
+
+  public VersionStatus getVersionStatus(String table, long version) {
+    return callLeader(getTablePath(table) + "/versions/" + version, null, VersionStatus.class);
+  }
+
+  public ServerStatus getServerStatus(String serverId) {
+    return callLeader(getServerPath(serverId), null, ServerStatus.class);
+  }
+
+  /** Asks every coordinator for its role. Works without a leader. */
+  public List<CoordinatorStatus> getCoordinators() {
+    return coordinators.stream()
+        .gather(Gatherers.mapConcurrent(Math.max(1, coordinators.size()), this::probeCoordinator))
+        .toList();
+  }
+
+  /** Sends the request once. {@link SwapWaiter#publish} repeats it until it is decided. */
+  public PublishResult requestPublish(PublishRequest request) {
+    return callLeader(CoordinatorApi.PUBLISH_PATH, request, PublishResult.class);
+  }
+
+  /** Returns what {@link #requestPublish} would answer, or empty while the bucket is being read. */
+  public Optional<PublishResult> requestDryRun(PublishRequest request) {
+    return findResult(CoordinatorApi.DRY_RUN_PATH, request);
+  }
+
+  /** Sends the request once. {@link SwapWaiter#rollBack} repeats it until it is decided. */
+  public PublishResult requestRollback(RollbackRequest request) {
+    return callLeader(CoordinatorApi.ROLLBACK_PATH, request, PublishResult.class);
+  }
+
+  /** Returns the earlier publish or rollback that has {@code key}. */
+  public Optional<PublishResult> findPublish(IdempotencyKey key) {
+    return findResult(CoordinatorApi.FIND_PUBLISH_PATH, key);
+  }
+
+  public void setFrozen(String table, boolean isFrozen) {
+    sendCommand(getTablePath(table) + (isFrozen ? "/freeze" : "/unfreeze"));
+  }
+
+  /** Sets the policy fields in {@code changes}, by their JSON names, and returns the new policy. */
+  public TablePolicy updatePolicy(String table, Map<String, Object> changes) {
+    return callLeader(getTablePath(table) + "/policy", changes, TablePolicy.class);
+  }
+
+  public void dropTable(String table) {
+    sendCommand(getTablePath(table) + "/drop");
+  }
+
+  /** Bars rollback to the builds that are not served, and starts deleting them everywhere. */
+  public PurgeResult purgeTable(String table) {
+    return callLeader(getTablePath(table) + "/purge", Map.of(), PurgeResult.class);
+  }
+
+  /**
+   * Deletes the table's purged builds and its old unpublished builds from the bucket. Repeat the
+   * call until {@link PurgeResult#isBucketPurged()}.
+   */
+  public PurgeResult purgeBucket(String table) {
+    return callLeader(getTablePath(table) + "/purge-bucket", Map.of(), PurgeResult.class);
+  }
+
+  public void drainServer(String serverId) {
+    sendCommand(getServerPath(serverId) + "/drain");
+  }
+
+  public void undrainServer(String serverId) {
+    sendCommand(getServerPath(serverId) + "/undrain");
+  }
+
+  public void decommissionServer(String serverId) {
+    sendCommand(getServerPath(serverId) + "/decommission");
+  }
+
+  /** Rebuilds the cluster's state on the gated coordinator at {@code address}. */
+  public RestoreResult restoreCluster(String address, RestoreRequest request) {
+    String path = CoordinatorApi.addVersion(CoordinatorApi.RESTORE_PATH);
+    try {
+      return client.postJson(address, path, request, RestoreResult.class, RESTORE_TIMEOUT);
+    } catch (IOException e) {
+      throw new AdminException(
+          Code.UNAVAILABLE, "No answer from coordinator " + address + ": " + Errors.describe(e));
+    } catch (HttpException e) {
+      throw AdminException.fromHttpException(e);
+    }
+  }
+
+  private CoordinatorStatus probeCoordinator(CoordinatorAddress coordinator) {
+    String path = CoordinatorApi.addVersion(CoordinatorApi.COORDINATOR_PATH);
+    try {
+      return client.getJson(coordinator.address(), path, CoordinatorStatus.class, PROBE_TIMEOUT);
+    } catch (IOException | HttpException e) {
+      return new CoordinatorStatus(
+          coordinator.id(), coordinator.address(), CoordinatorRole.UNREACHABLE, Errors.describe(e));
+    }
+  }
+
+  private Optional<PublishResult> findResult(String path, Object request) {
+    return Optional.of(connection.sendRequest(path, request, retryTimeout))
+        .filter(response -> response.length > 0)
+        .map(response -> parseResponse(response, PublishResult.class));
+  }
+
+  private void sendCommand(String path) {
+    connection.sendRequest(path, Map.of(), retryTimeout);
+  }
+
+  private <T> T callLeader(String path, @Nullable Object request, Class<T> responseType) {
+    return parseResponse(connection.sendRequest(path, request, retryTimeout), responseType);
+  }
+
+  private static <T> T parseResponse(byte[] response, Class<T> type) {
+    try {
+      return Json.parse(response, type);
+    } catch (IOException e) {
+      throw new AdminException(
+          Code.INTERNAL_ERROR,
+          "The coordinator sent an invalid " + type.getSimpleName() + ": " + Errors.describe(e));
+    }
+  }
+
+  private static String getTablePath(String table) {
+    return CoordinatorApi.TABLES_PATH + Limits.checkTableName(table);
+  }
+
+  private static String getServerPath(String serverId) {
+    return CoordinatorApi.SERVERS_PATH + NodeContext.checkName("server id", serverId);
+  }
+}

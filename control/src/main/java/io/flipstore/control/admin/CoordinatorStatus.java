@@ -1,0 +1,11 @@
+package io.flipstore.control.admin;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator process.
+ *
+ * @param reason why it is gated or unreachable
+ */
+public record CoordinatorStatus(
+    String id, String address, CoordinatorRole role, @Nullable String reason) {}

@@ -1,0 +1,11 @@
+package io.flipstore.control.admin;
+
+import java.util.List;
+
+/**
+ * What a restore recovered.
+ *
+ * @param witnessCount the number of servers that reported their routing
+ */
+public record RestoreResult(
+    String coordinatorId, int witnessCount, int serverCount, List<String> tables) {}

@@ -7,4 +7,8 @@ public final class UsageException extends RuntimeException {
   public UsageException(String message) {
     super(message);
   }
+
+  public UsageException(IllegalArgumentException cause) {
+    super(cause.getMessage(), cause);
+  }
 }

@@ -82,12 +82,12 @@ public final class Configuration {
   public <T extends Record> T getSection(String name, T defaults) {
     return findNode(name)
         .map(node -> merge(Json.MAPPER.valueToTree(defaults), node))
-        .map(node -> (T) SettingBinder.bind(node, defaults.getClass(), name, describeSource()))
+        .map(node -> (T) bindNode(node, defaults.getClass(), name))
         .orElse(defaults);
   }
 
   public <T> Optional<T> findValue(String name, Class<T> type) {
-    return findNode(name).map(node -> SettingBinder.bind(node, type, name, describeSource()));
+    return findNode(name).map(node -> bindNode(node, type, name));
   }
 
   public <T> T getValue(String name, Class<T> type) {
@@ -96,8 +96,7 @@ public final class Configuration {
 
   /** Returns a path setting, resolved against the directory of the configuration file. */
   public Optional<Path> findPath(String name) {
-    return findValue(name, String.class)
-        .map(path -> file == null ? Path.of(path).toAbsolutePath() : file.resolveSibling(path));
+    return findValue(name, Path.class);
   }
 
   public Path getPath(String name) {
@@ -150,6 +149,11 @@ public final class Configuration {
     } catch (IOException e) {
       throw new ConfigurationException("Cannot read token_file: " + Errors.describe(e), e);
     }
+  }
+
+  private <T> T bindNode(JsonNode node, Class<T> type, String name) {
+    Path baseDirectory = file == null ? Path.of("").toAbsolutePath() : file.resolveSibling("");
+    return SettingBinder.bind(node, type, name, describeSource(), baseDirectory);
   }
 
   private Optional<JsonNode> findNode(String name) {

@@ -20,6 +20,7 @@ import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,6 +65,7 @@ public final class Json {
     addTextType(module, Duration.class, Durations::parse, Durations::format);
     addTextType(module, Instant.class, Instant::parse, Instant::toString);
     addTextType(module, ByteSize.class, ByteSize::parse, ByteSize::toString);
+    addTextType(module, Path.class, Path::of, Path::toString);
     return JsonMapper.builder()
         .addModule(module)
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -10,6 +10,9 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /** Converts a configuration subtree to a typed value. Unknown settings are errors. */
@@ -19,9 +22,9 @@ final class SettingBinder {
   private SettingBinder() {}
 
   /** Binds {@code node}. {@code name} and {@code source} locate the setting in error messages. */
-  static <T> T bind(JsonNode node, Class<T> type, String name, String source) {
+  static <T> T bind(JsonNode node, Class<T> type, String name, String source, Path baseDirectory) {
     try {
-      return READER.forType(type).readValue(node);
+      return READER.forType(type).withAttribute(Path.class, baseDirectory).readValue(node);
     } catch (JsonMappingException e) {
       StringBuilder path = new StringBuilder(name);
       for (JsonMappingException.Reference reference : e.getPath()) {
@@ -48,6 +51,7 @@ final class SettingBinder {
   private static ObjectReader createReader() {
     SimpleModule module = new SimpleModule();
     Json.addTextType(module, Duration.class, Durations::parseNonNegative, Durations::format);
+    module.addDeserializer(Path.class, new RelativePathDeserializer());
     return Json.MAPPER
         .copy()
         .registerModule(module)
@@ -56,6 +60,14 @@ final class SettingBinder {
         .with(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
         .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .withHandler(new ByteSizeHandler());
+  }
+
+  private static final class RelativePathDeserializer extends JsonDeserializer<Path> {
+    @Override
+    public Path deserialize(JsonParser input, DeserializationContext context) throws IOException {
+      Path baseDirectory = (Path) context.getAttribute(Path.class);
+      return baseDirectory.resolve(context.readValue(input, String.class));
+    }
   }
 
   /** Lets an integer setting be written as a size, such as {@code 100MB}. */

@@ -1,0 +1,86 @@
+package io.flipstore.local;
+
+import java.util.List;
+import io.flipstore.local.init.ConfigProfile;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.Durations;
+import io.flipstore.service.Errors;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+
+/** Polls the health endpoints of starting nodes, and fails as soon as one of them exits. */
+final class HealthWaiter {
+  static final String LIVE = "live";
+  static final String READY = "ready";
+
+  private static final Duration NODE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final ClusterDirectory directory;
+  private final NodeProcesses nodeProcesses;
+  private final ServiceClient client;
+
+  HealthWaiter(ClusterDirectory directory, NodeProcesses nodeProcesses) {
+    this.directory = directory;
+    this.nodeProcesses = nodeProcesses;
+    client = new ServiceClient(Configuration.load(directory.getFiles().getConfigFile(ConfigProfile.ADMIN)));
+  }
+
+  /** Waits until every node is in {@code state}: {@link #LIVE} or {@link #READY}. */
+  void waitForNodes(Map<LocalNode, ProcessHandle> processes, String state)
+      throws IOException, InterruptedException {
+    for (LocalNode node : processes.keySet()) {
+      long startNanos = System.nanoTime();
+      while (!isInState(node, state)) {
+        checkRunning(processes);
+        if (System.nanoTime() - startNanos > NODE_TIMEOUT.toNanos()) {
+          throw new IOException(
+              "%s is not %s after %s. See %s"
+                  .formatted(node.id(), state, Durations.format(NODE_TIMEOUT), directory.getLogFile(node)));
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** Returns whether the nodes that the readiness of {@code node} depends on are up. */
+  boolean canBecomeReady(LocalNode node, Topology topology) {
+    if (node.role() == NodeRole.BLOB_SERVICE) {
+      return true;
+    }
+    if (node.role() == NodeRole.GATEWAY) {
+      return topology.getNodes(NodeRole.SERVER).stream().anyMatch(other -> isInState(other, READY));
+    }
+    List<LocalNode> coordinators = topology.getNodes(NodeRole.COORDINATOR);
+    return coordinators.stream().anyMatch(other -> isInState(other, READY))
+        || coordinators.stream().allMatch(other -> isInState(other, LIVE));
+  }
+
+  private boolean isInState(LocalNode node, String state) {
+    try {
+      client.sendRequest("GET", node.getHttpAddress(), "/health/" + state, null, REQUEST_TIMEOUT);
+      return true;
+    } catch (IOException | HttpException e) {
+      return false;
+    }
+  }
+
+  private void checkRunning(Map<LocalNode, ProcessHandle> processes) throws IOException {
+    for (Map.Entry<LocalNode, ProcessHandle> entry : processes.entrySet()) {
+      LocalNode node = entry.getKey();
+      if (!nodeProcesses.isRunning(node, entry.getValue())) {
+        Path logFile = directory.getLogFile(node);
+        String log = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8).strip();
+        throw new IOException(
+            "%s exited during start-up: %s (see %s)".formatted(node.id(), log.substring(log.lastIndexOf('\n') + 1), logFile));
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.flipstore.local;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process of a local cluster.
+ *
+ * @param zone null for the blob service
+ * @param port the first of the node's consecutive ports
+ */
+public record LocalNode(String id, NodeRole role, @Nullable String zone, int port) {
+  static final String HOST = "127.0.0.1";
+
+  /** Returns {@code host:port} of the main service: lookups, S3 or HTTP. */
+  public String getAddress() {
+    return HOST + ":" + port;
+  }
+
+  /** Returns {@code host:port} of the HTTP server that has the metrics and health endpoints. */
+  public String getHttpAddress() {
+    return switch (role) {
+      case COORDINATOR, GATEWAY -> getAddress();
+      case BLOB_SERVICE, SERVER -> HOST + ":" + (port + 1);
+    };
+  }
+
+  /** Returns {@code host:port} of a gateway's Redis protocol. */
+  public String getRespAddress() {
+    return HOST + ":" + (port + 1);
+  }
+
+  /** Returns the port after the node's last one. */
+  int getEndPort() {
+    return port + role.getPortCount();
+  }
+}

@@ -9,11 +9,96 @@
   </parent>
   <artifactId>flipstore-distribution</artifactId>
   <description>Installation directory and tarball</description>
+  <packaging>pom</packaging>
+  <properties>
+    <skipTarball>false</skipTarball>
+  </properties>
   <dependencies>
+    <!-- Listed first and directly, so that the assembly attributes shared libraries to the client. -->
+    <dependency>
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
       <artifactId>flipstore-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only orders the build: the blob service has its own class path. -->
+    <dependency>
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-blob-service</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <!-- Unlinks the old jars. Overwriting them in place would crash running processes. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <configuration>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <descriptors>
+            <descriptor>src/main/assembly/installation.xml</descriptor>
+          </descriptors>
+          <tarLongFileMode>posix</tarLongFileMode>
+        </configuration>
+        <executions>
+          <execution>
+            <id>directory</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>flipstore</finalName>
+              <formats>
+                <format>dir</format>
+              </formats>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tarball</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/main/assembly/tarball.xml</descriptor>
+              </descriptors>
+              <finalName>flipstore-${project.version}</finalName>
+              <skipAssembly>${skipTarball}</skipAssembly>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

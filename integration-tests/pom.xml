@@ -9,11 +9,49 @@
   </parent>
   <artifactId>flipstore-integration-tests</artifactId>
   <description>Tests on real processes</description>
+  <properties>
+    <!-- Each test class runs a cluster: one class at a time for every five cores. -->
+    <forkCount>0.2C</forkCount>
+    <maven.install.skip>true</maven.install.skip>
+    <maven.deploy.skip>true</maven.deploy.skip>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
       <artifactId>flipstore-distribution</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+      <type>pom</type>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <phase>none</phase>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <reuseForks>false</reuseForks>
+          <systemPropertyVariables>
+            <flipstore.home>${project.basedir}/../distribution/target/flipstore</flipstore.home>
+            <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <!-- The tests run the installation, which exists only after the package phase. -->
+            <id>default-test</id>
+            <phase>integration-test</phase>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

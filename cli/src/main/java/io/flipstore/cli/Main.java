@@ -48,6 +48,7 @@ public final class Main {
         .description("Key lookups on tables that are rebuilt in full and swapped under load.");
     CommandLine commandLine = new CommandLine(root);
     selectCommands(getCommandName(arguments)).forEach(commandLine::addSubcommand);
+    commandLine.addSubcommand("blob-service", createBlobServiceHelpEntry());
     addHelpOptions(commandLine);
     ErrorHandler errorHandler = new ErrorHandler();
     return commandLine
@@ -85,6 +86,13 @@ public final class Main {
       }
     }
     return commands;
+  }
+
+  /** The launcher runs the blob service from its own class path, so it is only listed here. */
+  private static CommandSpec createBlobServiceHelpEntry() {
+    CommandSpec entry = CommandSpec.create();
+    entry.usageMessage().description("Run an S3 server, for clusters without object storage.");
+    return entry;
   }
 
   private static void addHelpOptions(CommandLine command) {

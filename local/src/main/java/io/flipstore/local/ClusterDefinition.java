@@ -23,7 +23,13 @@ record ClusterDefinition(
 
   static ClusterDefinition createEmpty() {
     return new ClusterDefinition(
-        FORMAT_VERSION, UUID.randomUUID().toString(), TokenSet.generateToken(), false, 2, List.of(), Topology.EMPTY);
+        FORMAT_VERSION,
+        UUID.randomUUID().toString(),
+        TokenSet.generateToken(),
+        false,
+        2,
+        List.of(),
+        Topology.EMPTY);
   }
 
   ClusterDefinition withOptions(LocalClusterOptions options) {
@@ -32,10 +38,12 @@ record ClusterDefinition(
       newTopology = newTopology.withBasePort(options.basePort);
     }
     int serversPerZone = newTopology.getMinServersPerZone();
-    int groupCount = requireNonNullElse(options.groupsPerZone, Math.min(groupsPerZone, serversPerZone));
+    int groupCount =
+        requireNonNullElse(options.groupsPerZone, Math.min(groupsPerZone, serversPerZone));
     if (groupCount > serversPerZone) {
       throw new IllegalArgumentException(
-          "%d groups per zone need at least as many servers per zone, found %d".formatted(groupCount, serversPerZone));
+          "%d groups per zone need at least as many servers per zone, found %d"
+              .formatted(groupCount, serversPerZone));
     }
     LinkedHashSet<String> allOverrides = new LinkedHashSet<>(overrides);
     options.overrides.forEach(allOverrides::addLast);
@@ -51,7 +59,13 @@ record ClusterDefinition(
 
   ClusterDefinition withTopology(Topology newTopology) {
     return new ClusterDefinition(
-        formatVersion, clusterId, blobSecretKey, isTlsEnabled, groupsPerZone, overrides, newTopology);
+        formatVersion,
+        clusterId,
+        blobSecretKey,
+        isTlsEnabled,
+        groupsPerZone,
+        overrides,
+        newTopology);
   }
 
   /** Returns the settings that all configuration files of the cluster are derived from. */
@@ -61,11 +75,13 @@ record ClusterDefinition(
             .map(node -> new CoordinatorAddress(node.id(), node.getAddress()))
             .toList();
     Configuration configuration =
-        ClusterFiles.createClusterConfiguration(clusterId, topology.getBootstrap(), coordinators, groupsPerZone);
+        ClusterFiles.createClusterConfiguration(
+            clusterId, topology.getBootstrap(), coordinators, groupsPerZone);
     for (LocalNode node : topology.getNodes(NodeRole.BLOB_SERVICE)) {
       configuration =
           configuration.withOverrides(
-              ClusterFiles.createBlobServiceOverrides(node.getAddress(), blobSecretKey, isTlsEnabled));
+              ClusterFiles.createBlobServiceOverrides(
+                  node.getAddress(), blobSecretKey, isTlsEnabled));
     }
     return configuration.withOverrides(overrides);
   }

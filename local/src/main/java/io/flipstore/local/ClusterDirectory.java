@@ -1,6 +1,5 @@
 package io.flipstore.local;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.flipstore.local.init.ClusterFiles;
 import io.flipstore.local.init.ConfigProfile;
 import io.flipstore.service.AtomicFiles;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The files of a local cluster. */
 record ClusterDirectory(Path path) {
@@ -38,7 +36,8 @@ record ClusterDirectory(Path path) {
   /** Excludes other processes from starting or stopping nodes until the result is closed. */
   FileChannel acquireLock() throws IOException {
     FileChannel channel =
-        FileChannel.open(path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(
+            path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       channel.lock();
     } catch (IOException | RuntimeException e) {
@@ -62,10 +61,10 @@ record ClusterDirectory(Path path) {
     return Optional.of(definition);
   }
 
-  
   void writeDefinition(ClusterDefinition definition) throws IOException {
     Path file = path.resolve(DEFINITION_FILE);
-    if (!Files.exists(file)) { getFiles().checkNoFileExists(DESCRIPTION_FILE, DATA_DIRECTORY);
+    if (!Files.exists(file)) {
+      getFiles().checkNoFileExists(DESCRIPTION_FILE, DATA_DIRECTORY);
     }
     writeJson(file, definition);
   }
@@ -118,7 +117,9 @@ record ClusterDirectory(Path path) {
     writeJson(
         path.resolve(DESCRIPTION_FILE),
         new ClusterDescription(
-            String.join(",", topology.getBootstrap()), getFiles().getConfigFile(ConfigProfile.CLIENT), nodes));
+            String.join(",", topology.getBootstrap()),
+            getFiles().getConfigFile(ConfigProfile.CLIENT),
+            nodes));
   }
 
   private static <T> T readJson(Path file, Class<T> type) throws IOException {
@@ -131,6 +132,7 @@ record ClusterDirectory(Path path) {
   }
 
   private static void writeJson(Path file, Object value) throws IOException {
-    AtomicFiles.writeString(file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    AtomicFiles.writeString(
+        file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
   }
 }

@@ -1,10 +1,8 @@
 package io.flipstore.local;
 
-import java.util.List;
 import io.flipstore.local.init.ConfigProfile;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.Durations;
-import io.flipstore.service.Errors;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
@@ -12,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** Polls the health endpoints of starting nodes, and fails as soon as one of them exits. */
@@ -30,7 +29,9 @@ final class HealthWaiter {
   HealthWaiter(ClusterDirectory directory, NodeProcesses nodeProcesses) {
     this.directory = directory;
     this.nodeProcesses = nodeProcesses;
-    client = new ServiceClient(Configuration.load(directory.getFiles().getConfigFile(ConfigProfile.ADMIN)));
+    client =
+        new ServiceClient(
+            Configuration.load(directory.getFiles().getConfigFile(ConfigProfile.ADMIN)));
   }
 
   /** Waits until every node is in {@code state}: {@link #LIVE} or {@link #READY}. */
@@ -43,7 +44,11 @@ final class HealthWaiter {
         if (System.nanoTime() - startNanos > NODE_TIMEOUT.toNanos()) {
           throw new IOException(
               "%s is not %s after %s. See %s"
-                  .formatted(node.id(), state, Durations.format(NODE_TIMEOUT), directory.getLogFile(node)));
+                  .formatted(
+                      node.id(),
+                      state,
+                      Durations.format(NODE_TIMEOUT),
+                      directory.getLogFile(node)));
         }
         Thread.sleep(POLL_INTERVAL);
       }
@@ -79,7 +84,8 @@ final class HealthWaiter {
         Path logFile = directory.getLogFile(node);
         String log = new String(Files.readAllBytes(logFile), StandardCharsets.UTF_8).strip();
         throw new IOException(
-            "%s exited during start-up: %s (see %s)".formatted(node.id(), log.substring(log.lastIndexOf('\n') + 1), logFile));
+            "%s exited during start-up: %s (see %s)"
+                .formatted(node.id(), log.substring(log.lastIndexOf('\n') + 1), logFile));
       }
     }
   }

@@ -16,7 +16,9 @@ public record Installation(Path home) {
     String home = System.getProperty(HOME_PROPERTY);
     if (home == null) {
       throw new IllegalStateException(
-          "System property " + HOME_PROPERTY + " is not set. Run this command through bin/flipstore");
+          "System property "
+              + HOME_PROPERTY
+              + " is not set. Run this command through bin/flipstore");
     }
     return new Installation(Path.of(home).toAbsolutePath().normalize());
   }

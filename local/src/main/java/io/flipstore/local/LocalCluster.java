@@ -28,7 +28,8 @@ public final class LocalCluster implements AutoCloseable {
   // Draining has no purpose when every node stops, and all nodes survive SIGKILL.
   private static final Duration CLUSTER_GRACE_PERIOD = Duration.ofSeconds(2);
   private static final int SPARE_PORT_COUNT = 40;
-  private static final int START_BATCH_SIZE = Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
+  private static final int START_BATCH_SIZE =
+      Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
 
   private final LocalClusterOptions options;
   private final ClusterDirectory directory;
@@ -44,8 +45,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Creates a cluster or reuses the one in the directory, starts the nodes that are not running, and
-   * returns when all are ready. On failure it stops the nodes that it started.
+   * Creates a cluster or reuses the one in the directory, starts the nodes that are not running,
+   * and returns when all are ready. On failure it stops the nodes that it started.
    */
   public static LocalCluster start(LocalClusterOptions options)
       throws IOException, InterruptedException {
@@ -70,7 +71,8 @@ public final class LocalCluster implements AutoCloseable {
   /** Opens an existing cluster without starting it. Nodes started later outlive this process. */
   public static LocalCluster open(Path directory) throws IOException {
     if (new ClusterDirectory(directory).readDefinition().isEmpty()) {
-      throw new IOException("No local cluster in " + directory + ". Check --dir, or run 'flipstore local start'");
+      throw new IOException(
+          "No local cluster in " + directory + ". Check --dir, or run 'flipstore local start'");
     }
     return new LocalCluster(new LocalClusterOptions(directory).detached(true));
   }
@@ -136,10 +138,15 @@ public final class LocalCluster implements AutoCloseable {
     members.sort(Comparator.comparing(LocalNode::role));
 
     Map<LocalNode, ProcessHandle> started = new HashMap<>();
-    for (List<LocalNode> batch : members.stream().gather(Gatherers.windowFixed(START_BATCH_SIZE)).toList()) {
+    for (List<LocalNode> batch :
+        members.stream().gather(Gatherers.windowFixed(START_BATCH_SIZE)).toList()) {
       options.progressListener.accept(
-          "Starting %d nodes%s".formatted(topology.nodes().size(), started.isEmpty() ? "" : ": " + started.size() + " started"));
-      Map<LocalNode, ProcessHandle> batchProcesses = processes.startNodes(topology, batch, List.of());
+          "Starting %d nodes%s"
+              .formatted(
+                  topology.nodes().size(),
+                  started.isEmpty() ? "" : ": " + started.size() + " started"));
+      Map<LocalNode, ProcessHandle> batchProcesses =
+          processes.startNodes(topology, batch, List.of());
       waiter.waitForNodes(batchProcesses, HealthWaiter.LIVE);
       started.putAll(batchProcesses);
     }
@@ -148,8 +155,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Starts the node unless it is running, and does not wait. The {@code name=value} overrides apply to
-   * this run only.
+   * Starts the node unless it is running, and does not wait. The {@code name=value} overrides apply
+   * to this run only.
    */
   public void launchNode(String id, String... overrides) throws IOException, InterruptedException {
     processes.startNodes(definition.topology(), List.of(getNode(id)), List.of(overrides));
@@ -196,7 +203,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Adds a server with an empty data directory to {@code zone}, and waits until it is ready. */
   public synchronized LocalNode addServer(String zone) throws IOException, InterruptedException {
-    definition = definition.withTopology(definition.topology().withServer(NodeContext.checkName("zone", zone)));
+    definition =
+        definition.withTopology(
+            definition.topology().withServer(NodeContext.checkName("zone", zone)));
     directory.writeDefinition(definition);
     LocalNode server = getNodes().getLast();
     restartNode(server.id());
@@ -233,14 +242,17 @@ public final class LocalCluster implements AutoCloseable {
       if (!processes.findProcesses(getNodes()).isEmpty()) {
         if (!requested.equals(definition)) {
           throw new IOException(
-              "The cluster in " + directory.path() + " is running with other options. Run 'flipstore local stop' first");
+              "The cluster in "
+                  + directory.path()
+                  + " is running with other options. Run 'flipstore local stop' first");
         }
         return;
       }
       options.settingsValidator.accept(configuration);
       if (Objects.equals(options.basePort, LocalClusterOptions.ANY_FREE_PORT)) {
         Topology topology = requested.topology();
-        PortReservation reservation = PortReservation.reservePorts(topology.getPortCount() + SPARE_PORT_COUNT);
+        PortReservation reservation =
+            PortReservation.reservePorts(topology.getPortCount() + SPARE_PORT_COUNT);
         portReservation = reservation;
         requested = requested.withTopology(topology.withBasePort(reservation.getFirstPort()));
       }
@@ -254,7 +266,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private ProcessHandle getProcess(String id) throws IOException {
-    return findProcess(id).orElseThrow(() -> new IOException(id + " is not running. See " + getLogFile(id)));
+    return findProcess(id)
+        .orElseThrow(() -> new IOException(id + " is not running. See " + getLogFile(id)));
   }
 
   private void signalNode(String id, String signal) throws IOException, InterruptedException {

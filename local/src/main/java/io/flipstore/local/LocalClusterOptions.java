@@ -60,7 +60,8 @@ public final class LocalClusterOptions {
   /** 1 or 3. Default: 3. */
   public LocalClusterOptions coordinatorCount(int count) {
     if (count != 1 && count != 3) {
-      throw new IllegalArgumentException("Invalid number of coordinators " + count + ": expected 1 or 3");
+      throw new IllegalArgumentException(
+          "Invalid number of coordinators " + count + ": expected 1 or 3");
     }
     coordinatorCount = count;
     return this;

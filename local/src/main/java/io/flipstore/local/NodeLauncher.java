@@ -16,7 +16,8 @@ record NodeLauncher(ClusterDirectory directory, LocalClusterOptions options, Nod
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   Process launchNode(LocalNode node, List<String> overrides) throws IOException {
-    ProcessBuilder builder = Installation.getCurrent().createProcessBuilder(createArguments(node, overrides));
+    ProcessBuilder builder =
+        Installation.getCurrent().createProcessBuilder(createArguments(node, overrides));
     builder.environment().put(JAVA_OPTIONS_VARIABLE, String.join(" ", createJavaOptions(node)));
     if (sizing.isOversubscribed()) {
       builder.environment().put("MALLOC_ARENA_MAX", "1");
@@ -38,7 +39,10 @@ record NodeLauncher(ClusterDirectory directory, LocalClusterOptions options, Nod
   private List<String> createArguments(LocalNode node, List<String> overrides) {
     NodeRole role = node.role();
     ConfigProfile profile = role == NodeRole.GATEWAY ? ConfigProfile.GATEWAY : ConfigProfile.NODE;
-    List<String> arguments = new ArrayList<>(List.of(role.toString(), "--id", node.id()));
+    List<String> arguments = new ArrayList<>(List.of(role.toString()));
+    if (role != NodeRole.BLOB_SERVICE) {
+      arguments.addAll(List.of("--id", node.id()));
+    }
     arguments.addAll(List.of("--data-dir", directory.getDataDirectory(node).toString()));
     arguments.addAll(List.of("--config", directory.getFiles().getConfigFile(profile).toString()));
     if (role != NodeRole.COORDINATOR) {

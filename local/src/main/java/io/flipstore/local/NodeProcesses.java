@@ -78,7 +78,9 @@ final class NodeProcesses {
       throws IOException, InterruptedException {
     Map<LocalNode, ProcessHandle> processes = findProcesses(nodes);
     BooleanSupplier haveExited =
-        () -> processes.entrySet().stream().noneMatch(entry -> isRunning(entry.getKey(), entry.getValue()));
+        () ->
+            processes.entrySet().stream()
+                .noneMatch(entry -> isRunning(entry.getKey(), entry.getValue()));
     if (gracePeriod.isPositive() && !processes.isEmpty()) {
       processes.values().forEach(ProcessHandle::destroy);
       sendSignal("CONT", List.copyOf(processes.values()));
@@ -86,7 +88,8 @@ final class NodeProcesses {
     }
     processes.values().forEach(ProcessHandle::destroyForcibly);
     if (!waitUntil(haveExited, KILL_TIMEOUT)) {
-      throw new IOException("Not all of the processes " + processes.values() + " exited after SIGKILL");
+      throw new IOException(
+          "Not all of the processes " + processes.values() + " exited after SIGKILL");
     }
     waitForPortRelease(List.copyOf(processes.keySet()));
     forgetExitedProcesses(topology, nodes);
@@ -111,7 +114,9 @@ final class NodeProcesses {
     try (var _ = directory.acquireLock()) {
       Map<LocalNode, ProcessHandle> processes = findProcesses(nodes);
       Map<String, Long> pids = directory.readPids();
-      nodes.stream().filter(node -> !processes.containsKey(node)).forEach(node -> pids.remove(node.id()));
+      nodes.stream()
+          .filter(node -> !processes.containsKey(node))
+          .forEach(node -> pids.remove(node.id()));
       directory.writeDescription(topology, pids);
     }
   }
@@ -119,7 +124,9 @@ final class NodeProcesses {
   /** The kernel closes the sockets of an io_uring asynchronously, after the process has exited. */
   private static void waitForPortRelease(List<LocalNode> nodes) throws InterruptedException {
     waitUntil(
-        () -> nodes.stream().allMatch(node -> Ports.findBusyPort(node.port(), node.getEndPort()).isEmpty()),
+        () ->
+            nodes.stream()
+                .allMatch(node -> Ports.findBusyPort(node.port(), node.getEndPort()).isEmpty()),
         PORT_RELEASE_TIMEOUT);
   }
 

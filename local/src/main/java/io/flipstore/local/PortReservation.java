@@ -3,15 +3,14 @@ package io.flipstore.local;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A range of free loopback TCP ports that no other reservation on this machine gets.
  *
- * <p>The lock on each block of ports is the UDP port with the block's first number. It leaves the TCP
- * ports free for nodes to bind, and the kernel releases it if this process dies.
+ * <p>The lock on each block of ports is the UDP port with the block's first number. It leaves the
+ * TCP ports free for nodes to bind, and the kernel releases it if this process dies.
  */
 public final class PortReservation implements AutoCloseable {
   // Below Linux's ephemeral range, so that no outgoing connection takes a port of a stopped node.
@@ -29,7 +28,8 @@ public final class PortReservation implements AutoCloseable {
   public static PortReservation reservePorts(int portCount) throws IOException {
     for (int port = FIRST_PORT; port + portCount <= END_PORT; port += BLOCK_SIZE) {
       PortReservation reservation = new PortReservation(port);
-      if (reservation.tryLockBlocks(portCount) && Ports.findBusyPort(port, port + portCount).isEmpty()) {
+      if (reservation.tryLockBlocks(portCount)
+          && Ports.findBusyPort(port, port + portCount).isEmpty()) {
         return reservation;
       }
       reservation.close();
@@ -50,7 +50,7 @@ public final class PortReservation implements AutoCloseable {
   private boolean tryLockBlocks(int portCount) throws IOException {
     try {
       for (int port = firstPort; port < firstPort + portCount; port += BLOCK_SIZE) {
-        locks.add(new DatagramSocket(new InetSocketAddress(LocalNode.HOST, port)));
+        locks.add(new DatagramSocket(Ports.createAddress(port)));
       }
       return true;
     } catch (BindException e) {

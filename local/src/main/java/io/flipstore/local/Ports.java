@@ -1,6 +1,7 @@
 package io.flipstore.local;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.OptionalInt;
@@ -11,6 +12,10 @@ final class Ports {
   static final int MAX_PORT = 65535;
 
   private Ports() {}
+
+  static InetSocketAddress createAddress(int port) {
+    return new InetSocketAddress(InetAddress.ofLiteral(LocalNode.HOST), port);
+  }
 
   static void checkPortsFree(LocalNode node) throws IOException {
     OptionalInt port = findBusyPort(node.port(), node.getEndPort());
@@ -27,7 +32,7 @@ final class Ports {
 
   private static boolean isBusy(int port) {
     try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(new InetSocketAddress(LocalNode.HOST, port));
+      socket.bind(createAddress(port));
       return false;
     } catch (IOException e) {
       return true;

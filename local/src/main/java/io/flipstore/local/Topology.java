@@ -18,18 +18,23 @@ record Topology(int basePort, List<LocalNode> nodes) {
   private static final int FIRST_NODE_PORT_OFFSET = 10;
   private static final int MAX_BOOTSTRAP_SERVERS_PER_ZONE = 4;
 
-  /** Returns the result of applying the node counts of {@code options}. Servers are never removed. */
+  /**
+   * Returns the result of applying the node counts of {@code options}. Servers are never removed.
+   */
   Topology withOptions(LocalClusterOptions options) {
     boolean isNew = nodes.isEmpty();
     int zoneCount = selectFixedCount("zones", options.zoneCount, getZones().size());
     int coordinatorCount =
-        selectFixedCount("coordinators", options.coordinatorCount, getNodes(NodeRole.COORDINATOR).size());
-    int serversPerZone = requireNonNullElse(options.serversPerZone, isNew ? 4 : getMinServersPerZone());
+        selectFixedCount(
+            "coordinators", options.coordinatorCount, getNodes(NodeRole.COORDINATOR).size());
+    int serversPerZone =
+        requireNonNullElse(options.serversPerZone, isNew ? 4 : getMinServersPerZone());
     if (serversPerZone < getMinServersPerZone()) {
       throw createMismatchError("servers per zone", getMinServersPerZone(), serversPerZone);
     }
 
-    List<String> zones = IntStream.range(0, zoneCount).mapToObj(index -> Character.toString('a' + index)).toList();
+    List<String> zones =
+        IntStream.range(0, zoneCount).mapToObj(index -> Character.toString('a' + index)).toList();
     Topology result = this;
     for (String zone : zones) {
       while (result.getServers(zone).size() < serversPerZone) {
@@ -37,11 +42,17 @@ record Topology(int basePort, List<LocalNode> nodes) {
       }
     }
     for (int index = 0; index < coordinatorCount; index++) {
-      result = result.withNode("coordinator-" + index, NodeRole.COORDINATOR, zones.get(index % zoneCount));
+      result =
+          result.withNode(
+              "coordinator-" + index, NodeRole.COORDINATOR, zones.get(index % zoneCount));
     }
-    boolean hasGateways = requireNonNullElse(options.hasGateways, isNew || hasRole(NodeRole.GATEWAY));
+    boolean hasGateways =
+        requireNonNullElse(options.hasGateways, isNew || hasRole(NodeRole.GATEWAY));
     for (String zone : zones) {
-      result = hasGateways ? result.withNode("gateway-" + zone, NodeRole.GATEWAY, zone) : result.withoutRole(NodeRole.GATEWAY);
+      result =
+          hasGateways
+              ? result.withNode("gateway-" + zone, NodeRole.GATEWAY, zone)
+              : result.withoutRole(NodeRole.GATEWAY);
     }
     return requireNonNullElse(options.hasBlobService, isNew || hasRole(NodeRole.BLOB_SERVICE))
         ? result.withNode("blob-service", NodeRole.BLOB_SERVICE, null)
@@ -61,20 +72,27 @@ record Topology(int basePort, List<LocalNode> nodes) {
     return new Topology(
         port,
         nodes.stream()
-            .map(node -> new LocalNode(node.id(), node.role(), node.zone(), node.port() - basePort + port))
+            .map(node ->
+                new LocalNode(node.id(), node.role(), node.zone(), node.port() - basePort + port))
             .toList());
   }
 
   int getPortCount() {
-    return nodes.stream().mapToInt(node -> node.getEndPort() - basePort).reduce(FIRST_NODE_PORT_OFFSET, Math::max);
+    return nodes.stream()
+        .mapToInt(node -> node.getEndPort() - basePort)
+        .reduce(FIRST_NODE_PORT_OFFSET, Math::max);
   }
 
   LocalNode getNode(String id) {
     return nodes.stream()
         .filter(node -> node.id().equals(id))
         .findAny()
-        .orElseThrow(() -> new IllegalArgumentException(
-            "Unknown node '" + id + "': expected an id from cluster.json, such as " + nodes.getFirst().id()));
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "Unknown node '"
+                    + id
+                    + "': expected an id from cluster.json, such as "
+                    + nodes.getFirst().id()));
   }
 
   List<LocalNode> getNodes(NodeRole role) {
@@ -82,7 +100,10 @@ record Topology(int basePort, List<LocalNode> nodes) {
   }
 
   List<String> getZones() {
-    return getNodes(NodeRole.SERVER).stream().map(node -> Objects.requireNonNull(node.zone())).distinct().toList();
+    return getNodes(NodeRole.SERVER).stream()
+        .map(node -> Objects.requireNonNull(node.zone()))
+        .distinct()
+        .toList();
   }
 
   int getMinServersPerZone() {
@@ -109,7 +130,9 @@ record Topology(int basePort, List<LocalNode> nodes) {
       return this;
     }
     List<LocalNode> result = new ArrayList<>(nodes);
-    result.add(new LocalNode(id, role, zone, basePort + (role == NodeRole.BLOB_SERVICE ? 0 : getPortCount())));
+    result.add(
+        new LocalNode(
+            id, role, zone, basePort + (role == NodeRole.BLOB_SERVICE ? 0 : getPortCount())));
     return new Topology(basePort, List.copyOf(result));
   }
 
@@ -128,8 +151,10 @@ record Topology(int basePort, List<LocalNode> nodes) {
     return currentCount;
   }
 
-  private static IllegalArgumentException createMismatchError(String name, int currentCount, int requestedCount) {
+  private static IllegalArgumentException createMismatchError(
+      String name, int currentCount, int requestedCount) {
     return new IllegalArgumentException(
-        "Cannot change the %s of an existing cluster from %d to %d. Choose another --dir".formatted(name, currentCount, requestedCount));
+        "Cannot change the %s of an existing cluster from %d to %d. Choose another --dir"
+            .formatted(name, currentCount, requestedCount));
   }
 }

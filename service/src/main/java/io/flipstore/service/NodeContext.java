@@ -88,7 +88,8 @@ public final class NodeContext implements AutoCloseable {
       throw new ConfigurationException("Cannot resolve listen host " + address.getHostString());
     }
     boolean isSecure =
-        configuration.findPath("tls.certificate_file").isPresent() && configuration.findPath("tokens_file").isPresent();
+        configuration.findPath("tls.certificate_file").isPresent()
+            && configuration.findPath("tokens_file").isPresent();
     if (!isSecure && !isInsecure && !address.getAddress().isLoopbackAddress()) {
       throw new ConfigurationException(
           "Refusing to listen on non-loopback address "

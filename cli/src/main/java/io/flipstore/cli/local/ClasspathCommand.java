@@ -11,13 +11,16 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "classpath", description = "Print the class path of the Java client and its dependencies.")
+@Command(
+    name = "classpath",
+    description = "Print the class path of the Java client and its dependencies.")
 final class ClasspathCommand implements Callable<Integer> {
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
-    List<String> jars = Installation.getCurrent().listJars("client").stream().map(Path::toString).toList();
+    List<String> jars =
+        Installation.getCurrent().listJars("client").stream().map(Path::toString).toList();
     output.printResult(Map.of("jars", jars), () -> String.join(File.pathSeparator, jars));
     return 0;
   }

@@ -17,7 +17,8 @@ final class LocalCommand {
       throws IOException, InterruptedException {
     LocalCluster cluster = LocalCluster.open(option.directory);
     cluster.stopAllNodes();
-    output.printResult(cluster.readDescription(), () -> "Stopped the cluster in " + cluster.getDirectory());
+    output.printResult(
+        cluster.readDescription(), () -> "Stopped the cluster in " + cluster.getDirectory());
   }
 
   @Command(name = "restart", description = "Restart one node, or start one that was killed.")

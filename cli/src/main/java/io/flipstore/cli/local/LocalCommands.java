@@ -4,8 +4,7 @@ import java.util.List;
 
 /** The top-level commands of this package. */
 public final class LocalCommands {
-  public static final List<Class<?>> COMMANDS =
-      List.of(LocalCommand.class, BlobServiceCommand.class, ClasspathCommand.class);
+  public static final List<Class<?>> COMMANDS = List.of(LocalCommand.class, ClasspathCommand.class);
 
   private LocalCommands() {}
 }

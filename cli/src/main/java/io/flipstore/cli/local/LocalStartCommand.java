@@ -30,7 +30,10 @@ final class LocalStartCommand implements Callable<Integer> {
   @Option(names = "--zones", paramLabel = "N", description = "Default: 3.")
   private Optional<Integer> zoneCount = Optional.empty();
 
-  @Option(names = "--groups-per-zone", paramLabel = "N", description = "Copies of each table in a zone. Default: 2.")
+  @Option(
+      names = "--groups-per-zone",
+      paramLabel = "N",
+      description = "Copies of each table in a zone. Default: 2.")
   private Optional<Integer> groupsPerZone = Optional.empty();
 
   @Option(names = "--servers-per-zone", paramLabel = "N", description = "Default: 4.")
@@ -39,22 +42,42 @@ final class LocalStartCommand implements Callable<Integer> {
   @Option(names = "--coordinators", paramLabel = "N", description = "1 or 3. Default: 3.")
   private Optional<Integer> coordinatorCount = Optional.empty();
 
-  @Option(names = "--base-port", paramLabel = "PORT", description = "First port of the cluster; 0 selects a free range. Default: 7400.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "First port of the cluster; 0 selects a free range. Default: 7400.")
   private Optional<Integer> basePort = Optional.empty();
 
-  @Option(names = "--swap-deadline", paramLabel = "DURATION", description = "Time from a publish until the old version must be out of service. Default: 30m.")
+  @Option(
+      names = "--swap-deadline",
+      paramLabel = "DURATION",
+      description =
+          "Time from a publish until the old version must be out of service. Default: 30m.")
   private Optional<Duration> swapDeadline = Optional.empty();
 
-  @Option(names = "--tls", negatable = true, description = "Use TLS and tokens on every port. Default: off.")
+  @Option(
+      names = "--tls",
+      negatable = true,
+      description = "Use TLS and tokens on every port. Default: off.")
   private Optional<Boolean> isTlsEnabled = Optional.empty();
 
-  @Option(names = "--gateways", negatable = true, description = "Run a gateway in each zone. Default: on.")
+  @Option(
+      names = "--gateways",
+      negatable = true,
+      description = "Run a gateway in each zone. Default: on.")
   private Optional<Boolean> hasGateways = Optional.empty();
 
-  @Option(names = "--blob-service", negatable = true, description = "Run the blob service. Without it, --set blob_store.* names a store. Default: on.")
+  @Option(
+      names = "--blob-service",
+      negatable = true,
+      description =
+          "Run the blob service. Without it, --set blob_store.* names a store. Default: on.")
   private Optional<Boolean> hasBlobService = Optional.empty();
 
-  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Add a setting to every node's configuration. Repeatable.")
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "Add a setting to every node's configuration. Repeatable.")
   private List<String> overrides = new ArrayList<>();
 
   @Mixin private OutputOptions output;
@@ -91,13 +114,26 @@ final class LocalStartCommand implements Callable<Integer> {
     List<String> lines = new ArrayList<>();
     lines.add("The cluster is ready.");
     lines.add("  Directory   " + cluster.getDirectory());
-    lines.add("  Servers     %d (zones: %s)".formatted(cluster.getNodes(NodeRole.SERVER).size(), String.join(", ", cluster.getZones())));
-    lines.add("  Console     " + scheme + cluster.getNodes(NodeRole.COORDINATOR).getFirst().getAddress() + "/");
+    lines.add(
+        "  Servers     %d (zones: %s)"
+            .formatted(
+                cluster.getNodes(NodeRole.SERVER).size(), String.join(", ", cluster.getZones())));
+    lines.add(
+        "  Console     "
+            + scheme
+            + cluster.getNodes(NodeRole.COORDINATOR).getFirst().getAddress()
+            + "/");
     for (LocalNode gateway : cluster.getNodes(NodeRole.GATEWAY)) {
-      lines.add("  Gateway %s   %s%s, Redis protocol %s".formatted(gateway.zone(), scheme, gateway.getHttpAddress(), gateway.getRespAddress()));
+      lines.add(
+          "  Gateway %s   %s%s, Redis protocol %s"
+              .formatted(
+                  gateway.zone(), scheme, gateway.getHttpAddress(), gateway.getRespAddress()));
     }
     if (!directoryOption.directory.equals(ConfigOptions.getDefaultLocalDirectory())) {
-      lines.add("To use it: export FLIPSTORE_CONFIG='" + cluster.getConfigFile().toString().replace("'", "'\\''") + "'");
+      lines.add(
+          "To use it: export FLIPSTORE_CONFIG='"
+              + cluster.getConfigFile().toString().replace("'", "'\\''")
+              + "'");
     }
     return String.join("\n", lines);
   }

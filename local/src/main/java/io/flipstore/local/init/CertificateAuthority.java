@@ -90,7 +90,8 @@ final class CertificateAuthority {
     try {
       X509CertificateHolder issuer = new X509CertificateHolder(readPem(CA_FILE));
       PrivateKey issuerKey =
-          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(readPem(CA_KEY_FILE)));
+          KeyFactory.getInstance("EC")
+              .generatePrivate(new PKCS8EncodedKeySpec(readPem(CA_KEY_FILE)));
       KeyPair keys = generateKeyPair();
       X509v3CertificateBuilder certificate =
           startCertificate(issuer.getSubject(), createName(host), keys, HOST_VALIDITY)
@@ -101,7 +102,8 @@ final class CertificateAuthority {
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
-                  new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
+                  new JcaX509ExtensionUtils()
+                      .createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
       writePrivateKey(outputDirectory.resolve(HOST_KEY_FILE), keys);
       writeCertificate(outputDirectory.resolve(HOST_CERTIFICATE_FILE), certificate, issuerKey);
     } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -135,7 +137,9 @@ final class CertificateAuthority {
     return new GeneralNames(
         Stream.of(host, "localhost", "127.0.0.1")
             .distinct()
-            .map(name -> new GeneralName(IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName, name))
+            .map(name ->
+                new GeneralName(
+                    IPAddress.isValid(name) ? GeneralName.iPAddress : GeneralName.dNSName, name))
             .toArray(GeneralName[]::new));
   }
 

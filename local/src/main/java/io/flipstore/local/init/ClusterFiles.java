@@ -32,7 +32,10 @@ public final class ClusterFiles {
 
   /** Returns the settings that every cluster has, except for the blob store. */
   public static Configuration createClusterConfiguration(
-      String clusterId, List<String> bootstrap, List<CoordinatorAddress> coordinators, int groupsPerZone) {
+      String clusterId,
+      List<String> bootstrap,
+      List<CoordinatorAddress> coordinators,
+      int groupsPerZone) {
     return Configuration.createEmpty()
         .withSetting("cluster_id", clusterId)
         .withSetting("bootstrap", bootstrap)
@@ -54,7 +57,8 @@ public final class ClusterFiles {
 
   /** Returns {@code host} if it is a DNS name or an IP address. */
   public static String checkHost(String host) {
-    if (!HOST_NAME.matcher(host).matches() && !(host.matches("[0-9A-Fa-f:.]+") && NetUtil.isValidIpV6Address(host))) {
+    if (!HOST_NAME.matcher(host).matches()
+        && !(host.matches("[0-9A-Fa-f:.]+") && NetUtil.isValidIpV6Address(host))) {
       throw new IllegalArgumentException(
           "Invalid host '" + host + "': expected a DNS name or an IP address");
     }
@@ -72,7 +76,8 @@ public final class ClusterFiles {
   /** Fails if a new cluster would overwrite one of its files, or one of {@code otherFileNames}. */
   public void checkNoFileExists(String... otherFileNames) throws IOException {
     List<String> fileNames = new ArrayList<>(List.of(otherFileNames));
-    fileNames.addAll(List.of(TOKENS_FILE, CA_FILE, CA_KEY_FILE, HOST_CERTIFICATE_FILE, HOST_KEY_FILE));
+    fileNames.addAll(
+        List.of(TOKENS_FILE, CA_FILE, CA_KEY_FILE, HOST_CERTIFICATE_FILE, HOST_KEY_FILE));
     for (ConfigProfile profile : ConfigProfile.values()) {
       fileNames.addAll(List.of(profile.getConfigFileName(), profile.getTokenFileName()));
     }
@@ -129,13 +134,16 @@ public final class ClusterFiles {
     new CertificateAuthority(directory).issueCertificate("localhost", true, directory);
   }
 
-  /** Writes the files that {@code host} needs, with a new certificate, and returns their directory. */
+  /**
+   * Writes the files that {@code host} needs, with a new certificate, and returns their directory.
+   */
   public Path writeHostBundle(ConfigProfile profile, String host) throws IOException {
     Path bundle = directory.resolve(profile + "s").resolve(checkHost(host));
     copyProfile(profile, bundle);
     copyFile(TOKENS_FILE, bundle);
     if (isTlsEnabled()) {
-      new CertificateAuthority(directory).issueCertificate(host, profile == ConfigProfile.NODE, bundle);
+      new CertificateAuthority(directory)
+          .issueCertificate(host, profile == ConfigProfile.NODE, bundle);
     }
     return bundle;
   }

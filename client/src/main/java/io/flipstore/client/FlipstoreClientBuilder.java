@@ -1,72 +1,126 @@
 package io.flipstore.client;
 
+import io.flipstore.client.internal.ClientSettings;
+import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.internal.SettingsParser;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Configures a {@link FlipstoreClient}. Explicit settings override the configuration file. */
+/**
+ * Configures a {@link FlipstoreClient}. Explicit settings override the configuration file. Not
+ * thread-safe.
+ */
 public final class FlipstoreClientBuilder {
   private final Map<String, Object> overrides = new HashMap<>();
+  private @Nullable Path configFile;
 
   FlipstoreClientBuilder() {}
 
+  /**
+   * Reads {@code bootstrap}, {@code zone}, {@code token_file}, {@code tls.ca_file} and the {@code
+   * client} section from a YAML file.
+   */
   public FlipstoreClientBuilder configFile(Path file) {
-    return set("config_file", file);
+    configFile = Objects.requireNonNull(file, "file");
+    return this;
   }
 
+  public FlipstoreClientBuilder configFile(String file) {
+    return configFile(Path.of(file));
+  }
+
+  /** Sets the servers that supply the first routing, as {@code host:port,host:port}. */
   public FlipstoreClientBuilder bootstrap(String addresses) {
-    return set("bootstrap", addresses);
+    return setOverride("bootstrap", addresses);
   }
 
+  /** Sets the zone whose replicas are preferred. Without a zone, all replicas are equal. */
   public FlipstoreClientBuilder zone(String zone) {
-    return set("zone", zone);
+    return setOverride("zone", zone);
   }
 
+  /** Sets the file that holds the bearer token. A changed file takes effect within seconds. */
   public FlipstoreClientBuilder tokenFile(Path file) {
-    return set("token_file", file);
+    return setOverride("token_file", file.toAbsolutePath());
   }
 
+  /** Enables TLS, trusting the certificates in the PEM {@code file}. */
   public FlipstoreClientBuilder caFile(Path file) {
-    return set("tls.ca_file", file);
+    return setOverride("tls.ca_file", file.toAbsolutePath());
   }
 
+  /** Sets the time limit of a lookup or batch, retries included. The default is 1 second. */
   public FlipstoreClientBuilder timeout(Duration timeout) {
-    return set("client.timeout", timeout);
+    return setOverride("client.timeout", timeout);
   }
 
+  /** Sets how long {@link #build} waits for routing. The default is 10 seconds. */
   public FlipstoreClientBuilder bootstrapTimeout(Duration timeout) {
-    return set("client.bootstrap_timeout", timeout);
+    return setOverride("client.bootstrap_timeout", timeout);
   }
 
+  /** Sets the lower bound of the adaptive hedge delay. The default is 500 microseconds. */
   public FlipstoreClientBuilder minHedgeDelay(Duration delay) {
-    return set("client.min_hedge_delay", delay);
+    return setOverride("client.min_hedge_delay", delay);
   }
 
+  /** Sets the upper bound of the adaptive hedge delay. The default is 5 milliseconds. */
   public FlipstoreClientBuilder maxHedgeDelay(Duration delay) {
-    return set("client.max_hedge_delay", delay);
+    return setOverride("client.max_hedge_delay", delay);
   }
 
+  /** Sets the maximum ratio of hedges to lookups. The default is 0.04; 0 disables hedging. */
   public FlipstoreClientBuilder hedgeBudget(double ratio) {
-    return set("client.hedge_budget", ratio);
+    return setOverride("client.hedge_budget", ratio);
   }
 
+  /**
+   * Sets how long a server may stay silent before its lookups move to any other replica, in any
+   * zone and regardless of the hedge budget. The default is 20 milliseconds.
+   */
+  public FlipstoreClientBuilder failoverDelay(Duration delay) {
+    return setOverride("client.failover_delay", delay);
+  }
+
+  /** Sets how many I/O threads the client uses, each with its own connections. The default is 1. */
   public FlipstoreClientBuilder ioThreads(int threadCount) {
-    return set("client.io_threads", threadCount);
+    return setOverride("client.io_threads", threadCount);
   }
 
+  /**
+   * Sets the number of pending keys per I/O thread above which lookups fail with {@link
+   * OverloadedException}. The default is 65,536.
+   */
   public FlipstoreClientBuilder maxPendingLookups(int lookupCount) {
-    return set("client.max_pending_lookups", lookupCount);
+    return setOverride("client.max_pending_lookups", lookupCount);
   }
 
-  /** Connects to the cluster and returns once the client has routing. */
-  @SuppressWarnings("DoNotCallSuggester")
+  /**
+   * Sets whether the client opens connections ahead of use and {@link #build} exercises the lookup
+   * path with pings. The default is true; false suits a process that makes only a few lookups.
+   */
+  public FlipstoreClientBuilder warmUp(boolean isEnabled) {
+    return setOverride("client.warm_up", isEnabled);
+  }
+
+  /**
+   * Connects to the cluster and returns once the client has routing.
+   *
+   * @throws IllegalArgumentException if a setting is invalid or a configured file is unreadable
+   * @throws UnavailableException if no bootstrap server supplies routing in time
+   * @throws AccessDeniedException if the servers refuse the token
+   */
   public FlipstoreClient build() {
-    throw new UnsupportedOperationException("No transport yet for " + overrides.keySet());
+    ClientSettings settings = SettingsParser.parseFile(configFile, overrides);
+    return ClusterClient.connect(settings);
   }
 
-  private FlipstoreClientBuilder set(String name, Object value) {
-    overrides.put(name, value);
+  private FlipstoreClientBuilder setOverride(String name, Object value) {
+    overrides.put(name, Objects.requireNonNull(value, name));
     return this;
   }
 }

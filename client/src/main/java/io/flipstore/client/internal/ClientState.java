@@ -1,0 +1,40 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.routing.RoutingLog;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** The state that the event loops of one client share. Thread-safe. */
+final class ClientState {
+  final ClientSettings settings;
+  final Credentials credentials;
+  final boolean hasVersionFloors;
+  final RoutingLog routingLog = new RoutingLog(0);
+  final LongAdder lookupCount = new LongAdder();
+  final LongAdder errorCount = new LongAdder();
+  final LongAdder hedgeCount = new LongAdder();
+  final LongAdder retryCount = new LongAdder();
+  final LongAdder crossZoneAnswerCount = new LongAdder();
+  private final ConcurrentMap<String, VersionRule> versionRules = new ConcurrentHashMap<>();
+
+  ClientState(ClientSettings settings, boolean hasVersionFloors) {
+    this.settings = settings;
+    this.credentials = new Credentials(settings);
+    this.hasVersionFloors = hasVersionFloors;
+  }
+
+  VersionRule getVersionRule(String table) {
+    return versionRules.computeIfAbsent(table, name -> new VersionRule());
+  }
+
+  boolean hasVersionRule(String table) {
+    return !table.equals(WarmUp.TABLE) && versionRules.containsKey(table);
+  }
+
+  void resetCounters() {
+    Stream.of(lookupCount, errorCount, hedgeCount, retryCount, crossZoneAnswerCount)
+        .forEach(LongAdder::reset);
+  }
+}

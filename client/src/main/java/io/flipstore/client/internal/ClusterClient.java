@@ -1,0 +1,238 @@
+package io.flipstore.client.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.client.ClientMetrics;
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.FlipstoreException;
+import io.flipstore.client.LookupInterruptedException;
+import io.flipstore.client.LookupResult;
+import io.flipstore.client.LookupTimeoutException;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.net.Transport;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/** The {@link FlipstoreClient} implementation: validates calls and hands them to an event loop. */
+public final class ClusterClient implements FlipstoreClient {
+  public static final Transport TRANSPORT = SharedThreads.TRANSPORT;
+
+  /** How long past its timeout a blocking call waits for an event loop that is itself blocked. */
+  private static final long EVENT_LOOP_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ClientState state;
+  private final IoWorker[] workers;
+  private final Runnable eventLoopReleaser;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  private ClusterClient(ClientState state, List<EventLoop> eventLoops, Runnable eventLoopReleaser) {
+    this.state = state;
+    this.eventLoopReleaser = eventLoopReleaser;
+    workers = eventLoops.stream().map(loop -> new IoWorker(state, loop)).toArray(IoWorker[]::new);
+    for (IoWorker worker : workers) {
+      worker.start();
+    }
+  }
+
+  /** Starts a client on the JVM's shared event loops and waits until it has routing. */
+  public static ClusterClient connect(ClientSettings settings) {
+    checkBlockingAllowed();
+    ClusterClient client =
+        new ClusterClient(
+            new ClientState(settings, true),
+            SharedThreads.acquireEventLoops(settings.ioThreads()),
+            SharedThreads::releaseEventLoops);
+    try {
+      client.awaitStartup();
+      return client;
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts a client on the caller's {@link #TRANSPORT} event loops. Lookups fail until {@link
+   * #isReady}. A lookup that starts on one of the loops also completes on it.
+   *
+   * @param hasVersionFloors false only for a proxy whose callers carry their own version tokens
+   */
+  public static ClusterClient startOnEventLoops(
+      ClientSettings settings, List<EventLoop> eventLoops, boolean hasVersionFloors) {
+    return new ClusterClient(new ClientState(settings, hasVersionFloors), eventLoops, () -> {});
+  }
+
+  /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */
+  public void awaitStartup() {
+    for (IoWorker worker : workers) {
+      awaitResult(worker.getStartupResult(), state.settings.bootstrapTimeout());
+    }
+    if (state.settings.isWarmUpEnabled()) {
+      WarmUp.runOnce(() ->
+          awaitResult(
+              submitKey(WarmUp.TABLE, new byte[16], ANY_VERSION), state.settings.timeout()));
+      state.resetCounters();
+    }
+  }
+
+  /** Restores a floor that an earlier process reached. */
+  public void raiseFloor(String table, long version) {
+    state.getVersionRule(Limits.checkTableName(table)).tryDeliver(version);
+  }
+
+  public boolean isReady() {
+    return Arrays.stream(workers).allMatch(IoWorker::isReady);
+  }
+
+  @Override
+  public LookupResult get(String table, byte[] key, long minVersion) {
+    checkBlockingAllowed();
+    return awaitResult(getAsync(table, key, minVersion), state.settings.timeout());
+  }
+
+  @Override
+  public CompletableFuture<LookupResult> getAsync(String table, byte[] key, long minVersion) {
+    checkArguments(table, minVersion);
+    return submitKey(table, key, minVersion);
+  }
+
+  @Override
+  public List<LookupResult> getAll(String table, List<?> keys, long minVersion) {
+    checkBlockingAllowed();
+    return awaitResult(getAllAsync(table, keys, minVersion), state.settings.timeout());
+  }
+
+  @Override
+  public CompletableFuture<List<LookupResult>> getAllAsync(
+      String table, List<?> keys, long minVersion) {
+    checkArguments(table, minVersion);
+    if (keys.size() > MAX_BATCH_KEYS) {
+      throw new IllegalArgumentException(
+          "The batch has " + keys.size() + " keys, expected at most " + MAX_BATCH_KEYS);
+    }
+    Object[] elements = keys.toArray();
+    byte[][] copies = new byte[elements.length][];
+    for (int index = 0; index < copies.length; index++) {
+      copies[index] = copyKey(elements[index]);
+    }
+    return submitRequest(table, copies, minVersion, List::of);
+  }
+
+  @Override
+  public ClientMetrics getMetrics() {
+    return new ClientMetrics(
+        state.lookupCount.sum(),
+        state.errorCount.sum(),
+        state.hedgeCount.sum(),
+        state.retryCount.sum(),
+        state.crossZoneAnswerCount.sum(),
+        Arrays.stream(workers).mapToInt(IoWorker::getPendingKeyCount).sum(),
+        Arrays.stream(workers).mapToInt(IoWorker::getConnectionCount).sum(),
+        state.routingLog.getRouting().revision(),
+        Duration.ofNanos(workers[0].getHedgeDelayNanos()));
+  }
+
+  @Override
+  public void close() {
+    if (isClosed.compareAndSet(false, true)) {
+      CompletableFuture<?> closed =
+          CompletableFuture.allOf(
+                  Arrays.stream(workers).map(IoWorker::close).toArray(CompletableFuture<?>[]::new))
+              .whenComplete((result, failure) -> eventLoopReleaser.run());
+      if (!SharedThreads.isEventLoopThread()) {
+        closed.join();
+      }
+    }
+  }
+
+  private void checkArguments(String table, long minVersion) {
+    // A table that has a version rule came from the routing, so its name is valid.
+    if (!state.hasVersionRule(table)) {
+      Limits.checkTableName(table);
+    }
+    if (minVersion < 0) {
+      throw new IllegalArgumentException("minVersion is " + minVersion + ", expected at least 0");
+    }
+  }
+
+  private CompletableFuture<LookupResult> submitKey(String table, byte[] key, long minVersion) {
+    return submitRequest(table, new byte[][] {copyKey(key)}, minVersion, results -> results[0]);
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      String table, byte[][] keys, long minVersion, Function<LookupResult[], T> resultMapper) {
+    Request<T> request = new Request<>(table, keys, minVersion, resultMapper);
+    if (keys.length == 0) {
+      request.completeFuture();
+    } else {
+      selectWorker().submitRequest(request);
+    }
+    return request.future;
+  }
+
+  private IoWorker selectWorker() {
+    if (workers.length == 1) {
+      return workers[0];
+    }
+    for (IoWorker worker : workers) {
+      if (worker.getEventLoop().inEventLoop()) {
+        return worker;
+      }
+    }
+    return workers[ThreadLocalRandom.current().nextInt(workers.length)];
+  }
+
+  private static byte[] copyKey(Object key) {
+    if (key instanceof byte[] bytes) {
+      return checkKeyLength(bytes).clone();
+    }
+    if (key instanceof String text) {
+      return checkKeyLength(text.getBytes(UTF_8));
+    }
+    String type = key == null ? "null" : key.getClass().getName();
+    throw new IllegalArgumentException("A key has type " + type + ", expected byte[] or String");
+  }
+
+  private static byte[] checkKeyLength(byte[] key) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "A key has " + key.length + " bytes, expected at most " + Limits.MAX_KEY_BYTES);
+    }
+    return key;
+  }
+
+  private static void checkBlockingAllowed() {
+    if (SharedThreads.isEventLoopThread()) {
+      throw new IllegalStateException(
+          "A blocking call on a client I/O thread would deadlock; use getAsync or getAllAsync");
+    }
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> future, Duration timeout) {
+    try {
+      return future.get(timeout.toNanos() + EVENT_LOOP_GRACE_NANOS, TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof FlipstoreException failure) {
+        // The exception belongs to this call alone; the caller's stack is the useful one.
+        failure.fillInStackTrace();
+        throw failure;
+      }
+      throw new IllegalStateException("Unexpected failure on a client I/O thread", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new LookupInterruptedException("The calling thread was interrupted");
+    } catch (TimeoutException e) {
+      throw new LookupTimeoutException(
+          "The client I/O thread was blocked past the timeout of " + timeout.toMillis() + " ms");
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package io.flipstore.client.internal;
+
+/** Why a connection closed. */
+record ConnectionFailure(String reason, boolean isTokenRefused) {}

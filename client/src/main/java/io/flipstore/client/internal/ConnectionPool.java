@@ -1,0 +1,103 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints of one event loop: one per bootstrap address and per server in the routing. */
+final class ConnectionPool {
+  /** Up to this cluster size, connections to other zones are also opened ahead of use. */
+  private static final int MAX_FULL_MESH_SERVERS = 32;
+
+  final ClientState state;
+  final EventLoop eventLoop;
+  final ConnectionListener listener;
+
+  private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+  private Map<String, Endpoint> endpointsByAddress = new HashMap<>();
+  private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
+
+  ConnectionPool(ClientState state, EventLoop eventLoop, ConnectionListener listener) {
+    this.state = state;
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+  }
+
+  @Nullable Endpoint findEndpoint(int serverNumber) {
+    return serverNumber < endpointsByNumber.length ? endpointsByNumber[serverNumber] : null;
+  }
+
+  /** Returns a mutable copy. */
+  List<Endpoint> listEndpoints() {
+    return new ArrayList<>(endpointsByAddress.values());
+  }
+
+  /** Adds, updates and removes endpoints to match {@code routing}. */
+  void applyRouting(Routing routing, long nowNanos) {
+    Map<String, Endpoint> unclaimed = endpointsByAddress;
+    endpointsByAddress = new HashMap<>();
+    for (String address : state.settings.bootstrap()) {
+      claimEndpoint(address, unclaimed, nowNanos).isPreconnected = false;
+    }
+    int highestNumber = routing.servers().keySet().stream().reduce(-1, Math::max);
+    endpointsByNumber = new Endpoint[highestNumber + 1];
+    String zone = state.settings.zone();
+    boolean isFullMesh =
+        routing.servers().size() <= MAX_FULL_MESH_SERVERS
+            || routing.servers().values().stream().noneMatch(server -> server.zone().equals(zone));
+    for (ServerInfo server : routing.servers().values()) {
+      Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
+      endpointsByNumber[server.number()] = endpoint;
+      endpoint.state = server.state();
+      endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
+      endpoint.hasTransferTurn = routing.hasTransferTurn(server);
+      endpoint.isPreconnected =
+          state.settings.isWarmUpEnabled() && (isFullMesh || !endpoint.isCrossZone);
+      endpoint.preconnect(nowNanos);
+    }
+    // Closing retries lookups, which must not happen in the middle of a routing change.
+    unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
+  }
+
+  /** Runs each endpoint's periodic checks and returns the number of established connections. */
+  int maintainConnections(long nowNanos) {
+    int establishedCount = 0;
+    for (Endpoint endpoint : listEndpoints()) {
+      endpoint.maintainConnection(nowNanos);
+      establishedCount += endpoint.isEstablished() ? 1 : 0;
+    }
+    return establishedCount;
+  }
+
+  /** Returns whether a connection that is opened ahead of use is still in its first handshake. */
+  boolean isPreconnecting() {
+    return endpointsByAddress.values().stream()
+        .anyMatch(
+            endpoint -> endpoint.isPreconnected && !endpoint.isEstablished() && !endpoint.isDown());
+  }
+
+  void scheduleFlush(Connection connection) {
+    unflushedConnections.add(connection);
+  }
+
+  void flushConnections() {
+    for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
+      connection.flushOutput();
+    }
+  }
+
+  private Endpoint claimEndpoint(String address, Map<String, Endpoint> unclaimed, long nowNanos) {
+    return endpointsByAddress.computeIfAbsent(
+        address,
+        unused -> {
+          Endpoint existing = unclaimed.remove(address);
+          return existing != null ? existing : new Endpoint(address, this, nowNanos);
+        });
+  }
+}

@@ -1,0 +1,80 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.net.TlsFiles;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The TLS context and the current token of one client. Thread-safe. */
+final class Credentials {
+  private final @Nullable Path tokenFile;
+  private final @Nullable SslContext sslContext;
+  private final AtomicBoolean isReloadScheduled = new AtomicBoolean();
+  private volatile String token;
+  private boolean hasReloadFailed;
+
+  Credentials(ClientSettings settings) {
+    tokenFile = settings.tokenFile();
+    try {
+      token = readToken(tokenFile);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("Cannot read token_file " + tokenFile + ": " + e, e);
+    }
+    Path caFile = settings.caFile();
+    try {
+      sslContext = caFile == null ? null : TlsFiles.createClientContext(caFile);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IllegalArgumentException("Cannot read tls.ca_file " + caFile + ": " + e, e);
+    }
+  }
+
+  @Nullable SslContext getSslContext() {
+    return sslContext;
+  }
+
+  String getToken() {
+    return token;
+  }
+
+  /** Rereads the token file in the background, unless such a read is already pending. */
+  void scheduleReload() {
+    if (isReloadScheduled.compareAndSet(false, true)) {
+      SharedThreads.BLOCKING_EXECUTOR.execute(() -> {
+        reloadToken();
+        isReloadScheduled.set(false);
+      });
+    }
+  }
+
+  /** Rereads the token file, which may block. A missing or empty file keeps the previous token. */
+  synchronized void reloadToken() {
+    try {
+      token = readToken(tokenFile);
+      hasReloadFailed = false;
+    } catch (IOException e) {
+      if (!hasReloadFailed) {
+        LoggerFactory.getLogger(Credentials.class)
+            .warn(
+                "Cannot reread token_file {}; keeping the previous token: {}",
+                tokenFile,
+                e.toString());
+      }
+      hasReloadFailed = true;
+    }
+  }
+
+  private static String readToken(@Nullable Path file) throws IOException {
+    if (file == null) {
+      return "";
+    }
+    String content = Files.readString(file).strip();
+    if (content.isEmpty()) {
+      throw new IOException("The file is empty");
+    }
+    return content;
+  }
+}

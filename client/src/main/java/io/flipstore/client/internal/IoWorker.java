@@ -1,0 +1,281 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.client.ClientClosedException;
+import io.flipstore.client.FlipstoreException;
+import io.flipstore.client.OverloadedException;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.RoutingPush;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one client's dispatcher, connections and routing subscription on one event loop.
+ *
+ * <p>Callers hand over requests through a queue and wake the loop only if it is not already
+ * scheduled, so a burst shares one wake-up and one write per server. One timer serves all lookups.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Periodic tasks stop by checking isClosed.
+final class IoWorker implements ConnectionListener {
+  private static final int MAX_KEYS_PER_DRAIN = 512;
+  private static final long STARTUP_POLL_MILLIS = 5;
+  private static final long TIMER_SLACK_NANOS = 50_000;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
+
+  private final ClientState state;
+  private final EventLoop eventLoop;
+  private final Queue<Request<?>> submissions = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+  private final AtomicInteger pendingKeyCount = new AtomicInteger();
+  private final CompletableFuture<@Nullable Void> startupResult = new CompletableFuture<>();
+  private final Runnable drainTask = this::drainSubmissions;
+  private final Runnable timerTask = this::expireTimers;
+  private volatile boolean isReady;
+  private volatile boolean isClosed;
+  private volatile int connectionCount;
+  private volatile long hedgeDelayNanos;
+
+  // Confined to the event loop.
+  private final ConnectionPool pool;
+  private final HedgePolicy hedgePolicy;
+  private final Dispatcher dispatcher;
+  private final RoutingSubscription subscription;
+  private @Nullable Future<?> timer;
+  private long timerDeadlineNanos;
+
+  IoWorker(ClientState state, EventLoop eventLoop) {
+    this.state = state;
+    this.eventLoop = eventLoop;
+    pool = new ConnectionPool(state, eventLoop, this);
+    hedgePolicy = new HedgePolicy(state.settings);
+    dispatcher = new Dispatcher(pool, hedgePolicy, pendingKeyCount);
+    subscription = new RoutingSubscription(pool);
+  }
+
+  void start() {
+    eventLoop.execute(() -> {
+      long nowNanos = System.nanoTime();
+      pool.applyRouting(Routing.EMPTY, nowNanos);
+      pollStartup(new Startup(pool, subscription, nowNanos), nowNanos);
+    });
+  }
+
+  /** Returns a future that fails at the bootstrap timeout; the worker keeps trying after that. */
+  CompletableFuture<@Nullable Void> getStartupResult() {
+    return startupResult;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  boolean isReady() {
+    return isReady;
+  }
+
+  int getPendingKeyCount() {
+    return pendingKeyCount.get();
+  }
+
+  int getConnectionCount() {
+    return connectionCount;
+  }
+
+  long getHedgeDelayNanos() {
+    return hedgeDelayNanos;
+  }
+
+  /** Accepts a request from any thread. */
+  void submitRequest(Request<?> request) {
+    int limit = state.settings.maxPendingLookups();
+    if (pendingKeyCount.addAndGet(request.keys.length) > limit) {
+      rejectRequest(
+          request, new OverloadedException("Pending lookups exceed max_pending_lookups " + limit));
+      return;
+    }
+    submissions.add(request);
+    if (isClosed) {
+      rejectSubmissions();
+    } else {
+      scheduleDrain();
+    }
+  }
+
+  /**
+   * Returns a future that completes once pending requests have failed and connections are closed.
+   */
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    return CompletableFuture.runAsync(
+        () -> {
+          rejectSubmissions();
+          dispatcher.failAllRequests();
+          pool.listEndpoints().forEach(Endpoint::close);
+          connectionCount = 0;
+          cancelTimer();
+        },
+        eventLoop);
+  }
+
+  @Override
+  public void onAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos) {
+    dispatcher.handleAnswer(attempt, value, nowNanos);
+  }
+
+  @Override
+  public void onError(Attempt attempt, ErrorReply error, long nowNanos) {
+    subscription.requestRevision(attempt.endpoint, error.routingRevision(), nowNanos);
+    dispatcher.handleError(attempt, error, nowNanos);
+  }
+
+  @Override
+  public void onRouting(Endpoint endpoint, RoutingPush push, long nowNanos) {
+    subscription.applyPush(endpoint, push, nowNanos);
+    dispatcher.refreshRouting(nowNanos);
+  }
+
+  @Override
+  public void onReadComplete() {
+    finishEvent();
+  }
+
+  @Override
+  public void onClose(Endpoint endpoint, List<Attempt> unansweredAttempts) {
+    long nowNanos = System.nanoTime();
+    subscription.removeSource(endpoint);
+    for (Attempt attempt : unansweredAttempts) {
+      dispatcher.handleConnectionLoss(attempt, nowNanos);
+    }
+    finishEvent();
+  }
+
+  private void scheduleDrain() {
+    if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
+      try {
+        eventLoop.execute(drainTask);
+      } catch (RejectedExecutionException e) {
+        rejectSubmissions();
+      }
+    }
+  }
+
+  private void drainSubmissions() {
+    if (isClosed) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    dispatcher.refreshRouting(nowNanos);
+    Request<?> request;
+    for (int keyCount = 0;
+        keyCount < MAX_KEYS_PER_DRAIN && (request = submissions.poll()) != null;
+        keyCount += request.keys.length) {
+      if (isReady) {
+        dispatcher.startRequest(request, nowNanos);
+      } else {
+        rejectRequest(request, createStartupFailure());
+      }
+    }
+    finishEvent();
+    isDrainScheduled.set(false);
+    if (!submissions.isEmpty() && isDrainScheduled.compareAndSet(false, true)) {
+      // Unlike execute, schedule lets the loop read its sockets before the next drain.
+      eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void rejectSubmissions() {
+    for (Request<?> request; (request = submissions.poll()) != null; ) {
+      rejectRequest(request, new ClientClosedException("The client is closed"));
+    }
+  }
+
+  private void rejectRequest(Request<?> request, FlipstoreException failure) {
+    pendingKeyCount.addAndGet(-request.keys.length);
+    state.errorCount.add(request.keys.length);
+    state.lookupCount.add(request.keys.length);
+    request.future.completeExceptionally(failure);
+  }
+
+  private void expireTimers() {
+    timer = null;
+    dispatcher.expireTimers(System.nanoTime());
+    finishEvent();
+  }
+
+  /** Sends the frames that an event produced and schedules the next timer. */
+  private void finishEvent() {
+    if (isClosed) {
+      return;
+    }
+    dispatcher.refreshRouting(System.nanoTime());
+    pool.flushConnections();
+    long nowNanos = System.nanoTime();
+    long delayNanos = dispatcher.getNanosToNextTimer(nowNanos);
+    if (delayNanos == Long.MAX_VALUE) {
+      // Cancelling costs far less than an unnecessary wake-up.
+      cancelTimer();
+    } else if (timer == null || timerDeadlineNanos - nowNanos > delayNanos + TIMER_SLACK_NANOS) {
+      cancelTimer();
+      timerDeadlineNanos = nowNanos + delayNanos;
+      timer = eventLoop.schedule(timerTask, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+
+  private void pollStartup(Startup startup, long startNanos) {
+    if (isClosed) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    dispatcher.refreshRouting(nowNanos);
+    if (startup.pollReadiness(nowNanos)) {
+      isReady = true;
+      runMaintenance();
+      startupResult.complete(null);
+      return;
+    }
+    if (!startupResult.isDone()
+        && (startup.isTokenRefused()
+            || nowNanos - startNanos > state.settings.bootstrapTimeout().toNanos())) {
+      startupResult.completeExceptionally(createStartupFailure());
+    }
+    finishEvent();
+    eventLoop.schedule(
+        () -> pollStartup(startup, startNanos), STARTUP_POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private FlipstoreException createStartupFailure() {
+    return Failures.createUnreachable(
+        "No routing received from the bootstrap servers", pool.listEndpoints());
+  }
+
+  private void runMaintenance() {
+    if (isClosed) {
+      return;
+    }
+    eventLoop.schedule(this::runMaintenance, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    if (state.settings.tokenFile() != null) {
+      state.credentials.scheduleReload();
+    }
+    long nowNanos = System.nanoTime();
+    subscription.maintainSources(nowNanos);
+    connectionCount = pool.maintainConnections(nowNanos);
+    hedgeDelayNanos = hedgePolicy.getDelayNanos();
+    finishEvent();
+  }
+}

@@ -1,0 +1,54 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import org.jspecify.annotations.Nullable;
+
+/** The lookup of one key in one version, across all its attempts. */
+final class KeyLookup extends TimerQueue.Entry {
+  final Request<?> request;
+  final int keyIndex;
+  final long version;
+  final long buildId;
+  final int partition;
+
+  @Nullable Attempt lastAttempt;
+  int attemptCount;
+  int inFlightCount;
+  boolean isDone;
+
+  /** Whether the first attempt's latency is still to be reported to the hedge policy. */
+  boolean isLatencySample;
+
+  @Nullable ErrorCode lastErrorCode;
+  long successorVersion;
+  long highestServerRevision;
+
+  KeyLookup(Request<?> request, int keyIndex, long version, long buildId, int partition) {
+    this.request = request;
+    this.keyIndex = keyIndex;
+    this.version = version;
+    this.buildId = buildId;
+    this.partition = partition;
+  }
+
+  void markDone() {
+    isDone = true;
+    cancelTimer();
+  }
+
+  void recordError(ErrorReply error) {
+    lastErrorCode = error.code();
+    successorVersion = Math.max(successorVersion, error.successorVersion());
+    highestServerRevision = Math.max(highestServerRevision, error.routingRevision());
+  }
+
+  boolean hasTried(Endpoint endpoint) {
+    for (Attempt attempt = lastAttempt; attempt != null; attempt = attempt.previous) {
+      if (attempt.endpoint == endpoint && !attempt.isRepeatable) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,89 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.routing.ServerState;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the untried replica with the lowest penalty, at random among equals. Each penalty outweighs
+ * the sum of all lower ones.
+ */
+final class ReplicaSelector {
+  private static final int TRANSFERRING = 1;
+  private static final int SLOW = 2;
+  private static final int CROSS_ZONE = 4;
+  private static final int OUT_OF_ROTATION = 8;
+  private static final int NOT_READY = 16;
+  private static final int UNRESPONSIVE = 32;
+
+  /** The penalty limit that admits working replicas of the client's zone. */
+  static final int HEALTHY_IN_ZONE = CROSS_ZONE - 1;
+
+  /** The penalty limit that admits working replicas of all zones. */
+  static final int HEALTHY_IN_ANY_ZONE = OUT_OF_ROTATION - 1;
+
+  /** The penalty limit that admits every replica that may still answer. */
+  static final int ANY_REPLICA = 2 * UNRESPONSIVE - 1;
+
+  private static final int UNUSABLE = ANY_REPLICA + 1;
+
+  private final ConnectionPool pool;
+  private final HedgePolicy hedgePolicy;
+  private final long failoverDelayNanos;
+
+  ReplicaSelector(ConnectionPool pool, HedgePolicy hedgePolicy) {
+    this.pool = pool;
+    this.hedgePolicy = hedgePolicy;
+    failoverDelayNanos = pool.state.settings.failoverDelay().toNanos();
+  }
+
+  @Nullable Endpoint selectReplica(
+      List<Replica> replicas, KeyLookup lookup, int maxPenalty, long nowNanos) {
+    Endpoint best = null;
+    int bestPenalty = maxPenalty;
+    int tieCount = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      Replica replica = replicas.get(index);
+      Endpoint endpoint = pool.findEndpoint(replica.serverNumber());
+      if (endpoint == null || (endpoint.isCrossZone && bestPenalty < CROSS_ZONE)) {
+        continue;
+      }
+      int penalty = computePenalty(endpoint, nowNanos) | (replica.isReady() ? 0 : NOT_READY);
+      if (penalty > bestPenalty || lookup.hasTried(endpoint)) {
+        continue;
+      }
+      tieCount = penalty < bestPenalty ? 1 : tieCount + 1;
+      bestPenalty = penalty;
+      if (tieCount == 1 || ThreadLocalRandom.current().nextInt(tieCount) == 0) {
+        best = endpoint;
+      }
+    }
+    return best;
+  }
+
+  private int computePenalty(Endpoint endpoint, long nowNanos) {
+    Connection connection = endpoint.getConnection();
+    if (endpoint.isDown() || (connection != null && connection.isFull())) {
+      return UNUSABLE;
+    }
+    long silenceNanos = connection == null ? 0 : connection.getSilenceNanos(nowNanos);
+    int penalty = endpoint.hasTransferTurn ? TRANSFERRING : 0;
+    if (!endpoint.isEstablished()
+        || silenceNanos > hedgePolicy.getDelayNanos()
+        || endpoint.health.isSlow(nowNanos)) {
+      penalty |= SLOW;
+    }
+    if (endpoint.isCrossZone) {
+      penalty |= CROSS_ZONE;
+    }
+    if (endpoint.state != ServerState.SERVING || (connection != null && connection.isGoingAway())) {
+      penalty |= OUT_OF_ROTATION;
+    }
+    if (silenceNanos > failoverDelayNanos || endpoint.health.isStalled(nowNanos)) {
+      penalty |= UNRESPONSIVE;
+    }
+    return penalty;
+  }
+}

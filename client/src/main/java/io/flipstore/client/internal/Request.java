@@ -1,0 +1,41 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.client.LookupResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One call of the client API: keys that must all be answered from one version. */
+final class Request<T> extends TimerQueue.Entry {
+  private static final KeyLookup[] NO_LOOKUPS = {};
+
+  final String table;
+  final byte[][] keys;
+  final long minVersion;
+  final CompletableFuture<T> future = new CompletableFuture<>();
+  final LookupResult[] results;
+  private final Function<LookupResult[], T> resultMapper;
+
+  /** The lookups of the version now requested; a version change replaces them all. */
+  KeyLookup[] lookups = NO_LOOKUPS;
+
+  int unansweredCount;
+  long valueBytes;
+
+  Request(String table, byte[][] keys, long minVersion, Function<LookupResult[], T> resultMapper) {
+    this.table = table;
+    this.keys = keys;
+    this.minVersion = minVersion;
+    this.resultMapper = resultMapper;
+    results = new LookupResult[keys.length];
+  }
+
+  void cancelLookups() {
+    for (KeyLookup lookup : lookups) {
+      lookup.markDone();
+    }
+  }
+
+  void completeFuture() {
+    future.complete(resultMapper.apply(results));
+  }
+}

@@ -1,0 +1,162 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.wire.RoutingPush;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the routing current by subscribing to two servers, and replaces a source that closes, falls
+ * silent or has lost contact with the coordinators. Confined to one event loop.
+ */
+final class RoutingSubscription {
+  private static final int SOURCE_COUNT = 2;
+  private static final int BOOTSTRAP_SOURCE_COUNT = 3;
+  private static final int MAX_SOURCE_COUNT = 12;
+  private static final int MAX_FRESH_AGE_MILLIS = 3000;
+  private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
+  private static final class Source {
+    final Endpoint endpoint;
+    long lastFreshNanos;
+    boolean hasReplied;
+
+    Source(Endpoint endpoint, long nowNanos) {
+      this.endpoint = endpoint;
+      lastFreshNanos = nowNanos;
+    }
+  }
+
+  private final ConnectionPool pool;
+  private final RoutingLog routingLog;
+  private final List<Source> sources = new ArrayList<>();
+  private final Set<Endpoint> rejectedEndpoints = new HashSet<>();
+  private boolean hasFreshRouting;
+  private long requestedRevision;
+
+  RoutingSubscription(ConnectionPool pool) {
+    this.pool = pool;
+    routingLog = pool.state.routingLog;
+  }
+
+  /** Returns whether any push has come from a server in contact with the coordinators. */
+  boolean hasFreshRouting() {
+    return hasFreshRouting;
+  }
+
+  boolean haveAllSourcesReplied() {
+    return sources.stream().allMatch(source -> source.hasReplied);
+  }
+
+  /** Subscribes to a few more servers of any zone; a starting client repeats this. */
+  void addBootstrapSources(long nowNanos) {
+    int targetCount = Math.min(MAX_SOURCE_COUNT, sources.size() + BOOTSTRAP_SOURCE_COUNT);
+    addSources(targetCount, false, nowNanos);
+  }
+
+  void applyPush(Endpoint endpoint, RoutingPush push, long nowNanos) {
+    Source source = findSource(endpoint);
+    for (byte[] update : push.updates()) {
+      if (routingLog.applyUpdate(update) == RoutingLog.Outcome.BASE_MISMATCH) {
+        if (source != null) {
+          sendSubscribe(endpoint, nowNanos);
+        }
+        return;
+      }
+    }
+    if (source != null) {
+      source.hasReplied = true;
+      if (push.revision() != 0 && push.ageMillis() <= MAX_FRESH_AGE_MILLIS) {
+        source.lastFreshNanos = nowNanos;
+        hasFreshRouting = true;
+      }
+    }
+  }
+
+  /** Fetches the routing from a server whose error reply showed {@code serverRevision}. */
+  void requestRevision(Endpoint endpoint, long serverRevision, long nowNanos) {
+    if (serverRevision > Math.max(requestedRevision, routingLog.getRouting().revision())) {
+      requestedRevision = serverRevision;
+      if (findSource(endpoint) == null) {
+        sources.add(new Source(endpoint, nowNanos));
+      }
+      sendSubscribe(endpoint, nowNanos);
+    }
+  }
+
+  void removeSource(Endpoint endpoint) {
+    if (sources.removeIf(source -> source.endpoint == endpoint)) {
+      requestedRevision = 0;
+      Connection connection = endpoint.getConnection();
+      if (connection != null) {
+        connection.writeUnsubscribe();
+      }
+    }
+  }
+
+  /** Replaces failed sources and restores their number. */
+  void maintainSources(long nowNanos) {
+    boolean hasTimedOut = false;
+    for (Source source : List.copyOf(sources)) {
+      // Marks the connection as used, so that the pool does not close it as idle.
+      Connection connection = source.endpoint.acquireConnection(nowNanos);
+      if (nowNanos - source.lastFreshNanos > SOURCE_TIMEOUT_NANOS) {
+        hasTimedOut = true;
+        rejectedEndpoints.add(source.endpoint);
+        removeSource(source.endpoint);
+        connection.writePing(nowNanos);
+      }
+    }
+    while (sources.size() > SOURCE_COUNT) {
+      Comparator<Source> byFreshness =
+          Comparator.comparingLong(source -> source.lastFreshNanos - nowNanos);
+      removeSource(Collections.min(sources, byFreshness).endpoint);
+    }
+    // After a timeout the whole zone may be cut off from the coordinators, so look in all zones.
+    addSources(SOURCE_COUNT, !hasTimedOut, nowNanos);
+  }
+
+  private void addSources(int targetCount, boolean prefersEstablished, long nowNanos) {
+    if (sources.size() >= targetCount) {
+      return;
+    }
+    List<Endpoint> candidates = pool.listEndpoints();
+    candidates.removeIf(endpoint -> endpoint.isDown() || findSource(endpoint) != null);
+    rejectedEndpoints.retainAll(new HashSet<>(candidates));
+    if (rejectedEndpoints.size() == candidates.size()) {
+      rejectedEndpoints.clear();
+    }
+    Collections.shuffle(candidates);
+    candidates.sort(
+        Comparator.<Endpoint, Boolean>comparing(rejectedEndpoints::contains)
+            .thenComparing(endpoint -> endpoint.state != ServerState.SERVING)
+            .thenComparing(endpoint -> prefersEstablished && !endpoint.isEstablished()));
+    int addedCount = Math.min(candidates.size(), targetCount - sources.size());
+    for (Endpoint endpoint : candidates.subList(0, addedCount)) {
+      sources.add(new Source(endpoint, nowNanos));
+      sendSubscribe(endpoint, nowNanos);
+    }
+  }
+
+  private void sendSubscribe(Endpoint endpoint, long nowNanos) {
+    endpoint
+        .acquireConnection(nowNanos)
+        .writeSubscribe(routingLog.getRouting().revision(), nowNanos);
+  }
+
+  private @Nullable Source findSource(Endpoint endpoint) {
+    for (Source source : sources) {
+      if (source.endpoint == endpoint) {
+        return source;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,67 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.net.Transport;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The daemon threads that all clients of a JVM share. They start on first use and end when unused.
+ */
+final class SharedThreads {
+  static final Transport TRANSPORT = Transport.EPOLL.selectAvailable();
+
+  /** Runs name resolution and token file reads, which must not block an event loop. */
+  static final Executor BLOCKING_EXECUTOR = createBlockingExecutor();
+
+  private static final String EVENT_LOOP_NAME = "flipstore-client-io";
+  private static final int BLOCKING_THREAD_COUNT = 2;
+
+  private static @Nullable EventLoopGroup group;
+  private static int referenceCount;
+
+  private SharedThreads() {}
+
+  /** Returns up to {@code loopCount} distinct loops. Pair with {@link #releaseEventLoops}. */
+  static synchronized List<EventLoop> acquireEventLoops(int loopCount) {
+    if (group == null) {
+      int defaultCount = Math.min(16, Runtime.getRuntime().availableProcessors());
+      int threadCount = Integer.getInteger("flipstore.client.threads", defaultCount);
+      group = TRANSPORT.createEventLoopGroup(threadCount, EVENT_LOOP_NAME);
+    }
+    referenceCount++;
+    return Stream.generate(group::next).limit(loopCount).distinct().toList();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller may be one of the loops.
+  static synchronized void releaseEventLoops() {
+    if (--referenceCount == 0 && group != null) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+      group = null;
+    }
+  }
+
+  static boolean isEventLoopThread() {
+    return Thread.currentThread().getName().startsWith(EVENT_LOOP_NAME);
+  }
+
+  private static Executor createBlockingExecutor() {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            BLOCKING_THREAD_COUNT,
+            BLOCKING_THREAD_COUNT,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("flipstore-client-blocking", true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

@@ -1,0 +1,58 @@
+package io.flipstore.client.internal;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An intrusive doubly linked list of entries that all expire after the same delay, so that
+ * insertion order is expiry order. Adding and removing take constant time and allocate nothing.
+ */
+final class TimerQueue<T extends TimerQueue.Entry> {
+  /** A member of at most one queue. */
+  static class Entry {
+    private Entry previous = this;
+    private Entry next = this;
+    private long startNanos;
+
+    final void cancelTimer() {
+      previous.next = next;
+      next.previous = previous;
+      previous = this;
+      next = this;
+    }
+  }
+
+  private final Entry sentinel = new Entry();
+
+  /** Moves {@code element} to the tail of this queue. */
+  void startTimer(T element, long nowNanos) {
+    Entry entry = element;
+    entry.cancelTimer();
+    entry.startNanos = nowNanos;
+    entry.previous = sentinel.previous;
+    entry.next = sentinel;
+    sentinel.previous.next = entry;
+    sentinel.previous = entry;
+  }
+
+  /**
+   * Returns the time until the oldest entry expires, or {@link Long#MAX_VALUE} if there is none.
+   */
+  long getRemainingNanos(long delayNanos, long nowNanos) {
+    Entry oldest = sentinel.next;
+    return oldest.equals(sentinel) ? Long.MAX_VALUE : oldest.startNanos + delayNanos - nowNanos;
+  }
+
+  @Nullable T pollExpired(long delayNanos, long nowNanos) {
+    return getRemainingNanos(delayNanos, nowNanos) <= 0 ? pollOldest() : null;
+  }
+
+  @SuppressWarnings("unchecked") // Every entry except the sentinel was added as a T.
+  @Nullable T pollOldest() {
+    Entry oldest = sentinel.next;
+    if (oldest.equals(sentinel)) {
+      return null;
+    }
+    oldest.cancelTimer();
+    return (T) oldest;
+  }
+}

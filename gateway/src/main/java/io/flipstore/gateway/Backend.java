@@ -1,0 +1,37 @@
+package io.flipstore.gateway;
+
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.service.auth.TokenStore;
+import io.flipstore.service.http.HttpException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all connections of a gateway share.
+ *
+ * @param floors null in a shared tier
+ * @param tokenStore null if callers need no bearer token
+ */
+record Backend(
+    FlipstoreClient client,
+    @Nullable FloorStore floors,
+    @Nullable TokenStore tokenStore,
+    boolean isVersionTokenRequired) {
+
+  /** Parses a request's version token, which is null if the request has none. */
+  long parseMinVersion(@Nullable String text) {
+    if (text == null && isVersionTokenRequired) {
+      throw new HttpException(
+          428,
+          "version_token_required",
+          "This gateway is shared: pass the highest version seen so far, or 0, as min_version (HTTP)"
+              + " or with VGET or VMGET (Redis protocol)");
+    }
+    if (text == null) {
+      return FlipstoreClient.ANY_VERSION;
+    }
+    if (text.isEmpty() || text.length() > 18 || !text.chars().allMatch(c -> c >= '0' && c <= '9')) {
+      throw HttpException.createBadRequest("min_version must be a non-negative integer");
+    }
+    return Long.parseLong(text);
+  }
+}

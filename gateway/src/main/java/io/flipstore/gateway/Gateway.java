@@ -1,0 +1,155 @@
+package io.flipstore.gateway;
+
+import io.flipstore.client.UnavailableException;
+import io.flipstore.client.internal.ClientSettings;
+import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.protocol.net.TlsFiles;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.TlsSettings;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.redis.RedisDecoder;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The Java client behind HTTP and the Redis protocol. Callers' and servers' connections share the
+ * same event loops, so a lookup never changes threads.
+ */
+public final class Gateway implements AutoCloseable {
+  /** The limit on an HTTP body, a Redis command or a transaction. */
+  static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  /** Fits the longest key with every byte percent-encoded. */
+  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
+  private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
+
+  private Gateway() {}
+
+  /**
+   * Serves HTTP on {@code httpAddress} and the Redis protocol on the next port. If no server is
+   * reachable within the bootstrap timeout, the gateway starts unready and keeps trying.
+   *
+   * @param zone overrides the configured zone unless it is null
+   */
+  public static Gateway start(
+      NodeContext context, @Nullable String zone, InetSocketAddress httpAddress)
+      throws IOException {
+    context.checkListenAddress(httpAddress);
+    Gateway gateway = new Gateway();
+    try {
+      gateway.openResources(context, zone, httpAddress);
+      return gateway;
+    } catch (IOException | RuntimeException e) {
+      gateway.close();
+      throw e;
+    }
+  }
+
+  /** Answers the requests already received, then stops. */
+  @Override
+  public synchronized void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+  }
+
+  private void openResources(
+      NodeContext context, @Nullable String zone, InetSocketAddress httpAddress)
+      throws IOException {
+    Configuration configuration = context.getConfiguration();
+    GatewaySettings settings = configuration.getSection("gateway", GatewaySettings.DEFAULTS);
+    ClientSettings clientSettings = ClientConfigurations.createSettings(configuration, zone);
+    SslContext sslContext = createSslContext(configuration.findTls().orElse(null), httpAddress);
+    FloorStore floors = settings.shared() ? null : openFloors(context);
+    EventLoopGroup eventLoops =
+        ClusterClient.TRANSPORT.createEventLoopGroup(clientSettings.ioThreads(), "gateway");
+    closeActions.push(
+        () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+    ClusterClient client = startClient(clientSettings, eventLoops, floors);
+    Backend backend =
+        new Backend(
+            client,
+            floors,
+            sslContext != null ? context.getTokenStore() : null,
+            settings.shared() && settings.requireVersionToken());
+
+    Listeners listeners = new Listeners(eventLoops, backend, sslContext, settings.maxConnections());
+    closeActions.push(listeners::close);
+    new GatewayMetrics(context.getMetricsRegistry(), client)
+        .registerAll(listeners::getConnectionCount);
+    MonitoringEndpoints monitoring =
+        new MonitoringEndpoints(context.getMetricsRegistry(), client::isReady);
+    BrowserGuard guard =
+        new BrowserGuard(sslContext == null && httpAddress.getAddress().isLoopbackAddress());
+    int respPort = httpAddress.getPort() + 1;
+    listeners.bindAddress(
+        new InetSocketAddress(httpAddress.getAddress(), respPort),
+        (pipeline, queue) ->
+            pipeline.addLast(
+                new RedisDecoder(/* decodeInlineCommands= */ true),
+                new RespCommandAggregator(),
+                new RespHandler(backend, queue)));
+    listeners.bindAddress(
+        httpAddress,
+        (pipeline, queue) ->
+            pipeline.addLast(
+                new HttpServerCodec(
+                    new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
+                new HttpRequestAggregator(),
+                new HttpHandler(backend, queue, guard, monitoring)));
+    LOG.info(
+        "Listening on {}: HTTP on port {}, Redis protocol on port {}",
+        httpAddress.getHostString(),
+        httpAddress.getPort(),
+        respPort);
+  }
+
+  private FloorStore openFloors(NodeContext context) throws IOException {
+    String clusterId = context.getConfiguration().findValue("cluster_id", String.class).orElse("");
+    FloorStore floors = new FloorStore(context.getDataDirectory(), clusterId);
+    closeActions.push(floors::close);
+    return floors;
+  }
+
+  private ClusterClient startClient(
+      ClientSettings settings, EventLoopGroup eventLoops, @Nullable FloorStore floors) {
+    ClusterClient client =
+        ClusterClient.startOnEventLoops(
+            settings,
+            Stream.generate(eventLoops::next).limit(settings.ioThreads()).toList(),
+            floors != null);
+    closeActions.push(client::close);
+    if (floors != null) {
+      floors.getFloors().forEach(client::raiseFloor);
+    }
+    try {
+      client.awaitStartup();
+    } catch (UnavailableException e) {
+      LOG.warn("Starting without routing: {}", e.getMessage());
+    }
+    return client;
+  }
+
+  /** Returns null for plaintext, which a sidecar without a certificate may use on loopback. */
+  private static @Nullable SslContext createSslContext(
+      @Nullable TlsSettings tls, InetSocketAddress address) throws IOException {
+    if (tls == null
+        || (tls.certificateFile() == null && address.getAddress().isLoopbackAddress())) {
+      return null;
+    }
+    return TlsFiles.createServerContext(tls.requireCertificateFile(), tls.requireKeyFile());
+  }
+}

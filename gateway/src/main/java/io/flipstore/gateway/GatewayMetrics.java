@@ -1,0 +1,48 @@
+package io.flipstore.gateway;
+
+import io.flipstore.client.ClientMetrics;
+import io.flipstore.client.FlipstoreClient;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.function.IntSupplier;
+import java.util.function.ToDoubleFunction;
+
+/** Exports the metrics of the gateway's client to Prometheus. */
+record GatewayMetrics(PrometheusRegistry registry, FlipstoreClient client) {
+  private static final String PREFIX = "flipstore_gateway_";
+
+  void registerAll(IntSupplier callerConnectionCount) {
+    addCounter("lookups", "Keys looked up", ClientMetrics::lookupCount);
+    addCounter("lookup_errors", "Lookups that failed", ClientMetrics::errorCount);
+    addCounter("hedges", "Extra requests for unanswered lookups", ClientMetrics::hedgeCount);
+    addCounter("retries", "Requests repeated after an error or a flip", ClientMetrics::retryCount);
+    addCounter(
+        "cross_zone_answers", "Answers from other zones", ClientMetrics::crossZoneAnswerCount);
+    addGauge("pending_lookups", "Lookups in progress", ClientMetrics::pendingLookupCount);
+    addGauge("server_connections", "Connections to servers", ClientMetrics::connectionCount);
+    addGauge(
+        "caller_connections", "HTTP and RESP connections", _ -> callerConnectionCount.getAsInt());
+    addGauge("routing_revision", "Revision of the routing in use", ClientMetrics::routingRevision);
+    addGauge(
+        "hedge_delay_seconds",
+        "Current hedge delay",
+        metrics -> metrics.hedgeDelay().toNanos() / 1e9);
+  }
+
+  private void addCounter(String name, String help, ToDoubleFunction<ClientMetrics> reader) {
+    CounterWithCallback.builder()
+        .name(PREFIX + name + "_total")
+        .help(help)
+        .callback(sample -> sample.call(reader.applyAsDouble(client.getMetrics())))
+        .register(registry);
+  }
+
+  private void addGauge(String name, String help, ToDoubleFunction<ClientMetrics> reader) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .callback(sample -> sample.call(reader.applyAsDouble(client.getMetrics())))
+        .register(registry);
+  }
+}

@@ -1,0 +1,23 @@
+package io.flipstore.gateway;
+
+/**
+ * The {@code gateway} section of the configuration.
+ *
+ * @param shared whether callers may reach a different gateway with each request. Such a gateway
+ *     keeps no version floors and needs no disk, but requires a version token with every lookup.
+ *     Off because plain Redis commands carry no token; turn it on behind a load balancer. See
+ *     journal/gateway.md.
+ * @param requireVersionToken false lets a shared gateway answer lookups without a token, whose
+ *     callers may then see versions go backward
+ * @param maxConnections the limit on open connections, HTTP and RESP together
+ */
+public record GatewaySettings(boolean shared, boolean requireVersionToken, int maxConnections) {
+  public static final GatewaySettings DEFAULTS = new GatewaySettings(false, true, 10_000);
+
+  public GatewaySettings {
+    if (maxConnections < 1) {
+      throw new IllegalArgumentException(
+          "max_connections is " + maxConnections + ", expected at least 1");
+    }
+  }
+}

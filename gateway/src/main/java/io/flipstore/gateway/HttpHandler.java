@@ -1,0 +1,159 @@
+package io.flipstore.gateway;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.flipstore.client.LookupResult;
+import io.flipstore.gateway.ResultDocument.Encoding;
+import io.flipstore.service.Json;
+import io.flipstore.service.http.HttpException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one HTTP connection. */
+final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final String TABLES_PREFIX = "/v1/tables/";
+  private static final String KEYS_SEGMENT = "/keys/";
+  private static final String BATCH_SEGMENT = "/batch";
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final ObjectReader BATCH_READER =
+      Json.MAPPER
+          .readerFor(BatchRequest.class)
+          .with(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  record BatchRequest(@Nullable List<String> keys, @Nullable Encoding encoding) {}
+
+  private final Backend backend;
+  private final ReplyQueue queue;
+  private final BrowserGuard browserGuard;
+  private final MonitoringEndpoints monitoring;
+  private final Session session;
+
+  HttpHandler(
+      Backend backend,
+      ReplyQueue queue,
+      BrowserGuard browserGuard,
+      MonitoringEndpoints monitoring) {
+    this.backend = backend;
+    this.queue = queue;
+    this.browserGuard = browserGuard;
+    this.monitoring = monitoring;
+    session = new Session(backend.tokenStore());
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to the pipeline.
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    boolean isKeepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    boolean needsConnectionHeader = !isKeepAlive || !request.protocolVersion().isKeepAliveDefault();
+    Consumer<FullHttpResponse> sender =
+        response -> {
+          if (needsConnectionHeader) {
+            response
+                .headers()
+                .set(
+                    HttpHeaderNames.CONNECTION,
+                    isKeepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+          }
+          context.write(response, context.voidPromise());
+        };
+    long requestBytes = (long) request.uri().length() + request.content().readableBytes();
+    Reply reply =
+        new Reply(requestBytes, error -> sender.accept(HttpResponses.createErrorResponse(error)));
+    try {
+      Supplier<FullHttpResponse> response = routeRequest(request, reply);
+      reply.setResultWriter(() -> sender.accept(response.get()));
+    } catch (HttpException | IllegalArgumentException e) {
+      reply.setFailure(e);
+    }
+    queue.addReply(reply);
+    if (!isKeepAlive) {
+      queue.closeAfterReplies();
+    }
+  }
+
+  private Supplier<FullHttpResponse> routeRequest(FullHttpRequest request, Reply reply) {
+    if (request.decoderResult().isFailure()) {
+      throw request.decoderResult().cause() instanceof HttpException typed
+          ? typed
+          : HttpException.createBadRequest(
+              "The request is malformed, or its line or headers are too long");
+    }
+    browserGuard.checkHeaders(request.headers());
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    boolean isBearer =
+        authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+    session.setToken(isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "");
+
+    RequestTarget target = RequestTarget.parse(request.uri());
+    String path = target.path();
+    int tableEnd = path.startsWith(TABLES_PREFIX) ? path.indexOf('/', TABLES_PREFIX.length()) : -1;
+    if (tableEnd >= 0) {
+      String table = path.substring(TABLES_PREFIX.length(), tableEnd);
+      session.requireReadRight(table);
+      if (path.startsWith(KEYS_SEGMENT, tableEnd)) {
+        requireMethod(request, HttpMethod.GET);
+        byte[] key = RequestTarget.decodeKey(path.substring(tableEnd + KEYS_SEGMENT.length()));
+        Supplier<LookupResult> result =
+            reply.addKey(table, key, backend.parseMinVersion(target.findMinVersion()));
+        return () -> HttpResponses.createValueResponse(result.get());
+      }
+      if (path.substring(tableEnd).equals(BATCH_SEGMENT)) {
+        requireMethod(request, HttpMethod.POST);
+        return prepareBatch(
+            request, table, backend.parseMinVersion(target.findMinVersion()), reply);
+      }
+    }
+    requireMethod(request, HttpMethod.GET);
+    return monitoring.prepareResponse(path, session, reply);
+  }
+
+  private static Supplier<FullHttpResponse> prepareBatch(
+      FullHttpRequest request, String table, long minVersion, Reply reply) {
+    BatchRequest batch;
+    try {
+      batch = BATCH_READER.readValue(ByteBufUtil.getBytes(request.content()));
+    } catch (IOException e) {
+      batch = null;
+    }
+    List<String> keys = batch == null ? null : batch.keys();
+    if (batch == null || keys == null || keys.isEmpty() || keys.contains(null)) {
+      throw HttpException.createBadRequest(
+          "Expected a JSON object with 'keys', a non-empty array of strings, and optionally 'encoding', utf8 or base64");
+    }
+    Encoding encoding = Objects.requireNonNullElse(batch.encoding(), Encoding.UTF8);
+    List<Supplier<LookupResult>> results =
+        keys.stream().map(key -> reply.addKey(table, encoding.decodeKey(key), minVersion)).toList();
+    return () ->
+        HttpResponses.createBatchResponse(
+            ResultDocument.create(
+                table, keys, results.stream().map(Supplier::get).toList(), encoding));
+  }
+
+  private static void requireMethod(FullHttpRequest request, HttpMethod expected) {
+    HttpMethod method =
+        request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+    if (!method.equals(expected)) {
+      throw new HttpException(
+          405,
+          "method_not_allowed",
+          "Expected method " + expected,
+          Map.of("allow", expected.name()));
+    }
+  }
+}

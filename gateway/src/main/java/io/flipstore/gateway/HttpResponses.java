@@ -1,0 +1,85 @@
+package io.flipstore.gateway;
+
+import io.flipstore.client.LookupResult;
+import io.flipstore.service.Json;
+import io.flipstore.service.http.HttpException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the gateway's HTTP responses. */
+final class HttpResponses {
+  private static final AsciiString VERSION = AsciiString.cached("Flipstore-Version");
+  private static final AsciiString TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+  private static final AsciiString NOSNIFF = AsciiString.cached("nosniff");
+  private static final AsciiString RESOURCE_POLICY =
+      AsciiString.cached("cross-origin-resource-policy");
+  private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
+  private static final byte[] EMPTY_BODY = {};
+
+  // No header contains text from a request.
+  private static final HttpHeadersFactory HEADERS_FACTORY =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+  record ErrorBody(String code, @Nullable String message) {}
+
+  private HttpResponses() {}
+
+  static FullHttpResponse createResponse(int status, CharSequence contentType, byte[] body) {
+    HttpHeaders headers =
+        HEADERS_FACTORY
+            .newHeaders()
+            .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+            .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+            .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+            .add(TYPE_OPTIONS, NOSNIFF)
+            .add(RESOURCE_POLICY, SAME_ORIGIN);
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1,
+        HttpResponseStatus.valueOf(status),
+        Unpooled.wrappedBuffer(body),
+        headers,
+        EmptyHttpHeaders.INSTANCE);
+  }
+
+  static FullHttpResponse createJsonResponse(int status, Object body) {
+    return createResponse(status, HttpHeaderValues.APPLICATION_JSON, Json.toBytes(body));
+  }
+
+  static FullHttpResponse createValueResponse(LookupResult result) {
+    FullHttpResponse response =
+        createResponse(
+            result.isPresent() ? 200 : 404,
+            HttpHeaderValues.APPLICATION_OCTET_STREAM,
+            result.isPresent() ? result.value() : EMPTY_BODY);
+    response.headers().add(VERSION, Long.toString(result.version()));
+    return response;
+  }
+
+  static FullHttpResponse createBatchResponse(ResultDocument document) {
+    FullHttpResponse response = createJsonResponse(200, document);
+    response.headers().add(VERSION, Long.toString(document.version()));
+    return response;
+  }
+
+  /** Creates an error response whose extra headers are the details of {@code error}. */
+  static FullHttpResponse createErrorResponse(HttpException error) {
+    FullHttpResponse response =
+        createJsonResponse(error.getStatus(), new ErrorBody(error.getCode(), error.getMessage()));
+    error.getDetails().forEach(response.headers()::add);
+    if (error.getStatus() == 401) {
+      response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+}

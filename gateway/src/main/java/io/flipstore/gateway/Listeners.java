@@ -1,0 +1,123 @@
+package io.flipstore.gateway;
+
+import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.Errors;
+import io.flipstore.service.RepeatedErrorLog;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The gateway's listening sockets and the connections that they accepted. */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // Nothing depends on the outcome of closing a channel.
+final class Listeners implements AutoCloseable {
+  private static final long DRAIN_TIMEOUT_SECONDS = 5;
+
+  private final EventLoopGroup eventLoops;
+  private final Backend backend;
+  private final @Nullable SslContext sslContext;
+  private final int maxConnections;
+  private final ChannelGroup serverChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final RepeatedErrorLog errorLog =
+      new RepeatedErrorLog(LoggerFactory.getLogger(Gateway.class));
+
+  Listeners(
+      EventLoopGroup eventLoops,
+      Backend backend,
+      @Nullable SslContext sslContext,
+      int maxConnections) {
+    this.eventLoops = eventLoops;
+    this.backend = backend;
+    this.sslContext = sslContext;
+    this.maxConnections = maxConnections;
+  }
+
+  int getConnectionCount() {
+    return connections.size();
+  }
+
+  /** Listens on {@code address}; {@code protocol} adds its handlers to each new connection. */
+  void bindAddress(InetSocketAddress address, BiConsumer<ChannelPipeline, ReplyQueue> protocol)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(ClusterClient.TRANSPORT.getServerChannelClass())
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    initializeConnection(channel, protocol);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      String text = Addresses.formatAddress(address.getHostString(), address.getPort());
+      throw new IOException(
+          "Cannot listen on " + text + ": " + Errors.describe(bound.cause()), bound.cause());
+    }
+    serverChannels.add(bound.channel());
+  }
+
+  /** Stops accepting, answers the requests already received, and closes every connection. */
+  @Override
+  public void close() {
+    serverChannels.close().awaitUninterruptibly();
+    for (Channel connection : connections) {
+      ReplyQueue queue = connection.pipeline().get(ReplyQueue.class);
+      if (queue != null) {
+        connection.eventLoop().execute(queue::closeAfterReplies);
+      }
+    }
+    connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    connections.close().awaitUninterruptibly();
+  }
+
+  private void initializeConnection(
+      Channel channel, BiConsumer<ChannelPipeline, ReplyQueue> protocol) {
+    if (connections.size() >= maxConnections) {
+      errorLog.warn("Refusing a connection: gateway.max_connections is " + maxConnections);
+      channel.close();
+      return;
+    }
+    ChannelPipeline pipeline = channel.pipeline();
+    if (sslContext != null) {
+      pipeline.addLast(sslContext.newHandler(channel.alloc()));
+    }
+    ReplyQueue queue = new ReplyQueue(backend, channel);
+    protocol.accept(pipeline.addLast(queue), queue);
+    pipeline.addLast(
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            if (!(failure instanceof IOException)) {
+              // A decoder's message may quote the request, so only the type is logged.
+              Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+              errorLog.warn("Closing a connection after " + cause.getClass().getName());
+            }
+            context.close();
+          }
+        });
+    connections.add(channel);
+  }
+}

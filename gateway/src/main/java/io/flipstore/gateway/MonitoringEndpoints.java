@@ -1,0 +1,71 @@
+package io.flipstore.gateway;
+
+import io.flipstore.service.MetricsExporter;
+import io.flipstore.service.http.HttpException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The HTTP endpoints other than lookups. Thread-safe. */
+final class MonitoringEndpoints {
+  private final PrometheusRegistry registry;
+  private final BooleanSupplier isReady;
+  private final byte[] openApiDocument;
+  private CompletableFuture<byte[]> scrape = CompletableFuture.completedFuture(new byte[0]);
+
+  MonitoringEndpoints(PrometheusRegistry registry, BooleanSupplier isReady) throws IOException {
+    this.registry = registry;
+    this.isReady = isReady;
+    try (InputStream input = MonitoringEndpoints.class.getResourceAsStream("openapi.yaml")) {
+      openApiDocument = Objects.requireNonNull(input, "openapi.yaml").readAllBytes();
+    }
+  }
+
+  Supplier<FullHttpResponse> prepareResponse(String path, Session session, Reply reply) {
+    return switch (path) {
+      case "/health/live" -> () -> HttpResponses.createJsonResponse(200, Map.of("status", "live"));
+      case "/health/ready" -> {
+        if (!isReady.getAsBoolean()) {
+          throw new HttpException(503, "not_ready", "The gateway has no routing yet");
+        }
+        yield () -> HttpResponses.createJsonResponse(200, Map.of("status", "ready"));
+      }
+      case "/metrics" -> {
+        session.requireAuthentication();
+        CompletableFuture<byte[]> metrics = startScrape();
+        reply.prerequisite = metrics;
+        yield () -> HttpResponses.createResponse(200, MetricsExporter.CONTENT_TYPE, metrics.join());
+      }
+      case "/openapi.yaml" ->
+          () -> HttpResponses.createResponse(200, "application/yaml", openApiDocument);
+      default ->
+          throw new HttpException(
+              400, "unknown_path", "No route matches the path; see /openapi.yaml");
+    };
+  }
+
+  /**
+   * Scrapes off the event loops, where it would delay lookups. Concurrent callers share a scrape.
+   */
+  private synchronized CompletableFuture<byte[]> startScrape() {
+    if (scrape.isDone()) {
+      scrape = CompletableFuture.supplyAsync(this::scrapeMetrics);
+    }
+    return scrape;
+  }
+
+  private byte[] scrapeMetrics() {
+    try {
+      return MetricsExporter.scrapeMetrics(registry);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.flipstore.gateway;
+
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.LookupResult;
+import io.flipstore.service.http.HttpException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The reply to one request: the reads that it waits for and the code that then writes it. */
+final class Reply {
+  private static final int MAX_TABLE_COUNT = 256;
+
+  final List<TableRead> reads = new ArrayList<>(1);
+  final long requestBytes;
+
+  /** Background work that must complete before the reply is written. */
+  @Nullable CompletableFuture<?> prerequisite;
+
+  private final Consumer<HttpException> errorWriter;
+  private Runnable resultWriter = () -> {};
+  private @Nullable HttpException error;
+  private int keyCount;
+
+  Reply(long requestBytes, Consumer<HttpException> errorWriter) {
+    this.requestBytes = requestBytes;
+    this.errorWriter = errorWriter;
+  }
+
+  /** Adds a key. The returned supplier may be called only by the result writer. */
+  Supplier<LookupResult> addKey(String table, byte[] key, long minVersion) {
+    if (keyCount == FlipstoreClient.MAX_BATCH_KEYS) {
+      throw HttpException.createBadRequest("A request may read at most " + keyCount + " keys");
+    }
+    TableRead read = findOrAddRead(table);
+    read.minVersion = Math.max(read.minVersion, minVersion);
+    int index = read.keys.size();
+    read.keys.add(key);
+    keyCount++;
+    return () -> read.results.get(index);
+  }
+
+  int getKeyCount() {
+    return keyCount;
+  }
+
+  void setResultWriter(Runnable writer) {
+    resultWriter = writer;
+  }
+
+  void setFailure(Throwable failure) {
+    error = GatewayErrors.classifyFailure(failure);
+  }
+
+  boolean hasFailed() {
+    return error != null;
+  }
+
+  void write() {
+    if (error == null) {
+      resultWriter.run();
+    } else {
+      errorWriter.accept(error);
+    }
+  }
+
+  private TableRead findOrAddRead(String table) {
+    for (TableRead read : reads) {
+      if (read.table.equals(table)) {
+        return read;
+      }
+    }
+    if (reads.size() == MAX_TABLE_COUNT) {
+      throw HttpException.createBadRequest(
+          "A request may read at most " + MAX_TABLE_COUNT + " tables");
+    }
+    reads.add(new TableRead(table));
+    return reads.getLast();
+  }
+}

@@ -1,0 +1,244 @@
+package io.flipstore.gateway;
+
+import io.flipstore.client.LookupResult;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the lookups of one connection concurrently and writes their replies in request order.
+ * Confined to the connection's event loop, on which the client also completes its lookups.
+ *
+ * <p>A reply may wait in the queue while a newer version is delivered ahead of it, so its version
+ * is checked against the floor when it is written: a lower one is looked up again, and a higher one
+ * waits until it is on disk.
+ *
+ * <p>Memory is bounded for a caller that does not read. The socket is not read while too many keys
+ * are queued, and values beyond a byte limit are discarded and looked up again in their turn.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Callbacks and exceptionCaught handle every failure.
+final class ReplyQueue extends ChannelDuplexHandler {
+  static final int MAX_QUEUED_ITEMS = 2048;
+  private static final long MAX_BUFFERED_VALUE_BYTES = 4 << 20;
+  private static final int MAX_OUTPUT_BYTES = 64 << 10;
+
+  private final Backend backend;
+  private final Channel channel;
+  private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+  private final Runnable writeTask = this::writeReadyReplies;
+  private @Nullable ByteBuf output;
+  private int queuedKeyCount;
+  private long queuedRequestBytes;
+  private long bufferedValueBytes;
+  private boolean isWriteScheduled;
+  private boolean isSuspended;
+  private boolean isClosing;
+
+  ReplyQueue(Backend backend, Channel channel) {
+    this.backend = backend;
+    this.channel = channel;
+  }
+
+  void addReply(Reply reply) {
+    if (isClosing) {
+      return;
+    }
+    replies.add(reply);
+    queuedKeyCount += reply.getKeyCount();
+    queuedRequestBytes += reply.requestBytes;
+    for (TableRead read : reply.reads) {
+      if (!reply.hasFailed()) {
+        startRead(reply, read);
+      }
+    }
+    if (reply.reads.isEmpty() || reply.hasFailed()) {
+      scheduleWrite();
+    }
+    if (isFull()) {
+      channel.config().setAutoRead(false);
+    }
+  }
+
+  /** Ignores further requests, and closes the connection after the replies that are queued. */
+  void closeAfterReplies() {
+    isClosing = true;
+    scheduleWrite();
+  }
+
+  /**
+   * Returns the buffer in which consecutive replies are coalesced. Only reply writers may use it.
+   */
+  ByteBuf getOutput() {
+    if (output == null) {
+      output = channel.alloc().ioBuffer();
+    }
+    return output;
+  }
+
+  @Override
+  public void read(ChannelHandlerContext context) {
+    // Decoders request reads for an incomplete message even while auto-read is off.
+    if (!isFull()) {
+      context.read();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    scheduleWrite();
+    context.fireChannelWritabilityChanged();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    context.fireUserEventTriggered(event);
+    if (event instanceof ChannelInputShutdownEvent) {
+      closeAfterReplies();
+    }
+  }
+
+  private boolean isFull() {
+    return replies.size() + queuedKeyCount >= MAX_QUEUED_ITEMS
+        || queuedRequestBytes >= Gateway.MAX_REQUEST_BYTES;
+  }
+
+  private void startRead(Reply reply, TableRead read) {
+    read.isInFlight = true;
+    try {
+      backend
+          .client()
+          .getAllAsync(read.table, read.keys, read.minVersion)
+          .whenComplete((results, failure) -> finishRead(reply, read, results, failure));
+    } catch (IllegalArgumentException e) {
+      reply.setFailure(e);
+    }
+  }
+
+  private void finishRead(
+      Reply reply, TableRead read, List<LookupResult> results, @Nullable Throwable failure) {
+    read.isInFlight = false;
+    if (failure != null) {
+      reply.setFailure(failure);
+    } else if (!reply.hasFailed()) {
+      read.results = results;
+      bufferedValueBytes += read.countValueBytes();
+      if (bufferedValueBytes > MAX_BUFFERED_VALUE_BYTES && reply != replies.peek()) {
+        discardResults(read);
+      }
+    }
+    scheduleWrite();
+  }
+
+  private void discardResults(TableRead read) {
+    bufferedValueBytes -= read.countValueBytes();
+    read.results = List.of();
+  }
+
+  private void scheduleWrite() {
+    if (!isWriteScheduled && channel.isActive()) {
+      isWriteScheduled = true;
+      channel.eventLoop().execute(writeTask);
+    }
+  }
+
+  private void writeReadyReplies() {
+    isWriteScheduled = false;
+    try {
+      while (!replies.isEmpty() && channel.isWritable() && prepareReply(replies.element())) {
+        Reply reply = replies.remove();
+        queuedKeyCount -= reply.getKeyCount();
+        queuedRequestBytes -= reply.requestBytes;
+        reply.write();
+        for (TableRead read : reply.reads) {
+          discardResults(read);
+        }
+        if (output != null && output.readableBytes() >= MAX_OUTPUT_BYTES) {
+          writeOutput();
+        }
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // A missing or partial reply would pair all later replies with the wrong requests.
+      channel.pipeline().fireExceptionCaught(e);
+      replies.clear();
+    }
+    writeOutput();
+    channel.flush();
+    if (isClosing && replies.isEmpty()) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else if (!isFull()) {
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  private void writeOutput() {
+    if (output != null) {
+      channel.write(output, channel.voidPromise());
+      output = null;
+    }
+  }
+
+  /** Returns whether {@code reply} can be written now; if not, starts what it still needs. */
+  private boolean prepareReply(Reply reply) {
+    if (isSuspended || reply.hasFailed()) {
+      return !isSuspended;
+    }
+    if (reply.prerequisite != null) {
+      suspendUntil(reply.prerequisite, reply);
+      reply.prerequisite = null;
+      return false;
+    }
+    FloorStore floors = backend.floors();
+    for (TableRead read : reply.reads) {
+      if (read.results.isEmpty()) {
+        if (!read.isInFlight) {
+          startRead(reply, read);
+        }
+        return false;
+      }
+      if (floors != null) {
+        long floor = floors.getFloor(read.table);
+        if (read.getVersion() < floor) {
+          restartReadsBelow(read.table, floor);
+          return false;
+        }
+        if (read.getVersion() > floor) {
+          suspendUntil(floors.raiseFloor(read.table, read.getVersion()), reply);
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void restartReadsBelow(String table, long floor) {
+    for (Reply reply : replies) {
+      for (TableRead read : reply.reads) {
+        if (!read.results.isEmpty() && read.table.equals(table) && read.getVersion() < floor) {
+          discardResults(read);
+          startRead(reply, read);
+        }
+      }
+    }
+  }
+
+  private void suspendUntil(CompletableFuture<?> task, Reply reply) {
+    isSuspended = true;
+    task.whenCompleteAsync(
+        (_, failure) -> {
+          isSuspended = false;
+          if (failure != null) {
+            reply.setFailure(failure);
+          }
+          scheduleWrite();
+        },
+        channel.eventLoop());
+  }
+}

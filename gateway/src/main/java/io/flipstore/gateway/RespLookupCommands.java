@@ -1,0 +1,96 @@
+package io.flipstore.gateway;
+
+import static io.flipstore.client.FlipstoreClient.MAX_BATCH_KEYS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.flipstore.client.LookupResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The Redis commands that read keys, which have the form {@code table:key}. */
+record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
+  /**
+   * Adds the command's keys to {@code reply} and returns the writer of its result, or returns null
+   * if {@code name} is not a lookup command.
+   */
+  @Nullable Runnable prepareCommand(String name, RespCommand command, Reply reply) {
+    return switch (name) {
+      case "GET" -> {
+        command.requireArguments(1, 1);
+        Supplier<LookupResult> result =
+            addKey(reply, command.words().get(1), backend.parseMinVersion(null));
+        yield () -> writer.writeBytes(result.get().valueOrNull());
+      }
+      case "MGET" -> {
+        List<Supplier<LookupResult>> results = addKeys(reply, command, 1, null);
+        yield () -> {
+          writer.writeArrayHeader(results.size());
+          writeValues(results);
+        };
+      }
+      case "EXISTS" -> {
+        List<Supplier<LookupResult>> results = addKeys(reply, command, 1, null);
+        yield () ->
+            writer.writeInteger(
+                results.stream().filter(result -> result.get().isPresent()).count());
+      }
+      case "VGET" -> {
+        command.requireArguments(1, 2);
+        long minVersion =
+            backend.parseMinVersion(command.getArgumentCount() == 2 ? command.getText(2) : null);
+        Supplier<LookupResult> result = addKey(reply, command.words().get(1), minVersion);
+        yield () -> writeVersionedValues(List.of(result));
+      }
+      case "VMGET" -> {
+        command.requireArguments(2, Integer.MAX_VALUE);
+        if (command.words().stream().skip(2).map(RespLookupCommands::parseTable).distinct().count()
+            > 1) {
+          throw new IllegalArgumentException("all keys of VMGET must be in one table");
+        }
+        List<Supplier<LookupResult>> results = addKeys(reply, command, 2, command.getText(1));
+        yield () -> writeVersionedValues(results);
+      }
+      default -> null;
+    };
+  }
+
+  private List<Supplier<LookupResult>> addKeys(
+      Reply reply, RespCommand command, int firstKeyIndex, @Nullable String versionToken) {
+    command.requireArguments(firstKeyIndex, firstKeyIndex + MAX_BATCH_KEYS - 1);
+    long minVersion = backend.parseMinVersion(versionToken);
+    List<Supplier<LookupResult>> results = new ArrayList<>();
+    for (byte[] word : command.words().subList(firstKeyIndex, command.words().size())) {
+      results.add(addKey(reply, word, minVersion));
+    }
+    return results;
+  }
+
+  private Supplier<LookupResult> addKey(Reply reply, byte[] word, long minVersion) {
+    String table = parseTable(word);
+    session.requireReadRight(table);
+    return reply.addKey(
+        table, Arrays.copyOfRange(word, table.length() + 1, word.length), minVersion);
+  }
+
+  private static String parseTable(byte[] word) {
+    for (int index = 0; index < word.length; index++) {
+      if (word[index] == ':') {
+        return new String(word, 0, index, ISO_8859_1);
+      }
+    }
+    throw new IllegalArgumentException("key has no table prefix: expected table:key");
+  }
+
+  private void writeVersionedValues(List<Supplier<LookupResult>> results) {
+    writer.writeArrayHeader(1 + results.size());
+    writer.writeInteger(results.getFirst().get().version());
+    writeValues(results);
+  }
+
+  private void writeValues(List<Supplier<LookupResult>> results) {
+    results.forEach(result -> writer.writeBytes(result.get().valueOrNull()));
+  }
+}

@@ -1,0 +1,95 @@
+package io.flipstore.gateway;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.service.http.HttpException;
+import io.netty.buffer.ByteBuf;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes replies in RESP2 or RESP3. Netty's encoder has no RESP3, which current clients request.
+ */
+final class RespWriter {
+  private static final int CRLF = ('\r' << 8) | '\n';
+  private static final int MAX_ERROR_LENGTH = 1024;
+
+  private final ReplyQueue queue;
+  private int protocolVersion = 2;
+
+  RespWriter(ReplyQueue queue) {
+    this.queue = queue;
+  }
+
+  int getProtocolVersion() {
+    return protocolVersion;
+  }
+
+  void setProtocolVersion(int version) {
+    protocolVersion = version;
+  }
+
+  void writeStatus(String text) {
+    writeLine('+', text);
+  }
+
+  void writeOk() {
+    writeStatus("OK");
+  }
+
+  void writeError(HttpException error) {
+    String prefix =
+        switch (error.getCode()) {
+          case "bad_request" -> "ERR";
+          case "unauthenticated" -> "NOAUTH";
+          case "forbidden" -> "NOPERM";
+          default -> error.getCode().toUpperCase(Locale.ROOT);
+        };
+    String text = prefix + " " + error.getMessage();
+    // The message may quote the request, and a line break would start another reply.
+    writeLine(
+        '-',
+        text.substring(0, Math.min(text.length(), MAX_ERROR_LENGTH)).replaceAll("[^ -~]", "?"));
+  }
+
+  void writeInteger(long value) {
+    writeLine(':', Long.toString(value));
+  }
+
+  void writeArrayHeader(int elementCount) {
+    writeLine('*', Integer.toString(elementCount));
+  }
+
+  void writeMapHeader(int entryCount) {
+    if (protocolVersion == 2) {
+      writeArrayHeader(2 * entryCount);
+    } else {
+      writeLine('%', Integer.toString(entryCount));
+    }
+  }
+
+  void writeStrings(String... texts) {
+    for (String text : texts) {
+      writeBytes(text.getBytes(UTF_8));
+    }
+  }
+
+  /** Writes a bulk string, or nil if {@code value} is null. */
+  void writeBytes(byte @Nullable [] value) {
+    if (value != null) {
+      writeLine('$', Integer.toString(value.length));
+      queue.getOutput().ensureWritable(value.length + 2).writeBytes(value).writeShort(CRLF);
+    } else if (protocolVersion == 2) {
+      writeLine('$', "-1");
+    } else {
+      writeLine('_', "");
+    }
+  }
+
+  private void writeLine(char type, String text) {
+    ByteBuf output = queue.getOutput();
+    output.writeByte(type).writeCharSequence(text, US_ASCII);
+    output.writeShort(CRLF);
+  }
+}

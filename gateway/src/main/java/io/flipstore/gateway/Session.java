@@ -1,0 +1,64 @@
+package io.flipstore.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.service.auth.Principal;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.auth.TokenSet;
+import io.flipstore.service.auth.TokenStore;
+import io.flipstore.service.http.HttpException;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+
+/** The bearer token of one connection. It is hashed again only if it or the tokens file changes. */
+final class Session {
+  private final @Nullable TokenStore tokenStore;
+  private String token = "";
+  private @Nullable TokenSet checkedTokens;
+  private @Nullable Principal principal;
+
+  /** Creates a session that allows everything if {@code tokenStore} is null. */
+  Session(@Nullable TokenStore tokenStore) {
+    this.tokenStore = tokenStore;
+  }
+
+  void setToken(String newToken) {
+    // Constant time, since a proxy may send the requests of several callers over one connection.
+    if (tokenStore != null
+        && !MessageDigest.isEqual(newToken.getBytes(UTF_8), token.getBytes(UTF_8))) {
+      token = newToken;
+      checkedTokens = null;
+    }
+  }
+
+  boolean isAuthenticated() {
+    if (tokenStore == null) {
+      return true;
+    }
+    TokenSet current = tokenStore.getSnapshot();
+    if (current != checkedTokens) {
+      checkedTokens = current;
+      principal = current.authenticate(token).orElse(null);
+    }
+    return principal != null;
+  }
+
+  void requireAuthentication() {
+    if (!isAuthenticated()) {
+      throw new HttpException(
+          401,
+          "unauthenticated",
+          token.isEmpty() ? "Authentication required" : "The token is unknown or revoked");
+    }
+  }
+
+  void requireReadRight(String table) {
+    requireAuthentication();
+    if (principal != null && !principal.hasRight(Right.READ, table)) {
+      throw new HttpException(
+          403,
+          "forbidden",
+          "Token '%s' has no read right on table '%s'".formatted(principal.name(), table));
+    }
+  }
+}

@@ -1,0 +1,192 @@
+openapi: 3.0.3
+info:
+  title: Flipstore gateway
+  version: "1"
+  description: Key lookups over HTTP. Status 404 always means an absent key, never an error.
+  license:
+    name: Apache-2.0
+servers:
+  - url: /
+security:
+  - {}
+  - bearerToken: []
+paths:
+  /v1/tables/{table}/keys/{key}:
+    get:
+      operationId: getKey
+      summary: Look up one key
+      parameters:
+        - $ref: "#/components/parameters/table"
+        - name: key
+          in: path
+          required: true
+          description: >-
+            The percent-encoded bytes of the key, at most 4,096 after decoding. The key is decoded
+            once and never normalized; a plus sign is not a space.
+          schema:
+            type: string
+        - $ref: "#/components/parameters/minVersion"
+      responses:
+        "200":
+          description: The value, which may be empty.
+          headers:
+            Flipstore-Version:
+              $ref: "#/components/headers/version"
+          content:
+            application/octet-stream:
+              schema:
+                type: string
+                format: binary
+        "404":
+          description: The key is absent from the version.
+          headers:
+            Flipstore-Version:
+              $ref: "#/components/headers/version"
+        default:
+          $ref: "#/components/responses/error"
+  /v1/tables/{table}/batch:
+    post:
+      operationId: getBatch
+      summary: Look up several keys in one version
+      parameters:
+        - $ref: "#/components/parameters/table"
+        - $ref: "#/components/parameters/minVersion"
+      requestBody:
+        required: true
+        description: At most 4 MiB.
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/BatchRequest"
+      responses:
+        "200":
+          description: One result per key, in request order.
+          headers:
+            Flipstore-Version:
+              $ref: "#/components/headers/version"
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/BatchResponse"
+        default:
+          $ref: "#/components/responses/error"
+  /health/live:
+    get:
+      operationId: getLiveness
+      summary: Check that the process runs
+      security: []
+      responses:
+        "200":
+          description: The process runs.
+  /health/ready:
+    get:
+      operationId: getReadiness
+      summary: Check that the gateway has routing
+      security: []
+      responses:
+        "200":
+          description: The gateway has routing.
+        default:
+          $ref: "#/components/responses/error"
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read Prometheus metrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema:
+                type: string
+        default:
+          $ref: "#/components/responses/error"
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: Required when the gateway serves TLS.
+  parameters:
+    table:
+      name: table
+      in: path
+      required: true
+      schema:
+        type: string
+        pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$"
+    minVersion:
+      name: min_version
+      in: query
+      description: >-
+        The highest version of the table that the caller has seen, or 0. The answer is never from a
+        lower version. A shared gateway requires it.
+      schema:
+        type: integer
+        format: int64
+        minimum: 0
+  headers:
+    version:
+      description: The table version that answered.
+      required: true
+      schema:
+        type: integer
+        format: int64
+  responses:
+    error:
+      description: The request failed. The status is never 404.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Error"
+  schemas:
+    BatchRequest:
+      type: object
+      required: [keys]
+      additionalProperties: false
+      properties:
+        keys:
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items:
+            type: string
+        encoding:
+          type: string
+          description: The encoding of the keys and of the returned values.
+          enum: [utf8, base64]
+          default: utf8
+    BatchResponse:
+      type: object
+      required: [table, version, results]
+      properties:
+        table:
+          type: string
+        version:
+          type: integer
+          format: int64
+        results:
+          type: array
+          items:
+            type: object
+            required: [key, value]
+            properties:
+              key:
+                type: string
+              value:
+                type: string
+                nullable: true
+                description: Null if the key is absent.
+              encoding:
+                type: string
+                enum: [base64]
+                description: Present if Base64 was requested or the value is not valid UTF-8.
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          example: unknown_table
+        message:
+          type: string

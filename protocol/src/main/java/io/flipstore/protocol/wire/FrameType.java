@@ -2,7 +2,10 @@ package io.flipstore.protocol.wire;
 
 /** The kinds of frame. Ordinals are part of the wire format. */
 public enum FrameType {
-  /** The client's first frame: {@link Hello}. Requests may follow it without waiting. */
+  /**
+   * The client's first frame: {@link Hello}. Requests may follow it without waiting. It is repeated
+   * to present a new token.
+   */
   HELLO,
   /** The server's reply to {@link #HELLO}: {@link HelloReply}. */
   HELLO_REPLY,

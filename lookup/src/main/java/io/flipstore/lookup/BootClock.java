@@ -1,0 +1,27 @@
+package io.flipstore.lookup;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The clock of leases: monotonic, and on Linux it keeps counting while the machine is suspended,
+ * which {@link System#nanoTime()} does not. Thread-safe.
+ */
+public final class BootClock {
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final ThreadLocal<MemorySegment> TIMESPEC =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
+
+  private BootClock() {}
+
+  public static long readNanos() {
+    if (!IS_LINUX) {
+      return System.nanoTime();
+    }
+    MemorySegment timespec = TIMESPEC.get();
+    Libc.readBootTime(timespec);
+    return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000L + timespec.getAtIndex(JAVA_LONG, 1);
+  }
+}

@@ -1,0 +1,145 @@
+package io.flipstore.protocol.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.RoutingLog.Outcome;
+import io.flipstore.protocol.wire.ProtocolException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RoutingLogTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void followersReachTheLeadersRoutingThroughDeltasAndSnapshots() {
+    RoutingLog leader = new RoutingLog(4000);
+    RoutingLog server = new RoutingLog(4000);
+    RoutingLog client = new RoutingLog(0);
+    for (long revision = 1; revision <= 2000; revision++) {
+      leader.publish(createRouting(revision));
+      if (random.nextInt(3) == 0) {
+        synchronizeLog(leader, server);
+      }
+      if (random.nextInt(5) == 0) {
+        synchronizeLog(server, client);
+      }
+    }
+  }
+
+  @Test
+  void deltaHoldsOnlyWhatChanged() {
+    RoutingLog leader = new RoutingLog();
+    leader.publish(createRouting(1));
+    leader.publish(leader.getRouting().withRevision(2));
+    assertThat(leader.getUpdatesSince(1).get(0)).hasSizeLessThan(40);
+    assertThat(leader.getUpdatesSince(0).get(0)).hasSizeGreaterThan(200);
+    assertThat(leader.getUpdatesSince(2)).isEmpty();
+  }
+
+  @Test
+  void ignoresOlderUpdatesAndDeltasFromAnotherRevision() {
+    RoutingLog leader = new RoutingLog();
+    RoutingLog follower = new RoutingLog();
+    leader.publish(createRouting(1));
+    synchronizeLog(leader, follower);
+    assertThat(follower.applyUpdate(leader.getUpdatesSince(0).get(0))).isEqualTo(Outcome.STALE);
+    leader.publish(createRouting(2));
+    leader.publish(createRouting(3));
+    assertThat(follower.applyUpdate(leader.getUpdatesSince(2).get(0)))
+        .isEqualTo(Outcome.BASE_MISMATCH);
+    assertThat(follower.getRouting().revision()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesRoutingOfAnotherCluster() {
+    RoutingLog follower = new RoutingLog();
+    follower.publish(createRouting(1));
+    RoutingLog other = new RoutingLog();
+    other.publish(new Routing("other", 2, Map.of(), Map.of(), Map.of()));
+    assertThatThrownBy(() -> follower.applyUpdate(other.getUpdatesSince(0).get(0)))
+        .hasMessageContaining("cluster 'other', expected 'cluster'");
+  }
+
+  @Test
+  void malformedUpdateThrowsProtocolExceptionAndChangesNothing() {
+    int refusedCount = 0;
+    for (int i = 0; i < 20_000; i++) {
+      RoutingLog leader = new RoutingLog();
+      RoutingLog follower = new RoutingLog();
+      leader.publish(createRouting(1));
+      Routing before = leader.getRouting();
+      follower.publish(before);
+      leader.publish(createRouting(2));
+      byte[] valid = leader.getUpdatesSince(1).get(0);
+      byte[] update =
+          Arrays.copyOf(valid, i % 4 == 0 ? 1 + random.nextInt(valid.length) : valid.length);
+      update[random.nextInt(update.length)] = (byte) random.nextInt();
+      try {
+        follower.applyUpdate(update);
+      } catch (ProtocolException e) {
+        refusedCount++;
+        assertThat(follower.getRouting()).isSameAs(before);
+      }
+    }
+    assertThat(refusedCount).isGreaterThan(5000);
+  }
+
+  private static void synchronizeLog(RoutingLog source, RoutingLog follower) {
+    for (byte[] update : source.getUpdatesSince(follower.getRouting().revision())) {
+      assertThat(follower.applyUpdate(update)).isEqualTo(Outcome.APPLIED);
+    }
+    assertThat(follower.getRouting()).isEqualTo(source.getRouting());
+  }
+
+  private Routing createRouting(long revision) {
+    Map<Integer, ServerInfo> servers = new HashMap<>();
+    for (int number = random.nextInt(2); number < 6; number++) {
+      servers.put(
+          number,
+          new ServerInfo(
+              number,
+              "server-" + number,
+              "a",
+              number % 2,
+              "host:1",
+              "host:2",
+              List.of(ServerState.values()).get(random.nextInt(3))));
+    }
+    Map<String, TableRouting> tables = new HashMap<>();
+    for (int table = random.nextInt(2); table < 3; table++) {
+      List<VersionRouting> versions = new ArrayList<>();
+      for (int version = 1 + random.nextInt(2); version <= 3; version++) {
+        List<List<Replica>> partitions = new ArrayList<>();
+        for (int partition = 0; partition < 2 * version; partition++) {
+          partitions.add(
+              random.nextInt(5) == 0
+                  ? List.of()
+                  : List.of(new Replica(partition, random.nextBoolean()), new Replica(9999, true)));
+        }
+        versions.add(
+            new VersionRouting(
+                version,
+                new BuildId(-version),
+                version,
+                List.of(VersionPhase.values()).get(random.nextInt(3)),
+                partitions));
+      }
+      tables.put(
+          "t" + table,
+          new TableRouting("t" + table, Map.of("a", 2L + random.nextInt(2)), versions));
+    }
+    return new Routing(
+        "cluster",
+        revision,
+        servers,
+        random.nextBoolean() ? Map.of() : Map.of("a", random.nextInt(2)),
+        tables);
+  }
+}

@@ -1,0 +1,98 @@
+package io.flipstore.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class FramesTest {
+  private static final ErrorReply ERROR = new ErrorReply(ErrorCode.LEASE_EXPIRED, 7, 8, "détail");
+
+  @Test
+  void decodesEveryFrameThatWasEncoded() {
+    assertThat(decodeFrames(encodeFrames()))
+        .containsExactly(
+            new Hello("token"),
+            new HelloReply("cluster", "server"),
+            ERROR,
+            List.of(3, 5L, -6L),
+            9L,
+            List.of(10L, 300, 1));
+  }
+
+  @Test
+  void namesBothVersionsOnAMismatch() {
+    ByteBuf frames = encodeFrames().setShort(Frames.HEADER_BYTES + Integer.BYTES, 2);
+    assertThatThrownBy(() -> decodeFrames(frames))
+        .hasMessage("Unsupported wire protocol version 2, expected 1");
+  }
+
+  @Test
+  void refusesAnOversizedFrameBeforeItsPayloadArrives() {
+    ByteBuf size = Unpooled.buffer().writeInt(Frames.MAX_REQUEST_BYTES + 1);
+    assertThatThrownBy(() -> decodeFrames(size)).isInstanceOf(ProtocolException.class);
+  }
+
+  @Test
+  void mutatedFramesThrowOnlyProtocolException() {
+    Random random = new Random(1);
+    int refusedCount = 0;
+    for (int i = 0; i < 200_000; i++) {
+      ByteBuf frames = encodeFrames();
+      for (int remaining = 1 + random.nextInt(4); remaining > 0; remaining--) {
+        frames.setByte(
+            random.nextInt(frames.writerIndex()), random.nextInt(random.nextBoolean() ? 256 : 16));
+      }
+      try {
+        decodeFrames(frames);
+      } catch (ProtocolException e) {
+        refusedCount++;
+      }
+    }
+    assertThat(refusedCount).isGreaterThan(50_000);
+  }
+
+  private static ByteBuf encodeFrames() {
+    ByteBuf out = Unpooled.buffer();
+    new Hello("token").writeFrame(out);
+    new HelloReply("cluster", "server").writeFrame(out);
+    ERROR.writeFrame(out, 1);
+    Frames.writeLookup(out, 2, 5, -6, new byte[3]);
+    Frames.writeSubscribe(out, 9);
+    new RoutingPush(10, 300, List.of(new byte[4])).writeFrame(out);
+    return out;
+  }
+
+  private static List<Object> decodeFrames(ByteBuf in) {
+    List<Object> decoded = new ArrayList<>();
+    for (int size;
+        (size = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0;
+        in.skipBytes(size)) {
+      int index = in.readerIndex();
+      ByteBuf payload = Frames.slicePayload(in, index);
+      decoded.add(
+          switch (Frames.getType(in, index)) {
+            case HELLO -> Hello.readPayload(payload);
+            case HELLO_REPLY -> HelloReply.readPayload(payload);
+            case ERROR -> ErrorReply.readPayload(payload);
+            case LOOKUP ->
+                List.of(
+                    Frames.getLookupKeyLength(size),
+                    Frames.getLookupVersion(in, index),
+                    Frames.getLookupBuildId(in, index));
+            case SUBSCRIBE -> Frames.readSubscribeRevision(payload);
+            case ROUTING -> {
+              RoutingPush push = RoutingPush.readPayload(payload);
+              yield List.of(push.revision(), push.ageMillis(), push.updates().size());
+            }
+            default -> size;
+          });
+    }
+    return decoded;
+  }
+}

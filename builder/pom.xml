@@ -15,5 +15,12 @@
       <artifactId>flipstore-input</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-blobstore</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

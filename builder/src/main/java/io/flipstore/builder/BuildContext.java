@@ -1,0 +1,26 @@
+package io.flipstore.builder;
+
+import io.flipstore.protocol.BuildId;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.DoubleSupplier;
+
+/** What the phases of one build share. */
+record BuildContext(
+    String table,
+    BuildId buildId,
+    long hashSeed,
+    BuildSettings settings,
+    TemporaryDirectory directory,
+    BuildProgress progress) {
+
+  /** Runs {@code task} on every worker thread, and reports {@code fraction} meanwhile. */
+  <T> List<T> runPhase(BuildProgress.Phase phase, Callable<T> task, DoubleSupplier fraction)
+      throws IOException {
+    return Workers.runInParallel(
+        settings.getWorkerCount(),
+        task,
+        () -> progress.reportProgress(phase, fraction.getAsDouble()));
+  }
+}

@@ -1,0 +1,133 @@
+package io.flipstore.builder;
+
+import io.flipstore.blobstore.BlobDownload;
+import io.flipstore.blobstore.BlobNotFoundException;
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionIndex;
+import io.flipstore.storage.PartitionReader;
+import io.flipstore.storage.PositionalReader;
+import io.flipstore.storage.UnsupportedFormatException;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Examines the partition files of a finished build in the blob store. */
+public final class BuildInspector {
+  private static final int THREAD_COUNT = 16;
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  private final BlobStore store;
+  private final Manifest manifest;
+
+  /**
+   * The sizes of one partition.
+   *
+   * @param indexMemoryBytes the heap that a server needs to serve it
+   * @param keyAlphabetSize the number of symbols that keys are packed with; 0 if they are raw
+   */
+  public record PartitionStatistics(
+      int partition,
+      long recordCount,
+      long sizeBytes,
+      long outOfLineBytes,
+      long indexMemoryBytes,
+      int keyAlphabetSize,
+      int valueAlphabetSize) {}
+
+  @FunctionalInterface
+  private interface PartitionTask<T> {
+    T processPartition(int partition) throws IOException;
+  }
+
+  public BuildInspector(BlobStore store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+  }
+
+  /** Reads every file in full, and returns one message for each that is missing or damaged. */
+  public List<String> verifyPartitions(BuildProgress progress) throws IOException {
+    return mapPartitions(this::verifyPartition, progress).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Reads only the index of every file. */
+  public List<PartitionStatistics> readStatistics() throws IOException {
+    return mapPartitions(this::readPartitionStatistics, BuildProgress.NONE);
+  }
+
+  private Optional<String> verifyPartition(int partition) throws IOException {
+    try (PartitionReader reader = openPartition(partition)) {
+      reader.verifyFile(manifest);
+      return Optional.empty();
+    } catch (CorruptFileException | UnsupportedFormatException | BlobNotFoundException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private PartitionStatistics readPartitionStatistics(int partition) throws IOException {
+    try (PartitionReader reader = openPartition(partition)) {
+      PartitionIndex index = reader.getIndex();
+      return new PartitionStatistics(
+          partition,
+          index.getRecordCount(),
+          index.getFileBytes(),
+          index.getOutOfLineBytes(),
+          index.getMemoryBytes(),
+          index.getKeyAlphabetSize(),
+          index.getValueAlphabetSize());
+    }
+  }
+
+  private PartitionReader openPartition(int partition) throws IOException {
+    String key = BucketLayout.getPartitionKey(manifest.table(), manifest.buildId(), partition);
+    long actualBytes =
+        store.head(key).orElseThrow(() -> new BlobNotFoundException(key)).sizeBytes();
+    long expectedBytes = manifest.partitions().get(partition).sizeBytes();
+    if (actualBytes != expectedBytes) {
+      throw new CorruptFileException(key, "size", expectedBytes, actualBytes);
+    }
+    PositionalReader file = (offset, destination) -> readRange(key, offset, destination);
+    return new PartitionReader(
+        file, PartitionIndex.load(file, actualBytes, key, manifest.buildId(), partition));
+  }
+
+  private void readRange(String key, long offset, ByteBuffer destination) throws IOException {
+    int length = destination.remaining();
+    try (BlobDownload download = store.openRange(key, offset, length, PROGRESS_TIMEOUT)) {
+      new DataInputStream(download)
+          .readFully(
+              destination.array(), destination.arrayOffset() + destination.position(), length);
+    }
+  }
+
+  private <T> List<T> mapPartitions(PartitionTask<T> task, BuildProgress progress)
+      throws IOException {
+    int partitionCount = manifest.getPartitionCount();
+    AtomicInteger nextPartition = new AtomicInteger();
+    Map<Integer, T> results = new ConcurrentSkipListMap<>();
+    Workers.runInParallel(
+        Math.min(THREAD_COUNT, partitionCount),
+        () -> {
+          int partition;
+          while ((partition = nextPartition.getAndIncrement()) < partitionCount) {
+            Workers.checkInterrupt();
+            results.put(partition, task.processPartition(partition));
+          }
+          return partition;
+        },
+        () ->
+            progress.reportProgress(
+                BuildProgress.Phase.VERIFYING, results.size() / (double) partitionCount));
+    return List.copyOf(results.values());
+  }
+}

@@ -1,0 +1,93 @@
+package io.flipstore.builder;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.PartitionCounts;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of a build. Only the last three affect the files that it produces.
+ *
+ * @param threadCount the maximum number of threads; fewer run if {@code memoryBytes} is small
+ * @param memoryBytes the heap for sort buffers; input readers and uploads need some more
+ * @param temporaryDirectory needs about 1.2 times the size of the keys and values
+ * @param partitionCount null chooses it from the input size
+ * @param hashSeed null derives it from the build id
+ * @param buildId null chooses a random one
+ */
+public record BuildSettings(
+    int threadCount,
+    long memoryBytes,
+    Path temporaryDirectory,
+    @Nullable Integer partitionCount,
+    @Nullable Long hashSeed,
+    @Nullable BuildId buildId) {
+  private static final long MIN_MEMORY_BYTES = 1_000_000;
+  private static final long MIN_THREAD_MEMORY_BYTES = 32 << 20;
+
+  /** All cores, 60% of the heap and the JVM's temporary directory. */
+  public static final BuildSettings DEFAULTS =
+      new BuildSettings(
+          Runtime.getRuntime().availableProcessors(),
+          Runtime.getRuntime().maxMemory() / 5 * 3,
+          Path.of(System.getProperty("java.io.tmpdir")),
+          null,
+          null,
+          null);
+
+  public BuildSettings {
+    if (threadCount < 1) {
+      throw new IllegalArgumentException(
+          "Invalid thread count " + threadCount + ": expected at least 1");
+    }
+    if (memoryBytes < MIN_MEMORY_BYTES) {
+      throw new IllegalArgumentException(
+          "Invalid memory size "
+              + memoryBytes
+              + ": expected at least "
+              + MIN_MEMORY_BYTES
+              + " bytes");
+    }
+    if (partitionCount != null) {
+      PartitionCounts.checkCount(partitionCount);
+    }
+  }
+
+  public BuildSettings withThreadCount(int count) {
+    return new BuildSettings(
+        count, memoryBytes, temporaryDirectory, partitionCount, hashSeed, buildId);
+  }
+
+  public BuildSettings withMemoryBytes(long bytes) {
+    return new BuildSettings(
+        threadCount, bytes, temporaryDirectory, partitionCount, hashSeed, buildId);
+  }
+
+  public BuildSettings withTemporaryDirectory(Path directory) {
+    return new BuildSettings(
+        threadCount, memoryBytes, directory, partitionCount, hashSeed, buildId);
+  }
+
+  public BuildSettings withPartitionCount(@Nullable Integer count) {
+    return new BuildSettings(
+        threadCount, memoryBytes, temporaryDirectory, count, hashSeed, buildId);
+  }
+
+  public BuildSettings withHashSeed(@Nullable Long seed) {
+    return new BuildSettings(
+        threadCount, memoryBytes, temporaryDirectory, partitionCount, seed, buildId);
+  }
+
+  public BuildSettings withBuildId(@Nullable BuildId id) {
+    return new BuildSettings(
+        threadCount, memoryBytes, temporaryDirectory, partitionCount, hashSeed, id);
+  }
+
+  int getWorkerCount() {
+    return Math.clamp(memoryBytes / MIN_THREAD_MEMORY_BYTES, 1, threadCount);
+  }
+
+  long getWorkerMemoryBytes() {
+    return memoryBytes / getWorkerCount();
+  }
+}

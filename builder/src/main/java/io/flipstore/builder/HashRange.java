@@ -1,0 +1,22 @@
+package io.flipstore.builder;
+
+/** A non-empty range of unsigned hashes; both bounds are inclusive. */
+record HashRange(long minHash, long maxHash) {
+  static final HashRange ALL = new HashRange(0, -1);
+
+  boolean contains(long hash) {
+    return Long.compareUnsigned(hash - minHash, maxHash - minHash) <= 0;
+  }
+
+  /** Returns the number of bits that hold any hash of the range minus {@code minHash}. */
+  int getBitWidth() {
+    return Long.SIZE - Long.numberOfLeadingZeros(maxHash - minHash);
+  }
+
+  /** Returns the part of this range within {@code other}, which must overlap it. */
+  HashRange intersectWith(HashRange other) {
+    return new HashRange(
+        contains(other.minHash) ? other.minHash : minHash,
+        contains(other.maxHash) ? other.maxHash : maxHash);
+  }
+}

@@ -1,0 +1,156 @@
+package io.flipstore.builder;
+
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.protocol.KeyHasher;
+import io.flipstore.storage.DuplicateReport;
+import io.flipstore.storage.PartitionCounts;
+import io.flipstore.storage.PartitionInfo;
+import io.flipstore.storage.PartitionReader;
+import io.flipstore.storage.PartitionSpec;
+import io.flipstore.storage.PartitionWriter;
+import io.flipstore.storage.RecordSample;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The second phase of a build: sorts the buckets into partition files and uploads them. */
+final class PartitionProducer {
+  private final BuildContext context;
+  private final BucketSet buckets;
+  private final PartitionUploader uploader;
+  private final HashFunction hashFunction;
+  private final Map<Integer, RecordSample> samplesByPartition;
+  private final PartitionInfo[] partitions;
+  private final AtomicInteger nextTask = new AtomicInteger();
+  private final AtomicInteger finishedCount = new AtomicInteger();
+  private volatile boolean hasConflicts;
+
+  PartitionProducer(
+      BuildContext context,
+      BucketSet buckets,
+      List<RecordSample> samples,
+      PartitionUploader uploader) {
+    this.context = context;
+    this.buckets = buckets;
+    this.uploader = uploader;
+    int partitionCount =
+        Objects.requireNonNullElse(
+            context.settings().partitionCount(),
+            PartitionCounts.chooseCount(buckets.getRawBytes()));
+    partitions = new PartitionInfo[partitionCount];
+    KeyHasher hasher = new KeyHasher(context.hashSeed());
+    hashFunction = hasher::hashKey;
+    samplesByPartition = RecordSample.groupByPartition(samples, hasher, partitionCount);
+  }
+
+  /** After a conflict, nothing more is uploaded, but the sort continues to count all conflicts. */
+  DuplicateReport producePartitions() throws IOException {
+    List<DuplicateReport> reports =
+        context.runPhase(
+            BuildProgress.Phase.WRITING,
+            this::runTasks,
+            () -> finishedCount.get() / (double) partitions.length);
+    uploader.awaitUploads();
+    return reports.stream().reduce(DuplicateReport::merge).orElseThrow();
+  }
+
+  List<PartitionInfo> getPartitions() {
+    return List.of(partitions);
+  }
+
+  /** A task is one partition, or the consecutive partitions that make up about one bucket. */
+  private DuplicateReport runTasks() throws IOException {
+    ExternalSorter sorter =
+        new ExternalSorter(
+            hashFunction, context.settings().getWorkerMemoryBytes(), context.directory());
+    DuplicateReport duplicates = new DuplicateReport();
+    int taskCount = Math.min(partitions.length, buckets.getBucketCount());
+    for (int task = nextTask.getAndIncrement();
+        task < taskCount;
+        task = nextTask.getAndIncrement()) {
+      int start = task * partitions.length / taskCount;
+      int last = (task + 1) * partitions.length / taskCount - 1;
+      HashRange range = new HashRange(getSpec(start).getMinHash(), getSpec(last).getMaxHash());
+      try (PartitionSequence sequence = new PartitionSequence(start, duplicates)) {
+        sorter.sortRange(buckets, range, sequence);
+        sequence.advanceToPartition(last);
+        sequence.finishPartition();
+      }
+    }
+    return duplicates;
+  }
+
+  private PartitionSpec getSpec(int partition) {
+    return new PartitionSpec(context.buildId(), context.hashSeed(), partition, partitions.length);
+  }
+
+  private void verifyAndUpload(int partition, Path file) throws IOException {
+    try (PartitionReader reader = PartitionReader.open(file, context.buildId(), partition)) {
+      samplesByPartition.getOrDefault(partition, new RecordSample()).verify(reader);
+    }
+    uploader.startUpload(
+        BucketLayout.getPartitionKey(context.table(), context.buildId(), partition), file);
+  }
+
+  /** Divides a sorted record stream among consecutive partitions, including empty ones. */
+  private final class PartitionSequence implements SpillRecord.Consumer, Closeable {
+    private final DuplicateReport duplicates;
+    private int partition;
+    private Path file;
+    private PartitionWriter writer;
+
+    PartitionSequence(int firstPartition, DuplicateReport duplicates) {
+      this.duplicates = duplicates;
+      startPartition(firstPartition);
+    }
+
+    @Override
+    public void acceptRecord(byte[] data, int offset) throws IOException {
+      long hash = SpillRecord.hashKey(hashFunction, data, offset);
+      advanceToPartition(KeyHasher.getPartition(hash, partitions.length));
+      writer.add(
+          hash,
+          data,
+          offset + SpillRecord.HEADER_BYTES,
+          SpillRecord.getKeyLength(data, offset),
+          SpillRecord.getValueLength(data, offset));
+    }
+
+    void advanceToPartition(int target) throws IOException {
+      while (partition < target) {
+        finishPartition();
+        startPartition(partition + 1);
+      }
+    }
+
+    void finishPartition() throws IOException {
+      partitions[partition] = writer.finish();
+      writer.close();
+      if (duplicates.hasConflicts()) {
+        hasConflicts = true;
+      }
+      if (hasConflicts) {
+        Files.delete(file);
+      } else {
+        verifyAndUpload(partition, file);
+      }
+      finishedCount.incrementAndGet();
+    }
+
+    @Override
+    public void close() throws IOException {
+      writer.close();
+    }
+
+    private void startPartition(int newPartition) {
+      partition = newPartition;
+      file = context.directory().allocatePath();
+      writer = new PartitionWriter(file, getSpec(partition), duplicates);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.flipstore.builder;
+
+import io.flipstore.blobstore.BlobStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Uploads a bounded number of files in the background, so that sorting continues. Thread-safe. */
+final class PartitionUploader implements AutoCloseable {
+  private final BlobStore store;
+  private final int maxUploadCount;
+  private final ExecutorService executor;
+  private final CompletionService<Path> completions;
+  private int uploadCount;
+
+  PartitionUploader(BlobStore store, int maxUploadCount) {
+    this.store = store;
+    this.maxUploadCount = maxUploadCount;
+    executor = Executors.newCachedThreadPool(Thread.ofPlatform().name("uploader-", 0).factory());
+    completions = new ExecutorCompletionService<>(executor);
+  }
+
+  /**
+   * Uploads and then deletes {@code file}. Blocks at the limit, and may throw an earlier failure.
+   */
+  synchronized void startUpload(String key, Path file) throws IOException {
+    awaitUploadCount(maxUploadCount - 1);
+    uploadCount++;
+    var _ =
+        completions.submit(() -> {
+          store.putFile(key, file);
+          Files.delete(file);
+          return file;
+        });
+  }
+
+  /** Waits for all uploads, and throws the first failure. */
+  synchronized void awaitUploads() throws IOException {
+    awaitUploadCount(0);
+  }
+
+  /** Cancels unfinished uploads and waits until they have stopped. */
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+
+  private void awaitUploadCount(int maxCount) throws IOException {
+    try {
+      while (uploadCount > maxCount) {
+        var completed = completions.take();
+        uploadCount--;
+        Workers.getResult(completed);
+      }
+    } catch (InterruptedException e) {
+      throw Workers.convertInterrupt();
+    }
+  }
+}

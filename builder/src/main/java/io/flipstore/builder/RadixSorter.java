@@ -1,0 +1,158 @@
+package io.flipstore.builder;
+
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Sorts one bucket in memory by hash, then by key. It sorts 64-bit entries, the 33 leading hash
+ * bits that vary above a 31-bit record offset, and never moves a record. Not thread-safe.
+ */
+final class RadixSorter {
+  static final long MAX_MEMORY_BYTES = 1 << 30;
+
+  private static final int OFFSET_BITS = 31;
+  private static final int DIGIT_BITS = 11;
+  private static final int MIN_RADIX_SORT_COUNT = 256;
+  private static final int PREFETCH_RECORDS = 64;
+
+  private final HashFunction hashFunction;
+  private final int[] digitOffsets = new int[1 << DIGIT_BITS];
+  private byte[] data = new byte[0];
+  private long[] entries = new long[0];
+  private long[] spareEntries = new long[0];
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private int prefetchedByteSum;
+
+  RadixSorter(HashFunction hashFunction) {
+    this.hashFunction = hashFunction;
+  }
+
+  static long estimateMemoryBytes(SpillBucket bucket) {
+    return bucket.getSizeBytes() + bucket.getRecordCount() * 2 * Long.BYTES;
+  }
+
+  /** Passes the bucket's records within {@code range} to {@code consumer}, in order. */
+  void sortBucket(SpillBucket bucket, HashRange range, SpillRecord.Consumer consumer)
+      throws IOException {
+    int count = loadEntries(bucket, range);
+    sortEntries(count);
+    sortTies(count);
+    for (int start = 0; start < count; start += PREFETCH_RECORDS) {
+      int end = Math.min(count, start + PREFETCH_RECORDS);
+      prefetchRecords(start, end);
+      for (int index = start; index < end; index++) {
+        consumer.acceptRecord(data, getOffset(entries[index]));
+      }
+    }
+  }
+
+  private int loadEntries(SpillBucket bucket, HashRange range) throws IOException {
+    int sizeBytes = Math.toIntExact(bucket.getSizeBytes());
+    ensureCapacity(sizeBytes, Math.toIntExact(bucket.getRecordCount()));
+    bucket.readAllRecords(data);
+    int shift = Long.SIZE - range.getBitWidth();
+    int count = 0;
+    for (int offset = 0; offset < sizeBytes; offset += SpillRecord.getLength(data, offset)) {
+      long hash = SpillRecord.hashKey(hashFunction, data, offset);
+      if (range.contains(hash)) {
+        long prefix = ((hash - range.minHash()) << shift) >>> OFFSET_BITS;
+        entries[count++] = (prefix << OFFSET_BITS) | offset;
+      }
+    }
+    return count;
+  }
+
+  /** Buckets have nearly equal sizes, so a small margin avoids repeated allocation. */
+  private void ensureCapacity(int sizeBytes, int recordCount) {
+    if (data.length < sizeBytes) {
+      data = new byte[sizeBytes + sizeBytes / 32];
+    }
+    if (entries.length < recordCount) {
+      entries = new long[recordCount + recordCount / 32];
+      spareEntries = new long[entries.length];
+    }
+  }
+
+  private void sortEntries(int count) {
+    if (count < MIN_RADIX_SORT_COUNT) {
+      flipSignBits(count);
+      Arrays.sort(entries, 0, count);
+      flipSignBits(count);
+      return;
+    }
+    for (int shift = OFFSET_BITS; shift < Long.SIZE; shift += DIGIT_BITS) {
+      sortByDigit(count, shift);
+    }
+  }
+
+  private void flipSignBits(int count) {
+    for (int index = 0; index < count; index++) {
+      entries[index] ^= Long.MIN_VALUE;
+    }
+  }
+
+  private void sortByDigit(int count, int shift) {
+    long[] source = entries;
+    long[] destination = spareEntries;
+    int mask = digitOffsets.length - 1;
+    Arrays.fill(digitOffsets, 0);
+    for (int index = 0; index < count; index++) {
+      digitOffsets[(int) (source[index] >>> shift) & mask]++;
+    }
+    int total = 0;
+    for (int digit = 0; digit < digitOffsets.length; digit++) {
+      int digitCount = digitOffsets[digit];
+      digitOffsets[digit] = total;
+      total += digitCount;
+    }
+    for (int index = 0; index < count; index++) {
+      destination[digitOffsets[(int) (source[index] >>> shift) & mask]++] = source[index];
+    }
+    entries = destination;
+    spareEntries = source;
+  }
+
+  private void sortTies(int count) {
+    int start = 0;
+    for (int end = 1; end <= count; end++) {
+      if (end == count || (entries[start] ^ entries[end]) >>> OFFSET_BITS != 0) {
+        if (end - start > 1) {
+          sortByRecord(start, end);
+        }
+        start = end;
+      }
+    }
+  }
+
+  private void sortByRecord(int start, int end) {
+    Integer[] offsets = new Integer[end - start];
+    Arrays.setAll(offsets, index -> getOffset(entries[start + index]));
+    Arrays.sort(offsets, this::compareRecords);
+    for (int index = start; index < end; index++) {
+      entries[index] = offsets[index - start];
+    }
+  }
+
+  private int compareRecords(int firstOffset, int secondOffset) {
+    int order =
+        Long.compareUnsigned(
+            SpillRecord.hashKey(hashFunction, data, firstOffset),
+            SpillRecord.hashKey(hashFunction, data, secondOffset));
+    return order != 0 ? order : SpillRecord.compareKeys(data, firstOffset, data, secondOffset);
+  }
+
+  /** Loads both ends of each record in a short loop, so that the cache misses overlap. */
+  private void prefetchRecords(int start, int end) {
+    int sum = 0;
+    for (int index = start; index < end; index++) {
+      int offset = getOffset(entries[index]);
+      sum += data[offset + SpillRecord.getLength(data, offset) - 1];
+    }
+    prefetchedByteSum = sum;
+  }
+
+  private static int getOffset(long entry) {
+    return (int) entry & Integer.MAX_VALUE;
+  }
+}

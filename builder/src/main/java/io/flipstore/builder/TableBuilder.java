@@ -1,0 +1,105 @@
+package io.flipstore.builder;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.input.InputException;
+import io.flipstore.input.RecordSource;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.DuplicateReport;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionInfo;
+import io.flipstore.storage.RecordSample;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+
+/** Builds a table on one machine, in bounded memory, and stores it in the blob store. */
+public final class TableBuilder {
+  /** 1,024 buckets: one pass sorts up to 1,024 times a thread's memory. */
+  private static final int BUCKET_INDEX_BITS = 10;
+
+  /** One connection to a cloud store is several times slower than one sorting thread. */
+  private static final int MIN_UPLOAD_COUNT = 8;
+
+  private final BlobStore store;
+  private final BuildRepository repository;
+  private final BuildSettings settings;
+  private final BuildProgress progress;
+
+  public TableBuilder(BlobStore store, BuildSettings settings, BuildProgress progress) {
+    this.store = store;
+    this.settings = settings;
+    this.progress = progress;
+    repository = new BuildRepository(store);
+  }
+
+  /**
+   * Uploads every partition file, and then the manifest that makes the build publishable. A failed
+   * build deletes its objects.
+   *
+   * @throws InputException if rows are malformed or a key has different values
+   */
+  public Manifest build(String table, RecordSource source) throws IOException {
+    BuildId buildId = chooseBuildId(table);
+    long hashSeed = Objects.requireNonNullElse(settings.hashSeed(), buildId.value());
+    try (TemporaryDirectory directory = new TemporaryDirectory(settings.temporaryDirectory());
+        var _ = repository.startBuild(table, buildId)) {
+      try {
+        Manifest manifest =
+            new Manifest(
+                Manifest.FORMAT_VERSION,
+                table,
+                buildId,
+                hashSeed,
+                Instant.now().truncatedTo(ChronoUnit.MILLIS),
+                source.getKeyColumn(),
+                source.getValueColumns(),
+                uploadPartitions(
+                    new BuildContext(table, buildId, hashSeed, settings, directory, progress),
+                    source));
+        repository.writeManifest(manifest);
+        return manifest;
+      } catch (IOException | RuntimeException e) {
+        deleteFailedBuild(table, buildId, e);
+        throw e;
+      }
+    }
+  }
+
+  private BuildId chooseBuildId(String table) throws IOException {
+    BuildId buildId = settings.buildId();
+    if (buildId == null) {
+      return BuildId.createRandom();
+    }
+    if (!store.list(BucketLayout.getBuildPrefix(table, buildId)).isEmpty()) {
+      throw new IOException("Table " + table + " already has a build with id " + buildId);
+    }
+    return buildId;
+  }
+
+  private List<PartitionInfo> uploadPartitions(BuildContext context, RecordSource source)
+      throws IOException {
+    try (BucketSet buckets = new BucketSet(HashRange.ALL, BUCKET_INDEX_BITS, context.directory());
+        PartitionUploader uploader =
+            new PartitionUploader(store, Math.max(MIN_UPLOAD_COUNT, settings.getWorkerCount()))) {
+      List<RecordSample> samples = InputDistributor.distributeRecords(context, source, buckets);
+      PartitionProducer producer = new PartitionProducer(context, buckets, samples, uploader);
+      DuplicateReport duplicates = producer.producePartitions();
+      if (duplicates.hasConflicts()) {
+        throw new InputException(DuplicateLocator.describeConflicts(context, source, duplicates));
+      }
+      return producer.getPartitions();
+    }
+  }
+
+  private void deleteFailedBuild(String table, BuildId buildId, Exception failure) {
+    try {
+      repository.deleteBuild(table, buildId);
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
+  }
+}

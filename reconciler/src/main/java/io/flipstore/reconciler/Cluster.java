@@ -1,0 +1,131 @@
+package io.flipstore.reconciler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.PlacementRecord;
+import io.flipstore.reconciler.state.TableRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The leader's mutable model: the durable state together with what heartbeats have reported. */
+final class Cluster {
+  final String id;
+  final SwapSettings settings;
+  final Timing timing;
+  final ReconcilerClock clock;
+  final EventLog events;
+  final Fleet fleet;
+  final NavigableMap<String, Table> tables = new TreeMap<>();
+  final NavigableMap<BuildId, Placement> placements = new TreeMap<>();
+  final long termStartMillis;
+
+  /** The monotonic time of the call that is being processed. */
+  long nowMillis;
+
+  /** The revision of the current routing. Changes made now appear in a higher one. */
+  long revision;
+
+  /** Whether this leader has listened for long enough to act on a server's silence. */
+  boolean isSoftStateRebuilt;
+
+  private ClusterState state;
+
+  Cluster(String id, long epoch, SwapSettings settings, ReconcilerClock clock, ClusterState state) {
+    this.id = id;
+    this.settings = settings;
+    this.clock = clock;
+    this.state = state;
+    timing = new Timing(settings);
+    events = new EventLog(clock);
+    termStartMillis = clock.getMonotonicMillis();
+    nowMillis = termStartMillis;
+    revision = Routing.createRevision(epoch, 0);
+    fleet = new Fleet(state.servers(), termStartMillis);
+    for (PlacementRecord record : state.placements()) {
+      placements.put(record.buildId(), Placement.fromRecord(record, fleet));
+    }
+    for (TableRecord record : state.tables()) {
+      tables.put(record.name(), new Table(record, termStartMillis + timing.leaseMillis));
+    }
+    for (Table table : tables.values()) {
+      table.recordFlip(termStartMillis, revision + 1);
+      for (Version version : table.getRoutedVersions()) {
+        getPlacement(version).wasActivatedBeforeTerm |= version.getStage() != VersionStage.STAGING;
+      }
+    }
+    updatePlacementRoles();
+  }
+
+  void readClock() {
+    nowMillis = clock.getMonotonicMillis();
+  }
+
+  Table getTable(String name) {
+    Table table = tables.get(name);
+    if (table == null) {
+      throw new AdminException(AdminException.Code.NOT_FOUND, "Unknown table '" + name + "'");
+    }
+    return table;
+  }
+
+  Table getOrCreateTable(String name) {
+    return tables.computeIfAbsent(Limits.checkTableName(name), Table::createEmpty);
+  }
+
+  /** Returns the placement of a version that is not {@link VersionStage#REMOVED}. */
+  Placement getPlacement(Version version) {
+    return requireNonNull(placements.get(version.buildId));
+  }
+
+  /** Returns the time in which a routing change reaches a server and its reply comes back. */
+  long getRoundTripMillis() {
+    return 2 * timing.getHeartbeatDelayMillis(fleet.getServers().size(), true);
+  }
+
+  /** Derives each placement's role from the versions that use it, and deletes unused placements. */
+  void updatePlacementRoles() {
+    Map<BuildId, Placement.Role> roles = new HashMap<>();
+    for (Table table : tables.values()) {
+      List<Version> versions = table.getPlacedVersions();
+      for (Version version : versions) {
+        Placement.Role role =
+            new Placement.Role(
+                version.isServed(),
+                version.number == versions.getLast().number,
+                version.isServed() && version.isPending());
+        roles.merge(version.buildId, role, Placement.Role::combineWith);
+      }
+    }
+    for (Placement placement : List.copyOf(placements.values())) {
+      Placement.Role role = roles.get(placement.buildId);
+      if (role == null) {
+        placement.removeAllCopies();
+        placements.remove(placement.buildId);
+      } else {
+        placement.setRole(role);
+      }
+    }
+  }
+
+  ClusterState getState() {
+    ClusterState next =
+        new ClusterState(
+            fleet.toRecords(),
+            tables.values().stream().map(Table::toRecord).toList(),
+            placements.values().stream().map(Placement::toRecord).toList());
+    // Unchanged parts are the same objects, so this comparison does not descend into them.
+    if (!next.equals(state)) {
+      state = next;
+    }
+    return state;
+  }
+}

@@ -1,0 +1,157 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.ServerRecord.Availability;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a heartbeat's identity and applies its contents to the soft state. */
+final class HeartbeatProcessor {
+  private final Cluster cluster;
+
+  HeartbeatProcessor(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns why the sender may not take part in the cluster now, or null if it may. */
+  @Nullable String findRejection(Heartbeat heartbeat) {
+    ServerIdentity identity = heartbeat.identity();
+    if (!identity.clusterId().equals(cluster.id)) {
+      return "Server '%s' has cluster_id '%s', expected '%s'"
+          .formatted(identity.id(), identity.clusterId(), cluster.id);
+    }
+    if (heartbeat.highestRevision() > cluster.revision) {
+      return "Server '%s' has seen state revision %d, but the coordinators are at %d; if their disks were lost, run 'flipstore coordinator restore'"
+          .formatted(identity.id(), heartbeat.highestRevision(), cluster.revision);
+    }
+    Server server = cluster.fleet.findServer(identity.id());
+    if (server == null) {
+      ServerRecord removed = cluster.fleet.findDecommissionedRecord(identity.id());
+      return removed != null && removed.diskId() == identity.diskId()
+          ? "Server '%s' was decommissioned; start it with an empty data directory to add it again"
+              .formatted(identity.id())
+          : null;
+    }
+    if (!server.zone.name.equals(identity.zone())) {
+      return "Server '%s' is registered in zone '%s', not '%s'; decommission it first or use another id"
+          .formatted(identity.id(), server.zone.name, identity.zone());
+    }
+    return mayHoldIdentity(server, identity)
+        ? null
+        : "Server id '%s' is in use by the process at %s"
+            .formatted(identity.id(), server.getRecord().lookupAddress());
+  }
+
+  void processHeartbeat(Heartbeat heartbeat) {
+    if (findRejection(heartbeat) != null) {
+      return;
+    }
+    Server server = getOrRegisterServer(heartbeat.identity());
+    Heartbeat previous = server.heartbeat;
+    if (previous != null
+        && previous.identity().incarnation() != heartbeat.identity().incarnation()) {
+      cluster.events.addInfo("Server %s restarted", server.id);
+      server.previousIncarnation = previous.identity().incarnation();
+      previous = null;
+    }
+    if (previous == null) {
+      server.setIdentity(heartbeat.identity());
+      server.sentAfterMillis = Timing.DISTANT_PAST;
+    } else if (heartbeat.sequence() <= previous.sequence()) {
+      return;
+    } else if (heartbeat.routingRevision() >= server.expectedRevision) {
+      recordAcknowledgement(server);
+      if (heartbeat.routingRevision() > previous.routingRevision()) {
+        // Only the response to the previous heartbeat can have carried this revision.
+        server.sentAfterMillis = server.lastHeartbeatMillis;
+      }
+    }
+    server.heartbeat = heartbeat;
+    server.lastHeartbeatMillis = cluster.nowMillis;
+    server.expectedRevision = cluster.revision;
+    applyBuildReports(server, heartbeat);
+    applyVersionReports(server, heartbeat, previous == null);
+  }
+
+  private boolean mayHoldIdentity(Server server, ServerIdentity identity) {
+    if (server.heartbeat != null
+        && server.heartbeat.identity().incarnation() == identity.incarnation()) {
+      return true;
+    }
+    // A new process could bind the registered address only because the previous one has exited.
+    boolean isRestart =
+        identity.lookupAddress().equals(server.getRecord().lookupAddress())
+            && !Objects.equals(server.previousIncarnation, identity.incarnation());
+    return isRestart
+        || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
+  }
+
+  private Server getOrRegisterServer(ServerIdentity identity) {
+    Server server = cluster.fleet.findServer(identity.id());
+    if (server == null) {
+      server =
+          cluster.fleet.registerServer(
+              identity, cluster.settings.groupsPerZone(), cluster.nowMillis);
+      cluster.events.addInfo("Server %s joined %s", server.id, server.group);
+    }
+    return server;
+  }
+
+  private void recordAcknowledgement(Server server) {
+    server.lastAcknowledgementMillis = cluster.nowMillis;
+    server.isLive = true;
+    server.hasFailed = false;
+    if (server.getRecord().availability() != Availability.AVAILABLE) {
+      server.setAvailability(Availability.AVAILABLE);
+      cluster.events.addInfo("Server %s is available again", server.id);
+    }
+  }
+
+  private static void applyBuildReports(Server server, Heartbeat heartbeat) {
+    Map<BuildId, BuildReport> reports = HashMap.newHashMap(heartbeat.builds().size());
+    long partialBytes = 0;
+    for (BuildReport report : heartbeat.builds()) {
+      reports.put(report.buildId(), report);
+      partialBytes += report.partialBytes();
+    }
+    long completedBytes = 0;
+    for (Share share : server.shares.getAll()) {
+      completedBytes += share.applyReport(reports.get(share.placement.buildId));
+    }
+    server.progress.recordReport(completedBytes, partialBytes);
+  }
+
+  private void applyVersionReports(Server server, Heartbeat heartbeat, boolean isFirstReport) {
+    Map<Version, VersionReport> reports = HashMap.newHashMap(heartbeat.versions().size());
+    for (VersionReport report : heartbeat.versions()) {
+      Table table = cluster.tables.get(report.table());
+      Version version = table == null ? null : table.findVersion(report.version());
+      if (version == null || !version.isServed() || report.leaseRemainingMillis() <= 0) {
+        continue;
+      }
+      reports.put(version, report);
+      version.expiry.addWitness(server.sentAfterMillis + report.leaseRemainingMillis());
+      if (!isFirstReport) {
+        version
+            .getTraffic(server.zone.name)
+            .addDifference(server.versionReports.get(version), report, cluster.nowMillis);
+      } else if (reportsNewerVersion(heartbeat, report)) {
+        version.expiry.addEstimate(cluster.nowMillis + report.leaseRemainingMillis());
+      }
+    }
+    server.versionReports = reports;
+  }
+
+  private static boolean reportsNewerVersion(Heartbeat heartbeat, VersionReport report) {
+    return heartbeat.versions().stream()
+        .anyMatch(
+            other -> other.version() > report.version() && other.table().equals(report.table()));
+  }
+}

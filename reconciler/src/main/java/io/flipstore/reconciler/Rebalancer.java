@@ -1,0 +1,122 @@
+package io.flipstore.reconciler;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Gives new replica groups their copies, and moves partitions from full servers to empty ones. */
+final class Rebalancer {
+  private static final long INTERVAL_MILLIS = 1_000;
+  private static final double MAX_LOAD_RATIO = 1.08;
+  private static final double MIN_LOAD_RATIO = 0.85;
+
+  private static final Comparator<Server> LOAD_ORDER =
+      Comparator.<Server>comparingLong(server -> server.shares.getLoadBytes())
+          .thenComparingInt(server -> server.number);
+
+  private final Cluster cluster;
+  private long lastRunMillis = Timing.DISTANT_PAST;
+
+  Rebalancer(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void rebalanceGroups() {
+    if (cluster.nowMillis - lastRunMillis < INTERVAL_MILLIS
+        || !cluster.fleet.isSettled(cluster.nowMillis, cluster.settings.settleTime())) {
+      return;
+    }
+    lastRunMillis = cluster.nowMillis;
+    for (Zone zone : cluster.fleet.getZones()) {
+      for (ReplicaGroup group : zone.getGroups()) {
+        List<Server> servers = group.getPlacementTargets();
+        if (zone.isReachable && !servers.isEmpty()) {
+          addMissingCopies(group);
+          levelLoads(group, servers);
+        }
+      }
+    }
+  }
+
+  private void addMissingCopies(ReplicaGroup group) {
+    for (Placement placement : cluster.placements.values()) {
+      if (placement.getRole().isServed() && !placement.hasCopy(group)) {
+        List<Server> owners = PlacementPlanner.planCopy(placement, group, Set.of());
+        if (owners != null) {
+          placement.addCopy(group, owners);
+          cluster.events.addInfo("Placed a copy of table %s in %s", placement.table, group);
+        }
+      }
+    }
+  }
+
+  private void levelLoads(ReplicaGroup group, List<Server> servers) {
+    LongSummaryStatistics loads =
+        servers.stream().mapToLong(server -> server.shares.getLoadBytes()).summaryStatistics();
+    double meanBytes = loads.getAverage();
+    if (loads.getMax() <= meanBytes * MAX_LOAD_RATIO
+        && loads.getMin() >= meanBytes * MIN_LOAD_RATIO) {
+      return;
+    }
+    PriorityQueue<Server> sources = new PriorityQueue<>(LOAD_ORDER.reversed());
+    PriorityQueue<Server> targets = new PriorityQueue<>(LOAD_ORDER);
+    for (Server server : servers) {
+      if (server.shares.getLoadBytes() > meanBytes) {
+        sources.add(server);
+      } else if (cluster.nowMillis >= server.progress.penaltyEndMillis) {
+        targets.add(server);
+      }
+    }
+    int moveCount = 0;
+    while (!sources.isEmpty() && !targets.isEmpty()) {
+      Server source = sources.remove();
+      Assignment assignment = findMove(source, targets.element(), meanBytes);
+      if (assignment != null) {
+        Server target = targets.remove();
+        if (target.getUnassignedBytes() >= assignment.getSizeBytes()) {
+          assignment.setCandidate(target, true);
+          moveCount++;
+          targets.add(target);
+        }
+        sources.add(source);
+      }
+    }
+    if (moveCount > 0) {
+      cluster.events.addInfo("Moving %d partitions to balance %s", moveCount, group);
+    }
+  }
+
+  /** Returns a partition whose move evens out both the bytes and one table's partition counts. */
+  private static @Nullable Assignment findMove(Server source, Server target, double meanBytes) {
+    long sourceBytes = source.shares.getLoadBytes();
+    long targetBytes = target.shares.getLoadBytes();
+    // A move that would only exchange the two loads, or overfill the target, is not worth its copy.
+    double maxSizeBytes = (sourceBytes - targetBytes) / 1.5;
+    if (sourceBytes <= meanBytes * MAX_LOAD_RATIO) {
+      maxSizeBytes = Math.min(maxSizeBytes, meanBytes - targetBytes);
+    }
+    Assignment best = null;
+    int bestExcessCount = 0;
+    for (Share share : source.shares.getAll()) {
+      Placement.Role role = share.placement.getRole();
+      int excessCount =
+          share.getProjectedCount() - target.shares.getProjectedCount(share.placement.buildId);
+      if (role.isServed() && role.isNewest() && excessCount > bestExcessCount) {
+        Assignment assignment =
+            share.getPartitions().descendingSet().stream()
+                .map(share::getAssignment)
+                .filter(owned -> owned.findCandidate() == null)
+                .findFirst()
+                .orElse(null);
+        if (assignment != null && assignment.getSizeBytes() <= maxSizeBytes) {
+          best = assignment;
+          bestExcessCount = excessCount;
+        }
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,298 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.Publication;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every decision of the coordinator leader, as a deterministic function of the durable state, the
+ * calls made and the clock. It does no I/O and is not thread-safe.
+ *
+ * <p>An instance serves one leadership term. Nothing that it returns may leave the process until a
+ * later {@link #getState()} has been committed by a write that proves leadership. If that write
+ * fails, discard the instance. Commands throw {@link AdminException} and then change nothing.
+ */
+public final class Reconciler {
+  private final Cluster cluster;
+  private final HeartbeatProcessor heartbeats;
+  private final LeaseIssuer leases;
+  private final FailureDetector failures;
+  private final TurnScheduler turns;
+  private final StragglerDetector stragglers;
+  private final Repairer repairer;
+  private final Rebalancer rebalancer;
+  private final ServerOperations serverOperations;
+  private final VersionLedger ledger;
+  private final Publisher publisher;
+  private final Rollbacks rollbacks;
+  private final Rollout rollout;
+  private final Staging staging;
+  private final Retirement retirement;
+  private final Retention retention;
+  private final RoutingBuilder routing;
+  private final StatusReporter status;
+  private boolean isBusy = true;
+
+  /**
+   * Starts a leadership term from the last committed state.
+   *
+   * @param epoch the high half of this term's routing revisions; above that of every earlier term
+   */
+  public Reconciler(
+      String clusterId,
+      long epoch,
+      SwapSettings settings,
+      ReconcilerClock clock,
+      ClusterState state) {
+    cluster = new Cluster(clusterId, epoch, settings, clock, state);
+    heartbeats = new HeartbeatProcessor(cluster);
+    leases = new LeaseIssuer(cluster);
+    failures = new FailureDetector(cluster);
+    turns = new TurnScheduler(cluster);
+    stragglers = new StragglerDetector(cluster, turns);
+    repairer = new Repairer(cluster);
+    rebalancer = new Rebalancer(cluster);
+    serverOperations = new ServerOperations(cluster, repairer);
+    ledger = new VersionLedger(cluster);
+    CapacityPlanner capacity = new CapacityPlanner(cluster, turns);
+    SwapProgress progress = new SwapProgress(cluster, turns, capacity);
+    publisher = new Publisher(cluster, capacity, progress);
+    rollbacks = new Rollbacks(cluster, ledger, capacity);
+    rollout = new Rollout(cluster, rollbacks);
+    staging = new Staging(cluster, rollout, rollbacks, progress);
+    retirement = new Retirement(cluster);
+    retention = new Retention(cluster, publisher);
+    status = new StatusReporter(cluster, progress, retention);
+    routing = new RoutingBuilder(cluster);
+    routing.updateRouting();
+  }
+
+  /**
+   * Records a heartbeat. Its cost depends on that server's assignments, not on the fleet's size.
+   */
+  public void processHeartbeat(Heartbeat heartbeat) {
+    cluster.readClock();
+    heartbeats.processHeartbeat(heartbeat);
+  }
+
+  /** Makes all decisions that are due, and updates the routing. Call it at least every 100 ms. */
+  public void tick() {
+    cluster.readClock();
+    failures.detectFailures();
+    publisher.expireRequests();
+    if (cluster.isSoftStateRebuilt) {
+      stragglers.detectStragglers();
+      repairer.repairAssignments();
+      rebalancer.rebalanceGroups();
+      serverOperations.updateDrainProgress();
+      cluster.tables.values().forEach(this::advanceSwap);
+      cluster.updatePlacementRoles();
+    }
+    turns.scheduleTurns();
+    routing.updateRouting();
+    isBusy =
+        !cluster.isSoftStateRebuilt
+            || cluster.tables.values().stream().anyMatch(Table::hasPendingVersion)
+            || cluster.fleet.getServers().stream()
+                .anyMatch(server -> server.isLive && server.shares.getPendingBytes() > 0);
+  }
+
+  /**
+   * Returns the answer to a heartbeat that has been processed and followed by a {@link #tick()}.
+   */
+  public HeartbeatResponse createResponse(Heartbeat heartbeat, List<byte[]> routingUpdates) {
+    cluster.readClock();
+    String rejection = heartbeats.findRejection(heartbeat);
+    if (rejection != null) {
+      return new HeartbeatResponse(
+          rejection, List.of(), List.of(), true, cluster.settings.heartbeatInterval().toMillis());
+    }
+    Server server = cluster.fleet.findServer(heartbeat.identity().id());
+    long delayMillis =
+        cluster.timing.getHeartbeatDelayMillis(
+            cluster.fleet.getServers().size(),
+            isBusy || heartbeat.routingRevision() < cluster.revision);
+    return new HeartbeatResponse(
+        null,
+        routingUpdates,
+        leases.createLeases(heartbeat),
+        server == null || turns.usesTurns(server.zone),
+        delayMillis);
+  }
+
+  /** Returns the durable state; the same object for as long as it is unchanged. */
+  public ClusterState getState() {
+    return cluster.getState();
+  }
+
+  /** Returns the routing as of the last {@link #tick()}; the same object while it is unchanged. */
+  public Routing getRouting() {
+    return routing.getRouting();
+  }
+
+  /** Requests a publish. Repeat the request until it is published or rejected. */
+  public PublishResult publish(PublishRequest request, BuildDescription build) {
+    cluster.readClock();
+    return publisher.publishBuild(request, build);
+  }
+
+  /** Returns what {@link #publish} would decide now. */
+  public PublishResult dryRunPublish(PublishRequest request, BuildDescription build) {
+    cluster.readClock();
+    return publisher.dryRunPublish(request, build);
+  }
+
+  /**
+   * Returns the result of the publish or rollback that took a number under this key, if any did.
+   */
+  public @Nullable PublishResult findPublish(String table, String idempotencyKey) {
+    Table known = cluster.tables.get(table);
+    Version version = known == null ? null : known.findByIdempotencyKey(idempotencyKey);
+    return version == null ? null : publisher.describeVersion(version);
+  }
+
+  /** Returns the versions whose publish record must be written to the bucket. */
+  public List<Publication> getUnwrittenPublishRecords() {
+    return ledger.getUnwrittenRecords();
+  }
+
+  /** Notes that a publish record is in the bucket, which commits a reserved version. */
+  public void confirmPublishRecord(String table, long version) {
+    cluster.readClock();
+    ledger.confirmRecord(cluster.getTable(table).getVersion(version));
+  }
+
+  /** Notes that a publish record can never be written, which rejects a reserved version. */
+  public void rejectPublishRecord(String table, long version, String reason) {
+    ledger.rejectRecord(cluster.getTable(table).getVersion(version), reason);
+  }
+
+  /**
+   * Returns the build that {@link #rollback} needs described, or null if servers hold its files.
+   */
+  public @Nullable BuildId findRollbackBuildToLoad(RollbackRequest request) {
+    return rollbacks.findBuildToLoad(request);
+  }
+
+  /** Publishes an earlier build under the next version number. */
+  public PublishResult rollback(RollbackRequest request, @Nullable BuildDescription build) {
+    cluster.readClock();
+    return publisher.describeVersion(rollbacks.rollBack(request, build));
+  }
+
+  /** Refuses or allows further publishes. Rollbacks and swaps in progress are not affected. */
+  public void setFrozen(String table, boolean isFrozen) {
+    cluster.getTable(table).setFrozen(isFrozen);
+    cluster.events.addInfo("Table %s is %s", table, isFrozen ? "frozen" : "no longer frozen");
+  }
+
+  /** Sets the policy of a table, which need not have been published yet. */
+  public void setPolicy(String table, TablePolicy policy) {
+    cluster.getOrCreateTable(table).setPolicy(policy);
+    cluster.events.addInfo("Changed the policy of table %s", table);
+  }
+
+  /** Stops serving a table. Its builds stay in the bucket until retention or a purge ends them. */
+  public void dropTable(String table) {
+    cluster.getTable(table).dropVersions(cluster.clock.getEpochMillis());
+    cluster.updatePlacementRoles();
+    cluster.events.addWarning("Dropped table %s", table);
+  }
+
+  /** Bars every build of a table that is not served or about to be, and returns those builds. */
+  public List<BuildId> purgeTable(String table) {
+    return retention.purgeTable(cluster.getTable(table));
+  }
+
+  /** Starts moving a server's partitions away, unless its zone would lose coverage. */
+  public void drainServer(String id) {
+    serverOperations.drainServer(cluster.fleet.getServer(id));
+  }
+
+  public void undrainServer(String id) {
+    serverOperations.undrainServer(cluster.fleet.getServer(id));
+  }
+
+  /** Removes a drained or unavailable server for good. */
+  public void decommissionServer(String id) {
+    cluster.readClock();
+    serverOperations.decommissionServer(id);
+  }
+
+  /** Returns the builds that bucket cleanup must not delete. */
+  public Set<BuildId> getBuildsToKeep() {
+    return retention.getBuildsToKeep();
+  }
+
+  /** Returns, by table, the published builds that are purged or past retention. */
+  public Map<String, Set<BuildId>> getExpiredBuilds() {
+    return retention.getExpiredBuilds();
+  }
+
+  /** Notes that builds are no longer in the bucket, so that no rollback targets them. */
+  public void markBuildsDeleted(String table, Set<BuildId> builds) {
+    retention.markBuildsDeleted(cluster.getTable(table), builds);
+  }
+
+  public ClusterStatus getStatus() {
+    cluster.readClock();
+    return status.getClusterStatus(failures.isSelfSuspecting(), publisher.getWaitingRequests());
+  }
+
+  /** Returns a table with its whole recorded history. */
+  public TableStatus getTableStatus(String table) {
+    cluster.readClock();
+    return status.getTableStatus(cluster.getTable(table), cluster.getTable(table).getVersions());
+  }
+
+  public VersionStatus getVersionStatus(String table, long version) {
+    cluster.readClock();
+    return status.getVersionStatus(cluster.getTable(table).getVersion(version));
+  }
+
+  public ServerStatus getServerStatus(String id) {
+    cluster.readClock();
+    return status.getServerStatus(cluster.fleet.getServer(id));
+  }
+
+  /** Returns the events whose sequence number is above {@code sequence}, oldest first. */
+  public List<ClusterEvent> getEventsSince(long sequence) {
+    return cluster.events.getEventsSince(sequence);
+  }
+
+  private void advanceSwap(Table table) {
+    table.updateZones(cluster.fleet.getZoneNames());
+    Version reserved = table.findNewest(VersionStage.RESERVED);
+    if (reserved != null) {
+      ledger.expireReservation(reserved);
+    }
+    Version staged = table.findNewest(VersionStage.STAGING);
+    if (staged != null) {
+      staging.advanceStaging(staged);
+    }
+    Version active = table.findNewest(VersionStage.ACTIVE);
+    if (active != null) {
+      rollout.advanceRollout(active);
+      if (!rollout.isObserving(active)) {
+        retirement.retireOlderVersions(active);
+      }
+    }
+  }
+}

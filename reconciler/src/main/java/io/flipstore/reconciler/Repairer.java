@@ -1,0 +1,157 @@
+package io.flipstore.reconciler;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a partition a candidate when its owner is lost, draining or holding a swap back, and
+ * decides which of the two keeps it. A serving replica is removed only after its replacement serves
+ * and clients have had time to learn so.
+ */
+final class Repairer {
+  private final Cluster cluster;
+
+  Repairer(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void repairAssignments() {
+    for (Placement placement : cluster.placements.values()) {
+      if (!placement.assignmentsWithCandidate.isEmpty()) {
+        List.copyOf(placement.assignmentsWithCandidate).forEach(this::resolveCandidate);
+      }
+    }
+    for (Server server : cluster.fleet.getServers()) {
+      if (server.zone.isReachable
+          && (server.hasFailed || server.isDraining() || server.progress.isStraggler)) {
+        for (Share share : server.shares.getAll()) {
+          if (share.placement.getRole().isServed() && share.getProjectedCount() > 0) {
+            addCandidates(share);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the best server to take over a partition, other than its owner and its candidate, or
+   * null if none is eligible and has room.
+   */
+  @Nullable Server findTarget(Assignment assignment) {
+    Share owner = assignment.getOwner();
+    Share candidate = assignment.findCandidate();
+    return owner.server.group.servers.stream()
+        .filter(server ->
+            !server.equals(owner.server) && (candidate == null || !server.equals(candidate.server)))
+        .filter(server ->
+            server.isEligible()
+                && !server.progress.isStraggler
+                && server.getUnassignedBytes() >= assignment.getSizeBytes())
+        .min(
+            Comparator.comparing(this::isPenalized)
+                .thenComparingInt(
+                    server -> server.shares.getProjectedCount(owner.placement.buildId))
+                .thenComparingLong(server -> server.shares.getLoadBytes()))
+        .orElse(null);
+  }
+
+  private void addCandidates(Share share) {
+    int count = 0;
+    for (Assignment assignment : share.getAssignments()) {
+      if (assignment.findCandidate() == null && needsCandidate(assignment)) {
+        Server target = findTarget(assignment);
+        if (target == null) {
+          break;
+        }
+        assignment.setCandidate(target, false);
+        count++;
+      }
+    }
+    if (count > 0) {
+      cluster.events.addInfo(
+          "Assigned %d partitions of table %s on server %s to other servers of its group",
+          count, share.placement.table, share.server.id);
+    }
+  }
+
+  private static boolean needsCandidate(Assignment assignment) {
+    Share owner = assignment.getOwner();
+    Server server = owner.server;
+    if (!server.isExpected()) {
+      return true;
+    }
+    if (!server.hasFailed) {
+      return !owner.isReady(assignment.partition);
+    }
+    // During the grace period, a failed server keeps everything that no swap is waiting for.
+    return owner.placement.getRole().isSwapping()
+        && (!owner.isReady(assignment.partition)
+            || !hasHealthyOwnerInZone(owner, assignment.partition));
+  }
+
+  private static boolean hasHealthyOwnerInZone(Share share, int partition) {
+    return share.placement.getCopies(share.server.zone).stream()
+        .map(copy -> copy.get(partition).getOwner())
+        .anyMatch(owner ->
+            owner.server.isEligible()
+                && (owner.isReady(partition) || !owner.server.progress.isStraggler));
+  }
+
+  private void resolveCandidate(Assignment assignment) {
+    Share owner = assignment.getOwner();
+    Share candidate = requireNonNull(assignment.findCandidate());
+    boolean canOwnerStay = owner.server.isEligible() && owner.isReady(assignment.partition);
+    boolean canCandidateStay =
+        candidate.server.isEligible() && candidate.isReady(assignment.partition);
+    if (canCandidateStay && (assignment.isMove || !canOwnerStay)) {
+      if (canRemoveReplica(assignment, owner)) {
+        assignment.promoteCandidate();
+      }
+    } else if (!owner.placement.getRole().isServed()) {
+      assignment.removeCandidate();
+    } else if (canOwnerStay && (!assignment.isMove || isFaulty(candidate.server))) {
+      if (canRemoveReplica(assignment, candidate)) {
+        assignment.removeCandidate();
+      }
+    } else {
+      assignment.handoverStartMillis = Timing.DISTANT_FUTURE;
+      if (isFaulty(candidate.server) && owner.server.zone.isReachable) {
+        replaceCandidate(assignment, candidate);
+      }
+    }
+  }
+
+  private void replaceCandidate(Assignment assignment, Share candidate) {
+    if (candidate.placement.isListedReady(candidate, assignment.partition)
+        && !assignment.getOwner().isServing(assignment.partition)) {
+      // The candidate's file may be the zone's only one. As the owner it keeps it until replaced.
+      assignment.promoteCandidate();
+      return;
+    }
+    Server target = findTarget(assignment);
+    boolean isOnlySlow = candidate.server.isEligible() && !candidate.server.progress.isStalled();
+    if (target != null && !(isOnlySlow && isPenalized(target))) {
+      assignment.setCandidate(target, false);
+    }
+  }
+
+  private boolean canRemoveReplica(Assignment assignment, Share share) {
+    assignment.handoverStartMillis = Math.min(assignment.handoverStartMillis, cluster.nowMillis);
+    long handoverMillis =
+        2 * cluster.settings.heartbeatInterval().toMillis()
+            + cluster.settings.drainTime().toMillis();
+    return !share.placement.isListedReady(share, assignment.partition)
+        || cluster.nowMillis - assignment.handoverStartMillis >= handoverMillis;
+  }
+
+  private boolean isPenalized(Server server) {
+    return cluster.nowMillis < server.progress.penaltyEndMillis;
+  }
+
+  private static boolean isFaulty(Server server) {
+    return server.hasFailed || server.isDraining() || server.progress.isStraggler;
+  }
+}

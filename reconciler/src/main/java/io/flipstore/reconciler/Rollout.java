@@ -1,0 +1,87 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.util.List;
+
+/** Brings every zone, one at a time, to the highest version that any zone has activated. */
+final class Rollout {
+  private final Cluster cluster;
+  private final Rollbacks rollbacks;
+
+  Rollout(Cluster cluster, Rollbacks rollbacks) {
+    this.cluster = cluster;
+    this.rollbacks = rollbacks;
+  }
+
+  void flipZone(Version version, Zone zone) {
+    version.markActivated(zone.name, cluster.clock.getEpochMillis());
+    version.table.setActiveVersion(zone.name, version.number);
+    version.table.recordFlip(cluster.nowMillis, cluster.revision + 1);
+    cluster.events.addInfo("Zone %s flipped to %s", zone.name, version);
+  }
+
+  /** Flips the next zone to {@code version}, if the zones before it are healthy on it. */
+  void advanceRollout(Version version) {
+    checkCanary(version);
+    for (Zone zone : cluster.fleet.getZones()) {
+      Version current = version.table.findActiveVersion(zone);
+      if (current == null || current.number == version.number) {
+        continue;
+      }
+      if (isExpiring(current, zone)) {
+        cluster.events.addWarning("The leases on %s end in zone %s", current, zone.name);
+        flipZone(version, zone);
+      } else if (!version.hasFlag(Flag.ABANDONED)
+          && !isObserving(version)
+          && (!mayBeServing(current, zone) || new Coverage(cluster, version, zone).isComplete())) {
+        flipZone(version, zone);
+      }
+    }
+  }
+
+  /** Returns whether the effect of the last flip to {@code version} is still being measured. */
+  boolean isObserving(Version version) {
+    if (cluster.nowMillis - version.table.lastFlipMillis < cluster.getRoundTripMillis()) {
+      return !version.isRollback();
+    }
+    return version.soakStartMillis != null
+        && cluster.nowMillis - version.soakStartMillis < version.table.getPolicy().soakMillis()
+        && cluster.nowMillis
+            < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.rollbackMarginMillis;
+  }
+
+  /** Returns whether servers of {@code zone} may be answering from {@code version}. */
+  boolean mayBeServing(Version version, Zone zone) {
+    return cluster.nowMillis - zone.lastLiveMillis <= cluster.timing.leaseMillis
+        && new Coverage(cluster, version, zone).isPlaced();
+  }
+
+  private boolean isExpiring(Version version, Zone zone) {
+    // An unreachable zone runs on the leases that it has, which may outlast what this leader knows.
+    long expiryMillis =
+        zone.isReachable ? version.expiry.getSafeMillis() : version.expiry.getEstimatedMillis();
+    return cluster.nowMillis >= expiryMillis - cluster.timing.flipMarginMillis;
+  }
+
+  private void checkCanary(Version version) {
+    if (!version.isPending()
+        || version.isRollback()
+        || version.table.findNewest(VersionStage.STAGING) != null) {
+      return;
+    }
+    List<Version> activeVersions = version.table.getVersionsInStage(VersionStage.ACTIVE);
+    if (activeVersions.size() < 2) {
+      return;
+    }
+    Version previous = activeVersions.get(activeVersions.size() - 2);
+    CanaryCheck check = new CanaryCheck(cluster, previous, version);
+    if (version.soakStartMillis == null && check.hasEnoughTraffic()) {
+      version.soakStartMillis = cluster.nowMillis;
+    }
+    String failure = check.findFailure();
+    if (failure != null) {
+      rollbacks.rollBackAutomatically(previous, failure);
+    }
+  }
+}

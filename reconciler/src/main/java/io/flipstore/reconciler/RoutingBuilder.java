@@ -1,0 +1,119 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.reconciler.state.ServerRecord;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the {@link Routing}. Parts that did not change are reused, so that deltas are cheap. */
+final class RoutingBuilder {
+  private final Cluster cluster;
+  private Routing routing = Routing.EMPTY;
+
+  RoutingBuilder(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  Routing getRouting() {
+    return routing;
+  }
+
+  /** Replaces the routing, under the next revision, if anything in it has changed. */
+  void updateRouting() {
+    Map<Integer, ServerInfo> servers = getServers();
+    Map<String, Integer> transferGroups = new HashMap<>();
+    for (Zone zone : cluster.fleet.getZones()) {
+      if (zone.transferGroup != null) {
+        transferGroups.put(zone.name, zone.transferGroup.index);
+      }
+    }
+    Map<String, TableRouting> tables = new HashMap<>();
+    for (Table table : cluster.tables.values()) {
+      TableRouting previous = routing.tables().get(table.name);
+      List<VersionRouting> versions =
+          table.getRoutedVersions().stream()
+              .map(version ->
+                  reuseIfEqual(
+                      previous == null ? null : previous.findVersion(version.number),
+                      createVersion(version)))
+              .toList();
+      if (!versions.isEmpty()) {
+        tables.put(
+            table.name,
+            reuseIfEqual(
+                previous, new TableRouting(table.name, table.getActiveVersions(), versions)));
+      }
+    }
+    if (routing.revision() == 0
+        || !servers.equals(routing.servers())
+        || !transferGroups.equals(routing.transferGroups())
+        || !tables.equals(routing.tables())) {
+      routing = new Routing(cluster.id, ++cluster.revision, servers, transferGroups, tables);
+    }
+  }
+
+  private Map<Integer, ServerInfo> getServers() {
+    Map<Integer, ServerInfo> previous = routing.servers();
+    Collection<Server> servers = cluster.fleet.getServers();
+    if (servers.size() == previous.size()
+        && servers.stream()
+            .allMatch(server -> createServer(server).equals(previous.get(server.number)))) {
+      return previous;
+    }
+    return servers.stream()
+        .collect(
+            Collectors.toMap(
+                server -> server.number,
+                server -> reuseIfEqual(previous.get(server.number), createServer(server))));
+  }
+
+  private static ServerInfo createServer(Server server) {
+    // A draining server stays in rotation for as long as its zone depends on it.
+    ServerState state =
+        switch (server.getHealth()) {
+          case SERVING, DRAINING -> ServerState.SERVING;
+          case DRAINED, STOPPING -> ServerState.DRAINING;
+          case UNAVAILABLE, LOST -> ServerState.UNAVAILABLE;
+        };
+    ServerRecord record = server.getRecord();
+    return new ServerInfo(
+        record.number(),
+        record.id(),
+        record.zone(),
+        record.group(),
+        record.lookupAddress(),
+        record.httpAddress(),
+        state);
+  }
+
+  private VersionRouting createVersion(Version version) {
+    VersionPhase phase =
+        switch (version.getStage()) {
+          case STAGING -> VersionPhase.STAGING;
+          case ACTIVE -> VersionPhase.ACTIVATED;
+          case RETAINED -> VersionPhase.RETAINED;
+          case RESERVED, REMOVED ->
+              throw new IllegalArgumentException(
+                  version + " is not routed in stage " + version.getStage());
+        };
+    return new VersionRouting(
+        version.number,
+        version.buildId,
+        version.publication.build().hashSeed(),
+        phase,
+        cluster.getPlacement(version).getReplicaLists());
+  }
+
+  private static <T> T reuseIfEqual(@Nullable T previous, T next) {
+    return previous != null && previous.equals(next) ? previous : next;
+  }
+}

@@ -1,0 +1,178 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.control.heartbeat.ServerResources;
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.control.status.ServerHealth;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.ServerRecord.Availability;
+import io.flipstore.reconciler.state.ServerRecord.Membership;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One registered server: its durable record and what this leader has heard from it. */
+final class Server {
+  private static final long ASSUMED_TRANSFER_BYTES_PER_SECOND = 100_000_000;
+
+  final int number;
+  final String id;
+  final Zone zone;
+  final ReplicaGroup group;
+  final ServerShares shares = new ServerShares();
+  final TransferProgress progress = new TransferProgress();
+
+  /** The newest heartbeat that this leader has accepted. */
+  @Nullable Heartbeat heartbeat;
+
+  /** The versions on which that heartbeat reported a lease. Never iterated. */
+  Map<Version, VersionReport> versionReports = Map.of();
+
+  /** The process that held this identity before the current one. */
+  @Nullable Long previousIncarnation;
+
+  long lastHeartbeatMillis;
+
+  /** When a heartbeat last showed that the server also receives this leader's responses. */
+  long lastAcknowledgementMillis;
+
+  /** The routing revision that the response to {@link #heartbeat} carries, at least. */
+  long expectedRevision;
+
+  /** A time that is known to precede the sending of {@link #heartbeat}. */
+  long sentAfterMillis = Timing.DISTANT_PAST;
+
+  /** Whether messages have passed in both directions within the server timeout. */
+  boolean isLive;
+
+  /** Whether it has timed out while its zone was reachable, which points to the server itself. */
+  boolean hasFailed;
+
+  /** Whether it is draining and its zone no longer depends on it. */
+  boolean isDrained;
+
+  private final Consumer<ServerRecord> recordListener;
+  private ServerRecord record;
+
+  Server(
+      ServerRecord record,
+      ReplicaGroup group,
+      long nowMillis,
+      Consumer<ServerRecord> recordListener) {
+    this.record = record;
+    this.group = group;
+    this.recordListener = recordListener;
+    number = record.number();
+    id = record.id();
+    zone = group.zone;
+    lastHeartbeatMillis = nowMillis;
+    lastAcknowledgementMillis = nowMillis;
+  }
+
+  ServerRecord getRecord() {
+    return record;
+  }
+
+  boolean isDraining() {
+    return record.membership() == Membership.DRAINING;
+  }
+
+  boolean isLost() {
+    return record.availability() == Availability.LOST;
+  }
+
+  /** Returns whether the server should be running: it is neither lost nor being removed. */
+  boolean isExpected() {
+    return !isLost() && !isDraining();
+  }
+
+  boolean isServing() {
+    return isLive && heartbeat != null && !heartbeat.isStopping();
+  }
+
+  /** Returns whether the server may be given more partitions. */
+  boolean isEligible() {
+    return isServing() && !isDraining();
+  }
+
+  boolean hasLease(Version version) {
+    return versionReports.containsKey(version);
+  }
+
+  ServerHealth getHealth() {
+    if (record.availability() != Availability.AVAILABLE) {
+      return isLost() ? ServerHealth.LOST : ServerHealth.UNAVAILABLE;
+    }
+    if (heartbeat != null && heartbeat.isStopping()) {
+      return ServerHealth.STOPPING;
+    }
+    if (isDraining()) {
+      return isDrained ? ServerHealth.DRAINED : ServerHealth.DRAINING;
+    }
+    return ServerHealth.SERVING;
+  }
+
+  /** Returns the disk space that no assignment claims; unlimited until the server has reported. */
+  long getUnassignedBytes() {
+    if (heartbeat == null) {
+      return Long.MAX_VALUE / 2;
+    }
+    ServerResources resources = heartbeat.resources();
+    return resources.diskUsedBytes() + resources.diskFreeBytes() - shares.getAssignedBytes();
+  }
+
+  long getMaxTransferBytesPerSecond() {
+    long reportedRate = heartbeat == null ? 0 : heartbeat.resources().maxTransferBytesPerSecond();
+    return reportedRate > 0 ? reportedRate : ASSUMED_TRANSFER_BYTES_PER_SECOND;
+  }
+
+  void setAvailability(Availability availability) {
+    updateRecord(
+        new ServerRecord(
+            number,
+            id,
+            zone.name,
+            group.index,
+            record.diskId(),
+            record.lookupAddress(),
+            record.httpAddress(),
+            availability,
+            record.membership()));
+  }
+
+  void setMembership(Membership membership) {
+    updateRecord(
+        new ServerRecord(
+            number,
+            id,
+            zone.name,
+            group.index,
+            record.diskId(),
+            record.lookupAddress(),
+            record.httpAddress(),
+            record.availability(),
+            membership));
+  }
+
+  void setIdentity(ServerIdentity identity) {
+    updateRecord(
+        new ServerRecord(
+            number,
+            id,
+            zone.name,
+            group.index,
+            identity.diskId(),
+            identity.lookupAddress(),
+            identity.httpAddress(),
+            record.availability(),
+            record.membership()));
+  }
+
+  private void updateRecord(ServerRecord next) {
+    if (!next.equals(record)) {
+      record = next;
+      recordListener.accept(next);
+    }
+  }
+}

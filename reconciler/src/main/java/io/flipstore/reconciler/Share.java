@@ -1,0 +1,133 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.control.heartbeat.BuildReport;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions of one build that are assigned to one server, and which of them are ready. */
+final class Share {
+  final Placement placement;
+  final Server server;
+
+  private final NavigableSet<Integer> partitions = new TreeSet<>();
+  private final NavigableSet<Integer> pendingPartitions = new TreeSet<>();
+  private long assignedBytes;
+  private long pendingBytes;
+  private long projectedBytes;
+  private int projectedCount;
+  private @Nullable BuildReport report;
+  private @Nullable List<Integer> appliedReadyPartitions;
+
+  Share(Placement placement, Server server) {
+    this.placement = placement;
+    this.server = server;
+  }
+
+  NavigableSet<Integer> getPartitions() {
+    return partitions;
+  }
+
+  Set<Integer> getPendingPartitions() {
+    return pendingPartitions;
+  }
+
+  List<Assignment> getAssignments() {
+    return partitions.stream().map(this::getAssignment).toList();
+  }
+
+  Assignment getAssignment(int partition) {
+    return placement.getAssignment(server.group, partition);
+  }
+
+  /** Returns whether the server has reported an assigned {@code partition} ready. */
+  boolean isReady(int partition) {
+    return pendingPartitions.isEmpty() || !pendingPartitions.contains(partition);
+  }
+
+  boolean isServing(int partition) {
+    return server.isServing() && isReady(partition);
+  }
+
+  long getAssignedBytes() {
+    return assignedBytes;
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Returns the pending bytes that are not yet in partial files. */
+  long getRemainingBytes() {
+    return Math.max(0, pendingBytes - (report == null ? 0 : report.partialBytes()));
+  }
+
+  long getProjectedBytes() {
+    return projectedBytes;
+  }
+
+  int getProjectedCount() {
+    return projectedCount;
+  }
+
+  @Nullable String findProblem() {
+    return report == null ? null : report.problem();
+  }
+
+  /** Assigns a partition. It counts as ready only after a later heartbeat says so. */
+  void addPartition(int partition) {
+    partitions.add(partition);
+    assignedBytes += placement.getPartitionBytes(partition);
+    setPending(partition, true);
+    appliedReadyPartitions = null;
+  }
+
+  void removePartition(int partition) {
+    setPending(partition, false);
+    partitions.remove(partition);
+    assignedBytes -= placement.getPartitionBytes(partition);
+    server.shares.invalidateTotals();
+  }
+
+  /** Adds {@code sign} (1 or -1) times a partition to what the server is expected to own. */
+  void adjustProjection(int partition, int sign) {
+    projectedCount += sign;
+    projectedBytes += sign * placement.getPartitionBytes(partition);
+    server.shares.invalidateTotals();
+  }
+
+  /** Applies a heartbeat's report, and returns the size of the partitions that became ready. */
+  long applyReport(@Nullable BuildReport newReport) {
+    report = newReport;
+    List<Integer> readyPartitions = newReport == null ? List.of() : newReport.readyPartitions();
+    if (readyPartitions.equals(appliedReadyPartitions)) {
+      return 0;
+    }
+    if (appliedReadyPartitions == null) {
+      partitions.forEach(placement::invalidateReplicas);
+    }
+    appliedReadyPartitions = readyPartitions;
+    long completedBytes = 0;
+    for (int partition : partitions) {
+      boolean isReady = Collections.binarySearch(readyPartitions, partition) >= 0;
+      if (setPending(partition, !isReady) && isReady) {
+        completedBytes += placement.getPartitionBytes(partition);
+      }
+    }
+    return completedBytes;
+  }
+
+  private boolean setPending(int partition, boolean isPending) {
+    boolean isChanged =
+        isPending ? pendingPartitions.add(partition) : pendingPartitions.remove(partition);
+    if (isChanged) {
+      pendingBytes += (isPending ? 1 : -1) * placement.getPartitionBytes(partition);
+      placement.invalidateReplicas(partition);
+      server.shares.invalidateTotals();
+    }
+    return isChanged;
+  }
+}

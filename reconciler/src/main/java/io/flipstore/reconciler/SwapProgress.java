@@ -1,0 +1,149 @@
+package io.flipstore.reconciler;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.control.status.SwapBlocker;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.control.status.ZoneProgress;
+import io.flipstore.service.ByteSize;
+import java.util.Comparator;
+import java.util.List;
+
+/** Explains how far a pending version has come and what it waits for. */
+final class SwapProgress {
+  private static final int MAX_BLOCKER_COUNT = 10;
+
+  private final Cluster cluster;
+  private final TurnScheduler turns;
+  private final CapacityPlanner capacity;
+
+  SwapProgress(Cluster cluster, TurnScheduler turns, CapacityPlanner capacity) {
+    this.cluster = cluster;
+    this.turns = turns;
+    this.capacity = capacity;
+  }
+
+  ZoneProgress getZoneProgress(Version version, Zone zone) {
+    long totalBytes = 0;
+    long remainingBytes = 0;
+    for (Server server : zone.getServers()) {
+      Share share = server.shares.findShare(version.buildId);
+      if (share != null) {
+        totalBytes += share.getProjectedBytes();
+        remainingBytes += getExpectedDownloadBytes(share);
+      }
+    }
+    int coveredCount =
+        (int)
+            new Coverage(cluster, version, zone)
+                .getReplicaCounts()
+                .filter(count -> count > 0)
+                .count();
+    return new ZoneProgress(
+        zone.name,
+        version.table.isActiveIn(version, zone),
+        totalBytes - remainingBytes,
+        totalBytes,
+        coveredCount);
+  }
+
+  List<SwapBlocker> getBlockers(Version version) {
+    return cluster.getPlacement(version).getShares().stream()
+        .filter(share ->
+            !version.table.isActiveIn(version, share.server.zone)
+                && (!share.getPendingPartitions().isEmpty() || !share.server.isLive))
+        .sorted(
+            Comparator.comparing(SwapProgress::isFaulty)
+                .thenComparingLong(Share::getRemainingBytes)
+                .reversed())
+        .limit(MAX_BLOCKER_COUNT)
+        .map(share ->
+            new SwapBlocker(
+                share.server.id,
+                share.server.zone.name,
+                share.getRemainingBytes(),
+                isFaulty(share),
+                describeShare(share)))
+        .toList();
+  }
+
+  String describeWait(Version version) {
+    if (version.getStage() == VersionStage.RESERVED) {
+      return "writing the publish record to the blob store";
+    }
+    List<SwapBlocker> blockers = getBlockers(version);
+    if (!blockers.isEmpty()) {
+      return "server " + blockers.getFirst().serverId() + ": " + blockers.getFirst().reason();
+    }
+    for (Zone zone : cluster.fleet.getZones()) {
+      Coverage coverage = new Coverage(cluster, version, zone);
+      if (!version.table.isActiveIn(version, zone) && !coverage.isComplete()) {
+        return coverage.isPlaced()
+            ? "waiting for the servers of zone " + zone.name + " to report the version"
+            : "zone " + zone.name + " has no replica group with room for a copy";
+      }
+    }
+    return cluster.fleet.getZones().stream()
+            .allMatch(zone -> version.table.isActiveIn(version, zone))
+        ? "draining the previous version"
+        : "checking error and hit rates before the next zone flips";
+  }
+
+  long estimateRemainingMillis(Version version) {
+    return capacity.estimateFlipMillis()
+        + capacity.estimateTransferMillis(server -> estimateServerMillis(version, server));
+  }
+
+  /** Assumes that a server divides its rate evenly between the builds that it is downloading. */
+  private static long estimateServerMillis(Version version, Server server) {
+    Share share = server.shares.findShare(version.buildId);
+    long ownBytes = share == null ? 0 : getExpectedDownloadBytes(share);
+    if (ownBytes == 0) {
+      return 0;
+    }
+    long bytes = ownBytes;
+    for (Share other : server.shares.getAll()) {
+      if (!other.equals(share) && other.placement.getRole().isServed()) {
+        bytes += Math.min(ownBytes, getExpectedDownloadBytes(other));
+      }
+    }
+    Long measuredRate = server.progress.isIdle() ? null : server.progress.findBytesPerSecond();
+    return bytes
+        * 1000
+        / (measuredRate != null && measuredRate > 0
+            ? measuredRate
+            : server.getMaxTransferBytesPerSecond());
+  }
+
+  /** Returns the remaining bytes, less those that candidates on other servers are downloading. */
+  private static long getExpectedDownloadBytes(Share share) {
+    return Math.max(
+        0, share.getRemainingBytes() - (share.getAssignedBytes() - share.getProjectedBytes()));
+  }
+
+  private static boolean isFaulty(Share share) {
+    return !share.server.isLive || share.server.progress.isStraggler || share.findProblem() != null;
+  }
+
+  private String describeShare(Share share) {
+    Server server = share.server;
+    if (!server.isLive) {
+      return "no heartbeat for %d s%s"
+          .formatted(
+              (cluster.nowMillis - server.lastAcknowledgementMillis) / 1000,
+              server.zone.isReachable ? "" : "; zone " + server.zone.name + " is unreachable");
+    }
+    String problem = share.findProblem();
+    if (problem != null) {
+      return problem;
+    }
+    if (server.progress.isStraggler) {
+      return server.progress.isStalled()
+          ? "download stalled"
+          : "downloading slowly, at "
+              + ByteSize.format(requireNonNull(server.progress.findBytesPerSecond()))
+              + "/s";
+    }
+    return turns.isWaitingForTurn(server) ? "waiting for its group's transfer turn" : "downloading";
+  }
+}

@@ -1,0 +1,58 @@
+package io.flipstore.reconciler;
+
+/**
+ * The durations that follow from {@link SwapSettings}.
+ *
+ * <pre>
+ * publish ... second copies abandoned ... automatic rollback ... forced flip ... expiry ... deadline
+ *             expiry - 2 margins          expiry - margin        - margin / 4    98%        100%
+ * </pre>
+ */
+final class Timing {
+  /** A monotonic time before every clock reading, far enough from overflow to subtract from. */
+  static final long DISTANT_PAST = Long.MIN_VALUE / 4;
+
+  static final long DISTANT_FUTURE = Long.MAX_VALUE / 4;
+
+  private static final long TURN_START_DELAY_MILLIS = 500;
+  private static final long MAX_MARGIN_MILLIS = 60_000;
+  private static final double SAFE_BANDWIDTH_FRACTION = 0.9;
+
+  final long deadlineMillis;
+  final long leaseMillis;
+  final long rollbackMarginMillis;
+  final long stagingMarginMillis;
+  final long flipMarginMillis;
+  final long serverTimeoutMillis;
+  final long stragglerTimeoutMillis;
+  final long turnMillis;
+  private final long heartbeatIntervalMillis;
+
+  Timing(SwapSettings settings) {
+    deadlineMillis = settings.deadline().toMillis();
+    leaseMillis = deadlineMillis - deadlineMillis / 50;
+    rollbackMarginMillis = Math.min(deadlineMillis / 8, MAX_MARGIN_MILLIS);
+    stagingMarginMillis = 2 * rollbackMarginMillis;
+    flipMarginMillis = rollbackMarginMillis / 4;
+    serverTimeoutMillis = settings.serverTimeout().toMillis();
+    stragglerTimeoutMillis = settings.stragglerTimeout().toMillis();
+    turnMillis = Math.min(settings.turnDuration().toMillis(), deadlineMillis / 4);
+    heartbeatIntervalMillis = settings.heartbeatInterval().toMillis();
+  }
+
+  /** Returns the time per turn in which nothing is transferred: the gap and the servers' start. */
+  static long getTurnOverheadMillis(long roundTripMillis) {
+    return roundTripMillis + TURN_START_DELAY_MILLIS;
+  }
+
+  /** Returns how much of the time until an expiry may be planned for downloads. */
+  long getTransferBudgetMillis(long remainingMillis) {
+    return (long) ((remainingMillis - stagingMarginMillis) * SAFE_BANDWIDTH_FRACTION);
+  }
+
+  /** Returns a delay that keeps a fleet of up to 1,000 servers within 1,000 heartbeats a second. */
+  long getHeartbeatDelayMillis(int serverCount, boolean isBusy) {
+    return Math.clamp(
+        serverCount, heartbeatIntervalMillis / (isBusy ? 10 : 2), heartbeatIntervalMillis);
+  }
+}

@@ -1,0 +1,81 @@
+package io.flipstore.reconciler;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The servers of one zone. */
+final class Zone {
+  final String name;
+
+  /** Whether the leader hears from at least half of the servers that it expects. */
+  boolean isReachable;
+
+  long lastUnreachableMillis;
+
+  /** The last time at which at least one server was live, and the last time at which none was. */
+  long lastLiveMillis;
+
+  long lastSilentMillis;
+
+  /** The group whose turn it is to transfer. */
+  @Nullable ReplicaGroup transferGroup;
+
+  /** When the current turn, or the current gap between turns, began. */
+  long turnChangeMillis;
+
+  int lastTransferGroupIndex = -1;
+
+  private final NavigableMap<Integer, ReplicaGroup> groups = new TreeMap<>();
+  private final List<Server> servers = new ArrayList<>();
+
+  Zone(String name, long nowMillis) {
+    this.name = name;
+    lastUnreachableMillis = nowMillis;
+    lastLiveMillis = nowMillis;
+    lastSilentMillis = nowMillis;
+    turnChangeMillis = nowMillis;
+  }
+
+  List<Server> getServers() {
+    return servers;
+  }
+
+  Collection<ReplicaGroup> getGroups() {
+    return groups.values();
+  }
+
+  ReplicaGroup getOrCreateGroup(int index) {
+    return groups.computeIfAbsent(index, _ -> new ReplicaGroup(this, index));
+  }
+
+  int findSmallestGroupIndex(int groupCount) {
+    return IntStream.range(0, groupCount)
+        .boxed()
+        .min(Comparator.comparingLong(this::countExpectedServers))
+        .orElseThrow();
+  }
+
+  void addServer(Server server) {
+    servers.add(server);
+    server.group.servers.add(server);
+  }
+
+  void removeServer(Server server) {
+    servers.remove(server);
+    server.group.servers.remove(server);
+    if (server.group.servers.isEmpty()) {
+      groups.remove(server.group.index);
+    }
+  }
+
+  private long countExpectedServers(int groupIndex) {
+    ReplicaGroup group = groups.get(groupIndex);
+    return group == null ? 0 : group.servers.stream().filter(Server::isExpected).count();
+  }
+}

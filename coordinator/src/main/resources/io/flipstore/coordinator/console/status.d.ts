@@ -1,0 +1,99 @@
+// The fields of io.flipstore.control.status that the console reads. For the type checker only.
+
+interface Sample {
+  status: ClusterStatus;
+  timeMillis: number;
+}
+
+interface ClusterStatus {
+  cluster_id: string;
+  is_repair_suspended: boolean;
+  zones: ZoneStatus[];
+  tables: TableStatus[];
+  servers: ServerStatus[];
+  waiting_publishes: { table: string; reason: string | null }[];
+  events: ClusterEvent[];
+}
+
+interface ClusterEvent {
+  occurred_at_millis: number;
+  is_warning: boolean;
+  message: string;
+}
+
+interface CoordinatorStatus {
+  id: string;
+  address: string;
+  role: string;
+}
+
+interface ZoneStatus {
+  name: string;
+  is_reachable: boolean;
+  server_count: number;
+  live_server_count: number;
+  transfer_group: number | null;
+}
+
+interface TableStatus {
+  name: string;
+  is_frozen: boolean;
+  active_versions: Record<string, number>;
+  data_age_millis: number | null;
+  coverage: ZoneCoverage[];
+  versions: VersionStatus[];
+}
+
+interface ZoneCoverage {
+  zone: string;
+  partition_count: number;
+  covered_partition_count: number;
+  min_replica_count: number;
+}
+
+interface ZoneProgress {
+  zone: string;
+  is_active: boolean;
+  downloaded_bytes: number;
+  total_bytes: number;
+  covered_partition_count: number;
+}
+
+interface VersionStatus {
+  table: string;
+  version: number;
+  build_id: string;
+  kind: string;
+  stage: "reserved" | "staging" | "active" | "retained" | "removed";
+  outcome: "pending" | "live" | "rejected" | "rolled_back" | "superseded";
+  reason: string | null;
+  record_count: number;
+  size_bytes: number;
+  partition_count: number;
+  timings: { deadline_remaining_millis: number | null; estimated_remaining_millis: number | null };
+  zones: ZoneProgress[];
+  blockers: { server_id: string; remaining_bytes: number; is_faulty: boolean; reason: string }[];
+}
+
+interface ServerStatus {
+  id: string;
+  zone: string;
+  group: number;
+  lookup_address: string;
+  health: "serving" | "draining" | "drained" | "stopping" | "unavailable" | "lost";
+  heartbeat_age_millis: number | null;
+  assigned_bytes: number;
+  pending_bytes: number;
+  is_straggler: boolean;
+  lease_remaining_millis: number | null;
+  resources: ServerResources | null;
+  problems: string[];
+  fallbacks: string[];
+}
+
+interface ServerResources {
+  disk_free_bytes: number;
+  downloaded_bytes: number;
+  lookup_count: number;
+  read_latency_p99_micros: number;
+}

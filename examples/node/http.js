@@ -1,0 +1,17 @@
+// Usage: node http.js http://127.0.0.1:7380 TABLE KEY
+const [gatewayUrl, table, key] = process.argv.slice(2);
+
+// The batch endpoint takes any key. In a URL, fetch would normalize the keys "." and "..".
+const response = await fetch(`${gatewayUrl}/v1/tables/${table}/batch`, {
+  method: "POST",
+  headers: { "Content-Type": "application/json" },
+  body: JSON.stringify({ keys: [key] }),
+});
+if (!response.ok) {
+  throw new Error(`Lookup failed with status ${response.status}: ${await response.text()}`);
+}
+/** @type {{ version: number, results: { key: string, value: string | null }[] }} */
+const { version, results } = await response.json();
+for (const result of results) {
+  console.log(`version ${version}: ${result.key} = ${result.value ?? "(absent)"}`);
+}

@@ -25,5 +25,17 @@
       <artifactId>flipstore-control</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-blobstore</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,8 @@ import java.util.List;
 
 /** The top-level commands of this package. */
 public final class ServerCommands {
-  public static final List<Class<?>> COMMANDS = List.of();
+  public static final List<Class<?>> COMMANDS =
+      List.of(ServerCommand.class, OverrideLeasesCommand.class);
 
   private ServerCommands() {}
 }

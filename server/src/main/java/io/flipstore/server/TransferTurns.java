@@ -1,0 +1,50 @@
+package io.flipstore.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a server may use its disk for large transfers. Not thread-safe. */
+final class TransferTurns {
+  /** The time for clients to learn of a new turn and move their lookups to the other group. */
+  static final long START_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Work of at most this size is too short to show in the latency tail, and needs no turn. */
+  static final long SMALL_WORK_BYTES = 4 << 20;
+
+  /** Which large transfers may run. */
+  enum Permission {
+    /** This server takes the lookups of another group, or is about to hand over its own. */
+    NONE,
+    /** No group of the zone has the turn, so deletion and scrub may run. */
+    MAINTENANCE,
+    ALL
+  }
+
+  private @Nullable Long turnSeenAtNanos;
+
+  Permission updatePermission(ClusterView view, long nowNanos) {
+    ServerInfo self = view.assignment().getSelf();
+    Routing routing = view.assignment().getRouting();
+    if (self == null || !routing.hasTransferTurn(self)) {
+      turnSeenAtNanos = null;
+    } else if (turnSeenAtNanos == null) {
+      turnSeenAtNanos = nowNanos;
+    }
+    if (self == null || !view.isMember()) {
+      return Permission.MAINTENANCE;
+    }
+    // Without coordinators no turn ever ends, but deadlines still pass. TransferPacer slows down.
+    if (!view.usesTransferTurns() || !view.isCurrent(nowNanos)) {
+      return Permission.ALL;
+    }
+    if (turnSeenAtNanos != null && nowNanos - turnSeenAtNanos >= START_DELAY_NANOS) {
+      return Permission.ALL;
+    }
+    return routing.transferGroups().containsKey(self.zone())
+        ? Permission.NONE
+        : Permission.MAINTENANCE;
+  }
+}

@@ -1,0 +1,81 @@
+package io.flipstore.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.server.FaultyBlobStore.Fault;
+import io.flipstore.service.auth.Right;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DownloadFaultTest extends ServerFixture {
+  @Test
+  void truncatedDownloadResumes() throws IOException {
+    TestServer server = startServer();
+    blobStore.fault = Fault.TRUNCATE;
+
+    Manifest build = activateBuild(uploadBuild(1, 4 * FaultyBlobStore.TRUNCATED_LENGTH));
+
+    assertThat(blobStore.requestOffsets).hasSizeGreaterThan(2).isSorted().doesNotHaveDuplicates();
+    server.assertAnswersKeys(1, build);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CORRUPT,checksum is", "TRICKLE,expected at least 1.0 MB/s", "REFUSE,refused"})
+  void reportsFaultAndFallsBackToPeer(Fault fault, String expectedProblem) throws IOException {
+    startServer();
+    TestServer server = startServer("server.progress_timeout=300ms");
+    Manifest heldByPeer = activateBuild(uploadBuild(2, 500_000));
+    Manifest onlyInBlobStore = uploadBuild(1);
+    blobStore.fault = fault;
+
+    coordinator.putVersion(1, heldByPeer, VersionPhase.ACTIVATED, 0, 1);
+    coordinator.putVersion(2, onlyInBlobStore, VersionPhase.STAGING, 1);
+    server.waitUntilReady(heldByPeer);
+    server.assertAnswersKeys(1, heldByPeer);
+    waitUntil(
+        () -> assertThat(server.getReport(onlyInBlobStore).problem()).contains(expectedProblem));
+    assertThat(server.lookUp(2, onlyInBlobStore, 0)).startsWith("PARTITION_NOT_HELD");
+
+    blobStore.fault = Fault.NONE;
+    server.waitUntilReady(onlyInBlobStore);
+    assertThat(server.getReport(onlyInBlobStore).problem()).isNull();
+  }
+
+  @Test
+  void preferredPeerSuppliesFilesExceptOneThatIsCorrupt() throws IOException {
+    TestServer peer = startServer();
+    TestServer server = startServer("server.prefer_peers=true");
+    Manifest build = activateBuild(uploadBuild(1, 500_000));
+
+    coordinator.putVersion(1, build, VersionPhase.ACTIVATED, 0, 1);
+    server.waitUntilReady(build);
+    assertThat(blobStore.requestOffsets).hasSize(1);
+
+    coordinator.putVersion(1, build, VersionPhase.ACTIVATED, 0);
+    waitUntil(() -> assertThat(server.getLastHeartbeat().builds()).isEmpty());
+    Files.write(peer.getFile(build, "00000.partition"), new byte[(int) build.getSizeBytes()]);
+    coordinator.putVersion(1, build, VersionPhase.ACTIVATED, 0, 1);
+    server.waitUntilReady(build);
+    assertThat(blobStore.requestOffsets).hasSize(2);
+    server.assertAnswersKeys(1, build);
+  }
+
+  @Test
+  void peerEndpointChecksTokenAndArguments() throws IOException {
+    TestServer server = startServer();
+    String buildPath = "/v1/files/t/" + activateBuild(uploadBuild(1)).buildId();
+
+    assertThat(server.getHttpStatus(buildPath + "/00000.partition?offset=4096", Right.NODE))
+        .isEqualTo(200);
+    assertThat(server.getHttpStatus(buildPath + "/00000.partition", Right.READ)).isEqualTo(403);
+    assertThat(server.getHttpStatus(buildPath + "/00001.partition", Right.NODE)).isEqualTo(404);
+    assertThat(server.getHttpStatus(buildPath + "/00000.partition?offset=7", Right.NODE))
+        .isEqualTo(400);
+    assertThat(server.getHttpStatus(buildPath + "/identity.json", Right.NODE)).isEqualTo(400);
+  }
+}

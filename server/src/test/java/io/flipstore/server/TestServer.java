@@ -1,0 +1,179 @@
+package io.flipstore.server;
+
+import static io.flipstore.server.ServerFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import io.flipstore.storage.Manifest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One restartable server of a {@link ServerFixture}, observed through its ports and its disk. */
+final class TestServer {
+  private final ServerFixture fixture;
+  private final int number;
+  private final Configuration configuration;
+  private final AtomicInteger heartbeatCount = new AtomicInteger();
+  private final ServerAddresses addresses =
+      ServerAddresses.parse("127.0.0.1:" + findFreePortPair(), null);
+  private NodeContext node;
+  private Server server;
+
+  TestServer(ServerFixture fixture, int number, Configuration configuration) {
+    this.fixture = fixture;
+    this.number = number;
+    this.configuration = configuration;
+  }
+
+  void start() throws IOException {
+    String id = "server-" + number;
+    node = new NodeContext(id, fixture.directory.resolve(id), configuration, false);
+    server =
+        new Server(
+            node,
+            FakeCoordinator.ZONE,
+            addresses,
+            fixture.blobStore,
+            heartbeat -> {
+              heartbeatCount.incrementAndGet();
+              return fixture.coordinator.answerHeartbeat(number, heartbeat);
+            });
+    waitForHeartbeats(3);
+  }
+
+  void stop() throws IOException {
+    server.close();
+    node.close();
+  }
+
+  void waitForHeartbeats(int count) {
+    int expectedCount = heartbeatCount.get() + count;
+    waitUntil(() -> assertThat(heartbeatCount.get()).isGreaterThanOrEqualTo(expectedCount));
+  }
+
+  void waitUntilReady(Manifest build) {
+    waitUntil(
+        () -> assertThat(getReport(build).readyPartitions()).hasSize(build.getPartitionCount()));
+  }
+
+  Heartbeat getLastHeartbeat() {
+    return fixture.coordinator.getLastHeartbeat(number);
+  }
+
+  BuildReport getReport(Manifest build) {
+    return getLastHeartbeat().builds().stream()
+        .filter(report -> report.buildId().equals(build.buildId()))
+        .findAny()
+        .orElseThrow(() -> new AssertionError("Build " + build.buildId() + " is not reported"));
+  }
+
+  String getLookupAddress() {
+    return addresses.getAdvertisedLookupAddress();
+  }
+
+  Path getDataDirectory() {
+    return node.getDataDirectory();
+  }
+
+  Path getFile(Manifest build, String fileName) {
+    return getDataDirectory().resolve("tables/t/" + build.buildId() + "/" + fileName);
+  }
+
+  byte[] sendGet(String path, Right right) throws IOException {
+    return new ServiceClient(fixture.createConfiguration(right))
+        .sendRequest(
+            "GET",
+            ServerAddresses.toHttpAddress(getLookupAddress()),
+            path,
+            null,
+            Duration.ofSeconds(30));
+  }
+
+  int getHttpStatus(String path, Right right) throws IOException {
+    try {
+      sendGet(path, right);
+      return 200;
+    } catch (HttpException e) {
+      return e.getStatus();
+    }
+  }
+
+  long readMetric(String name) throws IOException {
+    String text = new String(sendGet("/metrics", Right.READ), UTF_8);
+    Matcher sample = Pattern.compile("(?m)^flipstore_server_" + name + " (.+)$").matcher(text);
+    assertThat(sample.find()).as("metric %s exists", name).isTrue();
+    return (long) Double.parseDouble(sample.group(1));
+  }
+
+  void assertAnswersKeys(long version, Manifest build) throws IOException {
+    for (int keyIndex = 0; keyIndex < ServerFixture.KEY_COUNT; keyIndex += 7) {
+      assertThat(lookUp(version, build, keyIndex))
+          .isEqualTo(ServerFixture.createValue(build.buildId(), keyIndex));
+    }
+  }
+
+  /** Returns the value, {@code ABSENT}, or the error code and the successor version. */
+  String lookUp(long version, Manifest build, int keyIndex) throws IOException {
+    ByteBuf request = Unpooled.buffer();
+    new Hello("").writeFrame(request);
+    Frames.writeLookup(
+        request, 1, version, build.buildId().value(), ServerFixture.createKey(keyIndex));
+    try (Socket socket = new Socket()) {
+      socket.connect(addresses.lookupAddress());
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(ByteBufUtil.getBytes(request));
+      ByteBuf frame;
+      do {
+        frame = Unpooled.buffer().writeBytes(socket.getInputStream().readNBytes(Integer.BYTES));
+        frame.writeBytes(socket.getInputStream().readNBytes(frame.getInt(0) - Integer.BYTES));
+      } while (Frames.getRequestId(frame, 0) == Frames.CONNECTION_REQUEST_ID);
+      return describeReply(Frames.getType(frame, 0), Frames.slicePayload(frame, 0));
+    }
+  }
+
+  private static String describeReply(FrameType type, ByteBuf payload) {
+    if (type == FrameType.ERROR) {
+      ErrorReply error = ErrorReply.readPayload(payload);
+      return error.code() + " " + error.successorVersion();
+    }
+    return type == FrameType.VALUE ? payload.toString(UTF_8) : type.name();
+  }
+
+  private static int findFreePortPair() {
+    return ThreadLocalRandom.current()
+        .ints(20_000, 32_000)
+        .filter(port -> isFree(port) && isFree(port + 1))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

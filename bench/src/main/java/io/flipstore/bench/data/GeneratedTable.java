@@ -65,8 +65,9 @@ public final class GeneratedTable {
     return name;
   }
 
-  public RecordShape getShape() {
-    return shape;
+  /** Returns a text that is equal for tables with the same records. */
+  public String getFingerprint() {
+    return shape + "-" + recordCount + "-" + Long.toHexString(tableSeed);
   }
 
   public long getRecordCount() {

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,8 +35,7 @@ public final class EchoTarget implements LoadTarget {
   private final String zone;
   private final List<Channel> channels;
 
-  /** Connects to the reachable servers of {@code addresses}, and fails if there is none. */
-  public EchoTarget(String zone, List<String> addresses) throws IOException {
+  private EchoTarget(String zone, List<String> addresses) throws IOException {
     this.zone = zone;
     Bootstrap bootstrap =
         new Bootstrap().group(GROUP.next()).channel(EchoServer.TRANSPORT.getSocketChannelClass());
@@ -55,6 +55,18 @@ public final class EchoTarget implements LoadTarget {
     if (channels.size() < addresses.size()) {
       LOG.warn("Only {} of {} echo servers are reachable", channels.size(), addresses.size());
     }
+  }
+
+  /**
+   * Connects each of {@code clientCount} targets to every reachable server of {@code addresses}.
+   */
+  public static List<LoadTarget> connectClients(
+      String zone, List<String> addresses, int clientCount) throws IOException {
+    List<LoadTarget> targets = new ArrayList<>();
+    while (targets.size() < clientCount) {
+      targets.add(new EchoTarget(zone, addresses));
+    }
+    return targets;
   }
 
   @Override

@@ -75,6 +75,7 @@ public sealed interface HistoryEvent {
   /**
    * A published version.
    *
+   * @param publishedMillis when the publish was requested, before any wait for admission
    * @param finishedMillis when its swap ended, or 0 if it has not
    */
   record Publish(

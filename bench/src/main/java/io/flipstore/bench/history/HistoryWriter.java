@@ -32,6 +32,10 @@ public final class HistoryWriter implements AutoCloseable {
     }
   }
 
+  public Path getFile() {
+    return file;
+  }
+
   /** Writes and flushes {@code events}, so that they survive a kill of the process. */
   public synchronized void writeEvents(List<? extends HistoryEvent> events) {
     try {

@@ -4,8 +4,13 @@ import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreClientBuilder;
 import io.flipstore.client.LookupResult;
+import io.flipstore.service.Configuration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 
 /** Sends requests through one instance of the Java client. */
@@ -18,25 +23,35 @@ public final class ClientTarget implements LoadTarget {
     this.client = client;
   }
 
-  /** Connects {@code clientsPerZone} clients in each zone. */
+  /** Connects {@code clientsPerZone} clients in each zone, or in the configuration's if none. */
   public static List<LoadTarget> connectClients(
-      FlipstoreClientBuilder builder, List<String> zones, int clientsPerZone) {
-    if (zones.isEmpty() || clientsPerZone < 1) {
-      throw new IllegalArgumentException(
-          "Expected at least one zone and one client per zone, got %s and %d"
-              .formatted(zones, clientsPerZone));
-    }
+      Configuration configuration, List<String> zones, int clientsPerZone) throws IOException {
+    // The client parses its own file, which would not include command-line overrides.
+    Path clientFile = Files.createTempFile("flipstore-client-", ".yaml");
     List<LoadTarget> targets = new ArrayList<>();
     try {
-      for (String zone : zones) {
+      Configuration.createEmpty()
+          .withSetting("bootstrap", configuration.getBootstrap())
+          .withSetting("client", configuration.findValue("client", Object.class).orElse(Map.of()))
+          .write(clientFile);
+      FlipstoreClientBuilder builder = FlipstoreClient.builder().configFile(clientFile);
+      configuration.findPath("token_file").ifPresent(builder::tokenFile);
+      configuration.findPath("tls.ca_file").ifPresent(builder::caFile);
+      for (String zone :
+          zones.isEmpty() ? List.of(configuration.findZone().orElse(NO_ZONE)) : zones) {
+        if (!zone.equals(NO_ZONE)) {
+          builder.zone(zone);
+        }
         for (int index = 0; index < clientsPerZone; index++) {
-          targets.add(new ClientTarget(zone, builder.zone(zone).build()));
+          targets.add(new ClientTarget(zone, builder.build()));
         }
       }
       return targets;
     } catch (RuntimeException e) {
       targets.forEach(LoadTarget::close);
       throw e;
+    } finally {
+      Files.delete(clientFile);
     }
   }
 

@@ -76,7 +76,7 @@ public final class LoadGenerator implements AutoCloseable {
     sender =
         threads
             .name("load-sender")
-            .unstarted(new RequestScheduler(workload, clients, checkers, warmUp.toNanos() / 2));
+            .unstarted(new RequestScheduler(workload, clients, checkers, getWarmUpEndNanos()));
     reporter = threads.name("load-reporter").unstarted(this::reportIntervals);
   }
 
@@ -104,6 +104,10 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
+  public Path getHistoryFile() {
+    return history.getFile();
+  }
+
   /** Returns the number of keys answered after warm-up, updated once a second. */
   public long getAnswerCount() {
     return measuredAnswerCount.get();
@@ -111,7 +115,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Returns the time since the end of warm-up, which is negative during warm-up. */
   public Duration getMeasuredTime() {
-    return Duration.ofNanos(System.nanoTime() - LoadClock.toNanoTime(firstMeasuredSecond * 1000));
+    return Duration.ofNanos(System.nanoTime() - getWarmUpEndNanos());
   }
 
   /** Blocks until {@code duration} has passed since the end of warm-up. */
@@ -149,6 +153,10 @@ public final class LoadGenerator implements AutoCloseable {
     if (failure != null) {
       throw new IOException("The load generator failed: " + failure, failure);
     }
+  }
+
+  private long getWarmUpEndNanos() {
+    return LoadClock.toNanoTime(firstMeasuredSecond * 1000);
   }
 
   private void reportIntervals() {

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One client instance that a load generator drives. Implementations are thread-safe. */
 public interface LoadTarget extends AutoCloseable {
+  /** The zone name under which clients without a zone are reported. */
+  String NO_ZONE = "-";
+
   /** Receives the outcome of one request: its answers, then one success or one failure. */
   interface ResponseListener {
     /** Reports the answer for {@code keys.get(position)}; a null {@code value} means absent. */

@@ -8,7 +8,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Sends a workload's requests until its thread is interrupted. The open loop raises its rate
- * linearly during the first {@code rampNanos}, so that a cold JVM builds no backlog.
+ * linearly during the first half of the warm-up, so that a cold JVM builds no backlog.
  */
 final class RequestScheduler implements Runnable {
   private static final double INITIAL_RATE = 100;
@@ -16,7 +16,7 @@ final class RequestScheduler implements Runnable {
   private final Workload workload;
   private final List<LoadClient> clients;
   private final List<TableChecker> checkers;
-  private final long rampNanos;
+  private final long warmUpEndNanos;
 
   // Unseeded, so that load processes and repeated runs do not warm caches for each other.
   private final SplittableRandom random = new SplittableRandom();
@@ -24,11 +24,14 @@ final class RequestScheduler implements Runnable {
   private volatile boolean isStopped;
 
   RequestScheduler(
-      Workload workload, List<LoadClient> clients, List<TableChecker> checkers, long rampNanos) {
+      Workload workload,
+      List<LoadClient> clients,
+      List<TableChecker> checkers,
+      long warmUpEndNanos) {
     this.workload = workload;
     this.clients = clients;
     this.checkers = checkers;
-    this.rampNanos = rampNanos;
+    this.warmUpEndNanos = warmUpEndNanos;
   }
 
   @Override
@@ -47,12 +50,18 @@ final class RequestScheduler implements Runnable {
     long intendedNanos = startNanos;
     while (LoadClock.sleepUntil(intendedNanos)) {
       sendRequest(clients.get(random.nextInt(clients.size())), sampler, intendedNanos, _ -> {});
-      double rate = workload.getRate(LoadClock.toEpochMillis(intendedNanos));
-      if (intendedNanos - startNanos < rampNanos) {
-        rate = Math.min(rate, INITIAL_RATE + rate * (intendedNanos - startNanos) / rampNanos);
-      }
+      double rate = getRate(startNanos, intendedNanos);
       intendedNanos += Math.round(random.nextExponential() * 1e9 / rate);
     }
+  }
+
+  private double getRate(long startNanos, long nowNanos) {
+    if (nowNanos - warmUpEndNanos >= 0) {
+      return workload.getRate((nowNanos - warmUpEndNanos) / 1_000_000_000);
+    }
+    double rampFraction = 2.0 * (nowNanos - startNanos) / (warmUpEndNanos - startNanos);
+    return Math.min(
+        workload.requestsPerSecond(), INITIAL_RATE + workload.requestsPerSecond() * rampFraction);
   }
 
   private void runClosedLoops() {

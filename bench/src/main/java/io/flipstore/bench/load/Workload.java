@@ -1,5 +1,7 @@
 package io.flipstore.bench.load;
 
+import io.flipstore.client.FlipstoreClient;
+
 /**
  * The requests that one load generator sends.
  *
@@ -9,8 +11,8 @@ package io.flipstore.bench.load;
  * @param absentFraction the fraction of keys that are absent; at least the 1/17 that a generation
  *     omits
  * @param batchSize keys per request; above 1 the request is a {@code getAll}
- * @param burstFactor multiplies the rate in one second of every ten, at the same wall-clock time on
- *     all machines
+ * @param burstFactor multiplies the rate in the first second of every ten
+ * @param rateIncrease is added to the rate after every ten seconds
  */
 public record Workload(
     double requestsPerSecond,
@@ -18,22 +20,29 @@ public record Workload(
     KeyDistribution distribution,
     double absentFraction,
     int batchSize,
-    double burstFactor) {
+    double burstFactor,
+    double rateIncrease) {
+  private static final long PERIOD_SECONDS = 10;
+
   public Workload {
     checkRange("rate", requestsPerSecond, 1, 100_000_000);
     checkRange("concurrency", concurrency, 0, 100_000);
     checkRange("absent fraction", absentFraction, 0, 1);
-    checkRange("batch size", batchSize, 1, 100_000);
+    checkRange("batch size", batchSize, 1, FlipstoreClient.MAX_BATCH_KEYS);
     checkRange("burst factor", burstFactor, 1, 100);
+    checkRange("rate increase", rateIncrease, 0, 100_000_000);
   }
 
   /** Returns an open loop of single-key Zipf lookups, 30% of them for absent keys. */
   public static Workload ofRate(double requestsPerSecond) {
-    return new Workload(requestsPerSecond, 0, KeyDistribution.ZIPF, 0.3, 1, 1);
+    return new Workload(requestsPerSecond, 0, KeyDistribution.ZIPF, 0.3, 1, 1, 0);
   }
 
-  double getRate(long epochMillis) {
-    return epochMillis % 10_000 < 1000 ? requestsPerSecond * burstFactor : requestsPerSecond;
+  /** Returns the rate at {@code elapsedSeconds} after the end of warm-up. */
+  double getRate(long elapsedSeconds) {
+    long periodIndex = elapsedSeconds / PERIOD_SECONDS;
+    double rate = requestsPerSecond + rateIncrease * periodIndex;
+    return elapsedSeconds % PERIOD_SECONDS == 0 ? rate * burstFactor : rate;
   }
 
   private static void checkRange(String name, double value, int minimum, int maximum) {

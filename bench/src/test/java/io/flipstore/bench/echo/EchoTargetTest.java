@@ -25,11 +25,11 @@ class EchoTargetTest {
   @Test
   void recordsRoundTripsThenErrorsOnceTheServerStops() throws IOException {
     EchoServer server = new EchoServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    EchoTarget target = new EchoTarget("a", List.of(server.getAddress()));
+    var targets = EchoTarget.connectClients("a", List.of(server.getAddress()), 2);
     try (var _ =
         LoadGenerator.start(
             TargetKind.ECHO,
-            List.of(target),
+            targets,
             Dataset.ofTable("t", 10),
             Workload.ofRate(500),
             Duration.ZERO,

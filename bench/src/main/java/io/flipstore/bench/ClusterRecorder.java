@@ -1,0 +1,60 @@
+package io.flipstore.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.flipstore.bench.data.GeneratedTable;
+import io.flipstore.bench.history.HistoryEvent;
+import io.flipstore.bench.history.HistoryEvent.Publish;
+import io.flipstore.bench.history.HistoryEvent.Transfer;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.heartbeat.ServerResources;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.control.status.VersionTimings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Converts the coordinators' status into history events. */
+final class ClusterRecorder {
+  private ClusterRecorder() {}
+
+  /** Returns each server's download counters and each published version of {@code tables}. */
+  static List<HistoryEvent> readEvents(CoordinatorClient coordinator, List<GeneratedTable> tables) {
+    List<HistoryEvent> events = new ArrayList<>();
+    ClusterStatus status = coordinator.getStatus();
+    long nowMillis = System.currentTimeMillis();
+    for (ServerStatus server : status.servers()) {
+      ServerResources resources = server.resources();
+      if (resources != null) {
+        events.add(
+            new Transfer(
+                server.id(), nowMillis, resources.downloadedBytes(), resources.downloadMillis()));
+      }
+    }
+    for (TableStatus table : status.tables()) {
+      if (tables.stream().anyMatch(generated -> generated.getName().equals(table.name()))) {
+        coordinator.getTableStatus(table.name()).versions().stream()
+            .filter(version -> version.timings().publishedAtMillis() != null)
+            .map(ClusterRecorder::toPublish)
+            .forEach(events::add);
+      }
+    }
+    return events;
+  }
+
+  private static Publish toPublish(VersionStatus version) {
+    VersionTimings timings = version.timings();
+    return new Publish(
+        version.table(),
+        version.version(),
+        version.buildId().toString(),
+        version.outcome().name().toLowerCase(Locale.ROOT),
+        timings.requestedAtMillis(),
+        requireNonNullElse(timings.deadlineAtMillis(), Long.MAX_VALUE),
+        timings.activatedAtMillis(),
+        requireNonNullElse(timings.finishedAtMillis(), 0L));
+  }
+}

@@ -1,0 +1,36 @@
+package io.flipstore.cli.bench;
+
+import io.flipstore.bench.data.Dataset;
+import io.flipstore.bench.echo.EchoTarget;
+import io.flipstore.bench.history.HistoryEvent.TargetKind;
+import io.flipstore.bench.load.LoadTarget;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "load", description = "Send the traffic of 'bench load' to echo servers.")
+final class EchoLoadCommand extends AbstractLoadCommand {
+  @Parameters(paramLabel = "HOST:PORT", arity = "1..*", split = ",", description = "Echo servers.")
+  private List<String> addresses;
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "Zone name for the report.")
+  private String zone = LoadTarget.NO_ZONE;
+
+  @Override
+  TargetKind getKind() {
+    return TargetKind.ECHO;
+  }
+
+  @Override
+  Dataset createDataset() {
+    // Keys are drawn as for lookups, so that both latencies include the same generator work.
+    return Dataset.ofTable("echo", 1_000_000);
+  }
+
+  @Override
+  List<LoadTarget> connectTargets(int clientsPerZone) throws IOException {
+    return EchoTarget.connectClients(zone, addresses, clientsPerZone);
+  }
+}

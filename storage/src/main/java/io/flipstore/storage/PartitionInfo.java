@@ -11,4 +11,12 @@ import java.io.Serializable;
  * @param crc32c the CRC32C of the whole file, as {@code (int) CRC32C.getValue()}
  */
 public record PartitionInfo(long sizeBytes, long recordCount, long rawBytes, int crc32c)
-    implements Serializable {}
+    implements Serializable {
+  public PartitionInfo {
+    if (sizeBytes <= 0 || sizeBytes % BlockLayout.BLOCK_BYTES != 0) {
+      throw new IllegalArgumentException(
+          "Partition size is %d bytes, expected a positive multiple of %d"
+              .formatted(sizeBytes, BlockLayout.BLOCK_BYTES));
+    }
+  }
+}

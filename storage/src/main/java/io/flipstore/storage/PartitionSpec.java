@@ -1,13 +1,15 @@
 package io.flipstore.storage;
 
 import io.flipstore.protocol.BuildId;
-import java.util.Objects;
 
 /** Identifies one partition of one build, and its range of unsigned key hashes. */
 public record PartitionSpec(BuildId buildId, long hashSeed, int partition, int partitionCount) {
   public PartitionSpec {
     PartitionCounts.checkCount(partitionCount);
-    Objects.checkIndex(partition, partitionCount);
+    if (partition < 0 || partition >= partitionCount) {
+      throw new IllegalArgumentException(
+          "Invalid partition " + partition + ": expected 0 to " + (partitionCount - 1));
+    }
   }
 
   /** Returns the lowest hash of the partition. */

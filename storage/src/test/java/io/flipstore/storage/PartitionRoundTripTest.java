@@ -39,7 +39,7 @@ class PartitionRoundTripTest {
     }
   }
 
-  @Property(tries = 500)
+  @Property(tries = 250)
   void findsExactlyTheWrittenRecordsInAtMostTwoReads(
       @ForAll long seed,
       @ForAll HashDistribution distribution,

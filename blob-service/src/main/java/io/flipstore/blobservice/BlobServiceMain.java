@@ -18,24 +18,50 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** The process behind {@code flipstore blob-service}, which has a class path of its own. */
-@Command(name = "flipstore blob-service")
+@Command(
+    name = "flipstore blob-service",
+    description = "Run an S3 server for the configured bucket on a local directory.")
 public final class BlobServiceMain implements Callable<Integer> {
-  @Option(names = "--config", required = true)
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      defaultValue = "${env:FLIPSTORE_CONFIG}",
+      description = "Configuration file. Default: FLIPSTORE_CONFIG.")
   private Path configurationFile;
 
-  @Option(names = "--set")
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "Override a setting. Repeatable.")
   private List<String> overrides = new ArrayList<>();
 
-  @Option(names = "--id")
+  @Option(names = "--id", paramLabel = "ID", description = "Node id.")
   private String id = "blob-service";
 
-  @Option(names = "--data-dir", required = true)
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Directory that holds the objects.",
+      required = true)
   private Path dataDirectory;
 
-  @Option(names = "--listen", required = true)
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Address of the S3 API. Metrics and health checks use PORT+1.",
+      required = true)
   private String listenAddress;
 
-  @Option(names = "--insecure")
+  @Option(
+      names = "--insecure",
+      description = "Allow a non-loopback address without TLS and tokens.")
   private boolean isInsecure;
 
   public static void main(String[] arguments) {

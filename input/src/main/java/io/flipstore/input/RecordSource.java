@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** The records of one build. A source can be read any number of times. */
-public interface RecordSource {
+public interface RecordSource extends AutoCloseable {
   String getKeyColumn();
 
   List<String> getValueColumns();
@@ -14,4 +14,7 @@ public interface RecordSource {
 
   /** Starts one pass over all records. */
   SplitReader openReader() throws IOException;
+
+  @Override
+  default void close() {}
 }

@@ -1,0 +1,106 @@
+package io.flipstore.cli.build;
+
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.cli.UsageException;
+import io.flipstore.input.CsvSettings;
+import io.flipstore.input.FileSource;
+import io.flipstore.input.InputFormat;
+import io.flipstore.input.InputSettings;
+import io.flipstore.input.RecordSource;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how to read input files. */
+public final class InputOptions {
+  @Option(
+      names = "--key",
+      paramLabel = "COLUMN",
+      description = "Key column. Default: the column named 'key', else the first.")
+  private @Nullable String keyColumn;
+
+  @Option(
+      names = "--value",
+      paramLabel = "COLUMN",
+      description =
+          "Value column. Repeatable; several are stored as a JSON object. Default: the column named 'value', else all the others.")
+  private List<String> valueColumns = new ArrayList<>();
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "csv, tsv, jsonl, parquet or avro. Default: by file name.")
+  private @Nullable InputFormat format;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Encoding of text files, such as windows-1252 or UTF-16. Default: UTF-8.")
+  private Charset encoding = InputSettings.DEFAULTS.encoding();
+
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "COUNT",
+      description = "Lines to ignore at the start of each text file, such as a title.")
+  private int skippedLineCount;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHARACTER",
+      description =
+          "Field delimiter: one character, \\t or \\xHH. Default: a comma, or a tab for TSV.")
+  private @Nullable String delimiter;
+
+  @Option(
+      names = "--columns",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Column names of CSV or TSV files that have no header row.")
+  private List<String> columnNames = new ArrayList<>();
+
+  @Option(
+      names = "--no-quotes",
+      description = "Read double quotes in CSV or TSV as ordinary characters.")
+  private boolean isQuotingDisabled;
+
+  @Option(names = "--trim", description = "Remove spaces around CSV or TSV fields.")
+  private boolean isTrimming;
+
+  /** Lists {@code inputs} and reads the first header. The caller closes the source. */
+  public RecordSource openSource(List<String> inputs, BlobStoreSettings storeSettings)
+      throws IOException {
+    return FileSource.open(inputs, createSettings(), storeSettings);
+  }
+
+  private InputSettings createSettings() {
+    try {
+      CsvSettings csv =
+          new CsvSettings(
+              delimiter == null ? null : parseDelimiter(delimiter),
+              !isQuotingDisabled,
+              isTrimming,
+              columnNames);
+      return new InputSettings(keyColumn, valueColumns, format, encoding, skippedLineCount, csv);
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Character parseDelimiter(String text) {
+    if (text.length() == 1) {
+      return text.charAt(0);
+    }
+    if (text.equals("\\t") || text.equals("tab")) {
+      return '\t';
+    }
+    if (text.matches("\\\\x\\p{XDigit}{2}")) {
+      return (char) HexFormat.fromHexDigits(text.substring(2));
+    }
+    throw new IllegalArgumentException(
+        "Invalid --delimiter '" + text + "': expected one character, \\t or \\xHH");
+  }
+}

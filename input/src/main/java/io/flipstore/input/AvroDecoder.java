@@ -1,0 +1,146 @@
+package io.flipstore.input;
+
+import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.Header;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Arrays;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.TeeInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an Avro container file. A split is the file header followed by a run of stored blocks,
+ * which is itself a valid container, so decompression and decoding run in parallel.
+ */
+final class AvroDecoder implements FileDecoder {
+  private final FileContent content;
+  private final int splitBytes;
+  private final byte[] fileHeader;
+  private final Header header;
+  private long nextRow = 1;
+
+  private record Blocks(InputStream stream, long firstRow, long rowCount) {}
+
+  AvroDecoder(FileContent content, int splitBytes) throws IOException {
+    this.content = content;
+    this.splitBytes = splitBytes;
+    fileHeader = readFileHeader(content.getStream());
+    try (DataFileStream<GenericRecord> container = openContainer(InputStream.nullInputStream())) {
+      Schema schema = container.getSchema();
+      if (schema.getType() != Schema.Type.RECORD || schema.getFields().isEmpty()) {
+        throw new IOException(
+            "expected Avro records with fields, found type " + schema.getType().getName());
+      }
+      header =
+          new Header(
+              content.getFile().name(),
+              schema.getFields().stream().map(Schema.Field::name).toList(),
+              "");
+    }
+  }
+
+  @Override
+  public Header getHeader() {
+    return header;
+  }
+
+  @Override
+  public ColumnMapping selectColumns(ColumnSelection selection) throws InputException {
+    return selection.mapColumns(header);
+  }
+
+  @Override
+  public boolean readNextSplit(RowOutput output) throws IOException {
+    Blocks blocks = readBlocks();
+    if (blocks == null) {
+      return false;
+    }
+    int[] columns =
+        output.encoder().getMapping().getSelectedIndexes().stream()
+            .mapToInt(Integer::intValue)
+            .toArray();
+    try (DataFileStream<GenericRecord> container = openContainer(blocks.stream())) {
+      GenericRecord record = null;
+      for (long index = 0; index < blocks.rowCount(); index++) {
+        record = container.next(record);
+        for (int column : columns) {
+          output.encoder().getField(column).setObject(AvroValues.convertValue(record.get(column)));
+        }
+        output.emitRow(blocks.firstRow() + index);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public long getConsumedBytes() {
+    return content.getConsumedBytes();
+  }
+
+  @Override
+  public void close() throws IOException {
+    content.close();
+  }
+
+  // DataFileStream would treat a truncated last block as the end of the file.
+  private synchronized @Nullable Blocks readBlocks() throws IOException {
+    ByteArrayOutputStream blocks = new ByteArrayOutputStream();
+    InputStream input = new TeeInputStream(content.getStream(), blocks);
+    BinaryDecoder decoder = createUnbufferedDecoder(input);
+    long firstRow = nextRow;
+    while (blocks.size() < splitBytes
+        && Decompression.peekSignature(content.getStream()).length > 0) {
+      long rowCount = decoder.readLong();
+      long blockBytes = decoder.readLong();
+      if (rowCount < 0 || blockBytes < 0 || blockBytes > Integer.MAX_VALUE / 2) {
+        throw new IOException(
+            "invalid Avro block: " + rowCount + " rows in " + blockBytes + " bytes");
+      }
+      nextRow += rowCount;
+      IOUtils.skipFully(
+          input,
+          blockBytes + DataFileConstants.SYNC_SIZE,
+          () -> new byte[IOUtils.DEFAULT_BUFFER_SIZE]);
+    }
+    return blocks.size() == 0
+        ? null
+        : new Blocks(new ByteArrayInputStream(blocks.toByteArray()), firstRow, nextRow - firstRow);
+  }
+
+  private DataFileStream<GenericRecord> openContainer(InputStream blocks) throws IOException {
+    return new DataFileStream<>(
+        new SequenceInputStream(new ByteArrayInputStream(fileHeader), blocks),
+        AvroValues.createDatumReader());
+  }
+
+  private static byte[] readFileHeader(InputStream stream) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    InputStream input = new TeeInputStream(stream, bytes);
+    if (!Arrays.equals(input.readNBytes(DataFileConstants.MAGIC.length), DataFileConstants.MAGIC)) {
+      throw new IOException("not an Avro container file");
+    }
+    BinaryDecoder decoder = createUnbufferedDecoder(input);
+    for (long entryCount = decoder.readMapStart(); entryCount > 0; entryCount = decoder.mapNext()) {
+      for (long index = 0; index < entryCount; index++) {
+        decoder.readString();
+        decoder.readBytes(null);
+      }
+    }
+    decoder.readFixed(new byte[DataFileConstants.SYNC_SIZE]);
+    return bytes.toByteArray();
+  }
+
+  private static BinaryDecoder createUnbufferedDecoder(InputStream input) {
+    return org.apache.avro.io.DecoderFactory.get().directBinaryDecoder(input, null);
+  }
+}

@@ -1,0 +1,31 @@
+package io.flipstore.input;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dialect of CSV and TSV files.
+ *
+ * @param delimiter null selects a comma for CSV and a tab for TSV
+ * @param hasQuoting whether a double quote at the start of a field opens a quoted field
+ * @param isTrimming whether spaces around fields are removed
+ * @param columnNames if not empty, the files have no header row
+ */
+public record CsvSettings(
+    @Nullable Character delimiter,
+    boolean hasQuoting,
+    boolean isTrimming,
+    List<String> columnNames) {
+  public static final CsvSettings DEFAULTS = new CsvSettings(null, true, false, List.of());
+
+  public CsvSettings {
+    columnNames = List.copyOf(columnNames);
+    if (delimiter != null && (delimiter > Byte.MAX_VALUE || "\"\r\n".indexOf(delimiter) >= 0)) {
+      throw new IllegalArgumentException(
+          "--delimiter must be an ASCII character other than a double quote or a line break");
+    }
+    if (isTrimming && delimiter != null && delimiter == ' ') {
+      throw new IllegalArgumentException("--trim cannot be combined with a space as --delimiter");
+    }
+  }
+}

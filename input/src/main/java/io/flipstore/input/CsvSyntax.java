@@ -1,0 +1,84 @@
+package io.flipstore.input;
+
+import io.flipstore.input.row.ByteSearch;
+import java.util.Objects;
+
+/**
+ * The quoting rules that splitting and parsing share: RFC 4180, with literal quotes inside unquoted
+ * fields.
+ */
+record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming) implements RecordScanner {
+  static final byte QUOTE = '"';
+
+  CsvSyntax(CsvSettings settings, char defaultDelimiter) {
+    this(
+        (byte) Objects.requireNonNullElse(settings.delimiter(), defaultDelimiter).charValue(),
+        settings.hasQuoting(),
+        settings.isTrimming());
+  }
+
+  @Override
+  public Boundary findLastBoundary(byte[] text, int start, int rangeEnd) {
+    int end = Lines.excludeFinalCr(text, start, rangeEnd);
+    int recordStart = start;
+    int lineCount = 0;
+    int quotedLineCount = 0;
+    int index = ByteSearch.findLineBreakOr(QUOTE, text, start, end);
+    while (index < end) {
+      int next = index + 1;
+      if (text[index] != QUOTE) {
+        next = Lines.skipLineBreak(text, index, end);
+        recordStart = next;
+        lineCount += quotedLineCount + 1;
+        quotedLineCount = 0;
+      } else if (hasQuoting && isFieldStart(text, recordStart, index)) {
+        int firstSpecial = ByteSearch.findLineBreakOr(QUOTE, text, next, end);
+        int closingQuote = findClosingQuote(text, firstSpecial, end);
+        if (closingQuote != firstSpecial) {
+          quotedLineCount += Lines.countLineBreaks(text, firstSpecial, closingQuote);
+        }
+        next = closingQuote + 1;
+      }
+      index = ByteSearch.findLineBreakOr(QUOTE, text, next, end);
+    }
+    return new Boundary(recordStart, lineCount);
+  }
+
+  /** Returns the index of the first quote that is not doubled, or {@code end}. */
+  static int findClosingQuote(byte[] text, int start, int end) {
+    int index = start;
+    while (index < end) {
+      if (text[index] != QUOTE) {
+        index = ByteSearch.findLineBreakOr(QUOTE, text, index + 1, end);
+      } else if (index + 1 < end && text[index + 1] == QUOTE) {
+        index += 2;
+      } else {
+        return index;
+      }
+    }
+    return end;
+  }
+
+  /** Returns the index of the first byte from {@code start} that is not trimmed. */
+  int skipLeadingSpaces(byte[] text, int start, int end) {
+    int index = start;
+    while (isTrimming && index < end && text[index] == ' ') {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns the index after the last byte before {@code end} that is not trimmed. */
+  int skipTrailingSpaces(byte[] text, int start, int end) {
+    int index = end;
+    while (isTrimming && index > start && text[index - 1] == ' ') {
+      index--;
+    }
+    return index;
+  }
+
+  private boolean isFieldStart(byte[] text, int recordStart, int index) {
+    int fieldStart = skipTrailingSpaces(text, recordStart, index);
+    return fieldStart == recordStart || text[fieldStart - 1] == delimiter;
+  }
+}

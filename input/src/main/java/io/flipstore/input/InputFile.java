@@ -1,0 +1,24 @@
+package io.flipstore.input;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** A file as it was when the input was listed. Two listings of an unchanged file are equal. */
+interface InputFile {
+  String name();
+
+  long sizeBytes();
+
+  /** Opens an unbuffered stream of at most {@code length} bytes from {@code offset}. */
+  InputStream openRange(long offset, long length) throws IOException;
+
+  default void readFully(long offset, byte[] target, int targetOffset, int length)
+      throws IOException {
+    try (InputStream input = openRange(offset, length)) {
+      if (input.readNBytes(target, targetOffset, length) < length) {
+        throw new EOFException("the file ends before offset " + (offset + length));
+      }
+    }
+  }
+}

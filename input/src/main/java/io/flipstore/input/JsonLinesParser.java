@@ -1,0 +1,164 @@
+package io.flipstore.input;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.Header;
+import io.flipstore.input.row.RowEncoder;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the lines of one split. One Jackson parser serves all lines up to a malformed one. */
+final class JsonLinesParser {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxStringLength(TextSplitter.MAX_RECORD_BYTES)
+                  .build())
+          .build();
+
+  private final TextSplit split;
+  private final byte[] text;
+  private final RowOutput output;
+  private final RowEncoder encoder;
+  private final ColumnMapping mapping;
+  private final Map<String, Integer> columnsByName = new HashMap<>();
+  private final JsonValueReader[] valueReaders;
+  private final long[] lastLineByColumn;
+  private int parserStart;
+
+  JsonLinesParser(TextSplit split, RowOutput output) {
+    this.split = split;
+    this.output = output;
+    text = split.text();
+    encoder = output.encoder();
+    mapping = encoder.getMapping();
+    mapping.columnNames().forEach(name -> columnsByName.put(name, columnsByName.size()));
+    valueReaders =
+        Stream.generate(JsonValueReader::new)
+            .limit(columnsByName.size())
+            .toArray(JsonValueReader[]::new);
+    lastLineByColumn = new long[columnsByName.size()];
+  }
+
+  /** Returns the member names of the object in the range, or none if it is malformed. */
+  static List<String> parseMemberNames(byte[] text, int start, int end) throws IOException {
+    List<String> names = new ArrayList<>();
+    try (JsonParser parser = FACTORY.createParser(text, start, end - start)) {
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+          names.add(name);
+          parser.nextToken();
+          parser.skipChildren();
+        }
+      }
+      return names;
+    } catch (JsonProcessingException e) {
+      return List.of();
+    }
+  }
+
+  static int skipSpaces(byte[] text, int start, int end) {
+    int index = start;
+    while (index < end && (text[index] == ' ' || text[index] == '\t')) {
+      index++;
+    }
+    return index;
+  }
+
+  void parseLines() throws IOException {
+    int start = split.start();
+    JsonParser parser = createParser(start);
+    for (long line = split.firstLine(); start < split.end(); line++) {
+      int end = Lines.findLineBreak(text, start, split.end());
+      boolean isBlank = skipSpaces(text, start, end) == end;
+      start = Lines.skipLineBreak(text, end, split.end());
+      if (isBlank) {
+        continue;
+      }
+      String problem = parseLine(parser, end, line);
+      if (problem == null) {
+        output.emitRow(line);
+      } else {
+        output.rejectRow(line, problem);
+        parser.close();
+        parser = createParser(start);
+      }
+    }
+    parser.close();
+    for (int index = 0; index < mapping.valueIndexes().size(); index++) {
+      if (lastLineByColumn[mapping.valueIndexes().get(index)] == 0) {
+        output.absentColumns().add(mapping.valueNames().get(index));
+      }
+    }
+  }
+
+  private JsonParser createParser(int start) throws IOException {
+    parserStart = start;
+    return FACTORY.createParser(text, start, split.end() - start);
+  }
+
+  /** Fills the encoder's fields, and returns null or why the line is malformed. */
+  private @Nullable String parseLine(JsonParser parser, int lineEnd, long line) throws IOException {
+    try {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        return "expected a JSON object";
+      }
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        String problem = parseMember(parser, name, line);
+        if (problem != null) {
+          return problem;
+        }
+      }
+    } catch (JsonProcessingException e) {
+      // Jackson's message quotes the input, which may be a key or a value.
+      return "invalid JSON";
+    } catch (CharacterCodingException e) {
+      return "a string has an unpaired surrogate, which UTF-8 cannot encode";
+    }
+    int objectEnd = parserStart + (int) parser.currentLocation().getByteOffset();
+    return skipSpaces(text, objectEnd, lineEnd) == lineEnd
+        ? fillMissingColumns(line)
+        : "expected exactly one JSON object on the line";
+  }
+
+  private @Nullable String parseMember(JsonParser parser, String name, long line)
+      throws IOException {
+    Integer column = columnsByName.get(name);
+    parser.nextToken();
+    if (column == null || !encoder.isSelected(column)) {
+      parser.skipChildren();
+      return mapping.isExhaustive() ? ColumnSelection.describeExtraColumn(name) : null;
+    }
+    if (lastLineByColumn[column] == line) {
+      return "column " + Header.quoteName(name) + " appears twice";
+    }
+    lastLineByColumn[column] = line;
+    valueReaders[column].readValue(parser, text, parserStart, encoder.getField(column));
+    return null;
+  }
+
+  private @Nullable String fillMissingColumns(long line) {
+    for (int column = 0; column < lastLineByColumn.length; column++) {
+      if (lastLineByColumn[column] != line && encoder.isSelected(column)) {
+        if (column == mapping.keyIndex() || mapping.valueIndexes().size() == 1) {
+          return "column " + Header.quoteName(mapping.columnNames().get(column)) + " is missing";
+        }
+        encoder.getField(column).setNull();
+      }
+    }
+    return null;
+  }
+}

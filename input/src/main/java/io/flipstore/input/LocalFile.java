@@ -1,0 +1,25 @@
+package io.flipstore.input;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A file on a local disk. {@code fileKey} identifies its inode, where the platform has one. */
+record LocalFile(Path path, long sizeBytes, FileTime lastModified, @Nullable Object fileKey)
+    implements InputFile {
+  @Override
+  public String name() {
+    return path.toString();
+  }
+
+  @Override
+  public InputStream openRange(long offset, long length) throws IOException {
+    InputStream input = Channels.newInputStream(FileChannel.open(path).position(offset));
+    return BoundedInputStream.builder().setInputStream(input).setMaxCount(length).get();
+  }
+}

@@ -1,0 +1,55 @@
+package io.flipstore.input;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.input.row.MalformedRows;
+import io.flipstore.input.row.RowEncoder;
+import java.io.IOException;
+import java.util.Set;
+
+/**
+ * Sends the rows of one split to a sink, or to the report of malformed rows.
+ *
+ * @param absentColumns receives the value columns that no row of the split has, if the format has
+ *     no schema
+ */
+record RowOutput(
+    RowEncoder encoder,
+    RecordSink sink,
+    MalformedRows malformedRows,
+    String locationPrefix,
+    Set<String> absentColumns) {
+
+  /** Carries a failure of the sink, so that it is not reported as a problem of the input file. */
+  static final class SinkException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    SinkException(Exception cause) {
+      super(cause);
+    }
+
+    IOException unwrapCause() {
+      if (getCause() instanceof RuntimeException unchecked) {
+        throw unchecked;
+      }
+      return (IOException) requireNonNull(getCause());
+    }
+  }
+
+  /** Emits the row that the encoder's fields hold. */
+  void emitRow(long line) {
+    String problem;
+    try {
+      problem = encoder.emitRow(sink, line);
+    } catch (IOException | RuntimeException e) {
+      throw new SinkException(e);
+    }
+    if (problem != null) {
+      rejectRow(line, problem);
+    }
+  }
+
+  void rejectRow(long line, String problem) {
+    malformedRows.addRow(locationPrefix, line, problem);
+  }
+}

@@ -1,0 +1,29 @@
+package io.flipstore.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+
+/** Whole records of a text file, in UTF-8. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record TextSplit(byte[] text, int start, int end, long firstLine) {
+  private static final int DECODE_BUFFER_CHARACTERS = 4096;
+
+  void checkUtf8(String fileName) throws InputException {
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer input = ByteBuffer.wrap(text, start, end - start);
+    CharBuffer output = CharBuffer.allocate(DECODE_BUFFER_CHARACTERS);
+    while (input.hasRemaining()) {
+      if (decoder.decode(input, output.clear(), true).isError()) {
+        long line = firstLine + Lines.countLineBreaks(text, start, input.position());
+        throw new InputException(
+            fileName
+                + ":"
+                + line
+                + ": the text is not valid UTF-8. Name its encoding with --encoding, such as windows-1252 or UTF-16");
+      }
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.flipstore.input;
+
+import static io.flipstore.input.BufferPool.HEADROOM_BYTES;
+
+import io.flipstore.input.RecordScanner.Boundary;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a text file into splits of whole records, on several threads at once.
+ *
+ * <p>Each thread reads a range of bytes and scans it on the assumption that its first line break
+ * ends a record. It then receives the previous range's incomplete last record, checks the
+ * assumption by scanning only that record, and passes its own incomplete record on. A wrong
+ * assumption (a line break inside quotes) costs a second scan, never a wrong boundary.
+ */
+final class TextSplitter {
+  /** Leaves room for a value of the maximum size in which every byte is escaped. */
+  static final int MAX_RECORD_BYTES = 40 * 1024 * 1024;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record IncompleteRecord(byte[] text, long line) {}
+
+  private final FileContent content;
+  private final InputFile file;
+  private final RecordScanner scanner;
+  private final BufferPool buffers;
+  private final @Nullable InputStream sequentialStream;
+  private final AtomicLong nextOffset;
+  private CompletableFuture<IncompleteRecord> lastHandoff;
+  private boolean isExhausted;
+
+  TextSplitter(
+      FileContent content, InputSettings settings, RecordScanner scanner, BufferPool buffers)
+      throws IOException {
+    this.content = content;
+    this.scanner = scanner;
+    this.buffers = buffers;
+    file = content.getFile();
+    TextStream text = TextStream.open(content, settings);
+    nextOffset = new AtomicLong(text.fileOffset());
+    lastHandoff =
+        CompletableFuture.completedFuture(
+            new IncompleteRecord(new byte[0], settings.skippedLineCount() + 1L));
+    if (text.fileOffset() >= 0 && file.sizeBytes() > buffers.getSplitBytes()) {
+      sequentialStream = null;
+      content.close();
+    } else {
+      sequentialStream = text.stream();
+    }
+  }
+
+  long getConsumedBytes() {
+    return sequentialStream == null ? nextOffset.get() : content.getConsumedBytes();
+  }
+
+  /** Returns the next split, which may be empty, or null. The caller releases its buffer. */
+  @Nullable TextSplit readSplit() throws IOException {
+    CompletableFuture<IncompleteRecord> handoff = new CompletableFuture<>();
+    try {
+      return readSplit(handoff);
+    } catch (Throwable e) {
+      // The thread with the next range waits for this handoff.
+      handoff.completeExceptionally(e);
+      throw e;
+    }
+  }
+
+  private @Nullable TextSplit readSplit(CompletableFuture<IncompleteRecord> handoff)
+      throws IOException {
+    CompletableFuture<IncompleteRecord> previousHandoff;
+    byte[] buffer;
+    long offset;
+    int length;
+    boolean isLast;
+    synchronized (this) {
+      if (isExhausted) {
+        return null;
+      }
+      previousHandoff = lastHandoff;
+      lastHandoff = handoff;
+      buffer = buffers.acquireBuffer();
+      length =
+          sequentialStream == null
+              ? (int) Math.min(buffers.getSplitBytes(), file.sizeBytes() - nextOffset.get())
+              : sequentialStream.readNBytes(buffer, HEADROOM_BYTES, buffers.getSplitBytes());
+      offset = nextOffset.getAndAdd(length);
+      isLast = length < buffers.getSplitBytes();
+      isExhausted = isLast;
+    }
+    if (sequentialStream == null) {
+      file.readFully(offset, buffer, HEADROOM_BYTES, length);
+    }
+    return isLast
+        ? prependRecord(previousHandoff.join(), buffer, length)
+        : cutAtLastBoundary(buffer, length, previousHandoff, handoff);
+  }
+
+  private TextSplit cutAtLastBoundary(
+      byte[] buffer,
+      int length,
+      CompletableFuture<IncompleteRecord> previousHandoff,
+      CompletableFuture<IncompleteRecord> handoff)
+      throws InputException {
+    int bufferEnd = HEADROOM_BYTES + length;
+    int assumedStart =
+        Lines.skipLineBreak(
+            buffer, Lines.findLineBreak(buffer, HEADROOM_BYTES, bufferEnd), bufferEnd);
+    Boundary assumed = scanner.findLastBoundary(buffer, assumedStart, bufferEnd);
+
+    TextSplit range = prependRecord(previousHandoff.join(), buffer, length);
+    int shift = range.end() - bufferEnd;
+    Boundary first = scanner.findLastBoundary(range.text(), range.start(), assumedStart + shift);
+    Boundary last =
+        first.index() == assumedStart + shift
+            ? new Boundary(assumed.index() + shift, first.lineCount() + assumed.lineCount())
+            : scanner.findLastBoundary(range.text(), range.start(), range.end());
+    handoff.complete(
+        new IncompleteRecord(
+            Arrays.copyOfRange(range.text(), last.index(), range.end()),
+            range.firstLine() + last.lineCount()));
+    return new TextSplit(range.text(), range.start(), last.index(), range.firstLine());
+  }
+
+  private TextSplit prependRecord(IncompleteRecord record, byte[] buffer, int length)
+      throws InputException {
+    int prefixLength = record.text().length;
+    if (prefixLength > MAX_RECORD_BYTES) {
+      throw new InputException(
+          file.name()
+              + ":"
+              + record.line()
+              + ": the row exceeds the limit of "
+              + MAX_RECORD_BYTES
+              + " bytes, or a quote is not closed");
+    }
+    if (prefixLength <= HEADROOM_BYTES) {
+      System.arraycopy(record.text(), 0, buffer, HEADROOM_BYTES - prefixLength, prefixLength);
+      return new TextSplit(
+          buffer, HEADROOM_BYTES - prefixLength, HEADROOM_BYTES + length, record.line());
+    }
+    byte[] text = Arrays.copyOf(record.text(), prefixLength + length);
+    System.arraycopy(buffer, HEADROOM_BYTES, text, prefixLength, length);
+    buffers.releaseBuffer(buffer);
+    return new TextSplit(text, 0, text.length, record.line());
+  }
+}

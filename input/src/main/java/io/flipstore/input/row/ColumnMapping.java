@@ -1,0 +1,26 @@
+package io.flipstore.input.row;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The indexes of the selected columns in one file.
+ *
+ * @param valueNames the member names in the stored JSON object, parallel to {@code valueIndexes}
+ * @param isExhaustive whether the values are "all other columns", so that another column is an
+ *     error
+ */
+public record ColumnMapping(
+    List<String> columnNames,
+    int keyIndex,
+    List<Integer> valueIndexes,
+    List<String> valueNames,
+    boolean isExhaustive)
+    implements Serializable {
+
+  /** Returns the distinct indexes of the key and value columns in ascending order. */
+  public List<Integer> getSelectedIndexes() {
+    return Stream.concat(Stream.of(keyIndex), valueIndexes.stream()).distinct().sorted().toList();
+  }
+}

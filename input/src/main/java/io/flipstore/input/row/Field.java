@@ -1,0 +1,206 @@
+package io.flipstore.input.row;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column's value in the current row. Defines the stored form of every type, for all input
+ * formats and Spark. Arrays are referenced, not copied. Not thread-safe.
+ */
+public final class Field {
+  enum Type {
+    NULL,
+    TEXT,
+    BINARY,
+    FLOATING_POINT,
+    JSON
+  }
+
+  private static final byte[] NULL_LITERAL = "null".getBytes(UTF_8);
+
+  private final ByteBuilder scratch = new ByteBuilder();
+  private @Nullable Field child;
+  Type type = Type.NULL;
+  byte[] array = NULL_LITERAL;
+  int offset;
+  int length;
+
+  public void setNull() {
+    setSlice(Type.NULL, NULL_LITERAL, 0, 0);
+  }
+
+  public void setText(byte[] source, int sourceOffset, int sourceLength) {
+    setSlice(Type.TEXT, source, sourceOffset, sourceLength);
+  }
+
+  public void setBinary(byte[] source, int sourceOffset, int sourceLength) {
+    setSlice(Type.BINARY, source, sourceOffset, sourceLength);
+  }
+
+  /** Sets a JSON integer, boolean, array or object. */
+  public void setJson(byte[] source, int sourceOffset, int sourceLength) {
+    setSlice(Type.JSON, source, sourceOffset, sourceLength);
+  }
+
+  /** Sets a JSON number that has a fraction or an exponent. */
+  public void setFloatingPoint(byte[] source, int sourceOffset, int sourceLength) {
+    setSlice(Type.FLOATING_POINT, source, sourceOffset, sourceLength);
+  }
+
+  public void setLong(long value) {
+    scratch.clear();
+    scratch.appendDecimal(value);
+    setJson(scratch.getArray(), 0, scratch.getLength());
+  }
+
+  /**
+   * Sets null, text, a byte array, a number, a boolean, a UUID, a java.time value, or a list or map
+   * of these. A map is written in iteration order.
+   */
+  public void setObject(@Nullable Object value) {
+    if (value == null) {
+      setNull();
+    } else if (value instanceof Utf8Text text) {
+      setText(text.array(), 0, text.length());
+    } else if (value instanceof byte[] bytes) {
+      setBinary(bytes, 0, bytes.length);
+    } else if (value instanceof Number number) {
+      setNumber(number);
+    } else if (value instanceof Boolean) {
+      setString(Type.JSON, value.toString());
+    } else if (value instanceof List<?> list) {
+      setList(list);
+    } else if (value instanceof Map<?, ?> map) {
+      setMap(map);
+    } else {
+      setString(Type.TEXT, formatText(value));
+    }
+  }
+
+  /** Returns the JSON member name for a map key of any type that {@link #setObject} accepts. */
+  public static String formatMapKey(@Nullable Object key) {
+    if (key instanceof byte[] bytes) {
+      return Base64.getEncoder().encodeToString(bytes);
+    }
+    Field field = new Field();
+    field.setObject(key);
+    return new String(field.array, field.offset, field.length, UTF_8);
+  }
+
+  void appendJsonTo(ByteBuilder output) {
+    if (type == Type.TEXT || (type == Type.FLOATING_POINT && !isFinite())) {
+      JsonStrings.appendQuoted(output, array, offset, length);
+    } else if (type == Type.BINARY) {
+      ByteBuffer base64 = Base64.getEncoder().encode(ByteBuffer.wrap(array, offset, length));
+      JsonStrings.appendQuoted(output, base64.array(), base64.arrayOffset(), base64.remaining());
+    } else if (type == Type.NULL) {
+      output.appendBytes(NULL_LITERAL);
+    } else {
+      output.appendBytes(array, offset, length);
+    }
+  }
+
+  private boolean isFinite() {
+    return Character.isDigit(array[offset + length - 1]);
+  }
+
+  // Double.toString changed in JDK 19. Jackson's formatter gives the same digits on every JDK.
+  private void setNumber(Number number) {
+    if (number instanceof Double) {
+      setString(Type.FLOATING_POINT, NumberOutput.toString(number.doubleValue(), true));
+    } else if (number instanceof Float) {
+      setString(Type.FLOATING_POINT, NumberOutput.toString(number.floatValue(), true));
+    } else if (number instanceof BigDecimal decimal) {
+      setString(Type.JSON, decimal.toPlainString());
+    } else if (number instanceof BigInteger) {
+      setString(Type.JSON, number.toString());
+    } else {
+      setLong(number.longValue());
+    }
+  }
+
+  private void setList(List<?> list) {
+    scratch.clear();
+    scratch.appendByte('[');
+    for (Object element : list) {
+      appendSeparator();
+      appendChild(element);
+    }
+    scratch.appendByte(']');
+    setJson(scratch.getArray(), 0, scratch.getLength());
+  }
+
+  private void setMap(Map<?, ?> map) {
+    scratch.clear();
+    scratch.appendByte('{');
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      appendSeparator();
+      appendChild(entry.getKey().toString());
+      scratch.appendByte(':');
+      appendChild(entry.getValue());
+    }
+    scratch.appendByte('}');
+    setJson(scratch.getArray(), 0, scratch.getLength());
+  }
+
+  private void appendSeparator() {
+    if (scratch.getLength() > 1) {
+      scratch.appendByte(',');
+    }
+  }
+
+  private void appendChild(@Nullable Object value) {
+    if (child == null) {
+      child = new Field();
+    }
+    child.setObject(value);
+    child.appendJsonTo(scratch);
+  }
+
+  private static String formatText(Object value) {
+    if (value instanceof LocalDateTime dateTime) {
+      return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(dateTime);
+    }
+    if (value instanceof LocalTime time) {
+      return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+    }
+    if (value instanceof String
+        || value instanceof UUID
+        || value instanceof LocalDate
+        || value instanceof Instant) {
+      return value.toString();
+    }
+    throw new IllegalArgumentException(
+        "Unsupported value type " + value.getClass().getSimpleName());
+  }
+
+  private void setString(Type newType, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    setSlice(newType, bytes, 0, bytes.length);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void setSlice(Type newType, byte[] source, int sourceOffset, int sourceLength) {
+    // The references rarely change between rows, and a comparison is cheaper than a write barrier.
+    if (type != newType || array != source) {
+      type = newType;
+      array = source;
+    }
+    offset = sourceOffset;
+    length = sourceLength;
+  }
+}

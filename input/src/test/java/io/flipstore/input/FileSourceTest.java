@@ -1,0 +1,200 @@
+package io.flipstore.input;
+
+import static io.flipstore.input.Inputs.assertRefused;
+import static io.flipstore.input.Inputs.openSource;
+import static io.flipstore.input.Inputs.readPairs;
+import static io.flipstore.input.Inputs.readRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.github.luben.zstd.ZstdOutputStream;
+import io.flipstore.blobstore.BlobDownload;
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.input.Inputs.Row;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileSourceTest {
+  @TempDir Path directory;
+
+  @Test
+  void readsNestedDirectoriesOfMixedFormatsAndSkipsHiddenFiles() throws Exception {
+    writeFile("day=1/a.csv", "id,x,y\na,1,2\n");
+    writeFile("day=2/b.tsv", "Y\tX\tID\n4\t3\tb\n");
+    writeFile("day=3/part-0", "{\"id\":\"c\",\"x\":5,\"y\":6}\n");
+    writeFile("an-empty-part.csv", "");
+    for (String name : List.of("_SUCCESS", "day=1/.a.csv.crc", "_temporary/0/part.csv")) {
+      writeFile(name, "not,data\n\"");
+    }
+    assertThat(readPairs(directory))
+        .containsExactly(
+            "a={\"x\":\"1\",\"y\":\"2\"}", "b={\"x\":\"3\",\"y\":\"4\"}", "c={\"x\":5,\"y\":6}");
+  }
+
+  @Test
+  void refusesUnusableInputs() throws Exception {
+    assertRefused(directory.resolve("missing"), "no such file");
+    assertRefused(directory, "no input files");
+    writeFile("a.csv", "id,x\n1,2\n");
+    writeFile("b.csv", "id,y\n1,2\n");
+    assertRefused(directory, "b.csv: column 'x' is missing");
+    writeFile("b.csv", "id,x,y\n1,2,3\n");
+    assertRefused(directory, "b.csv: column 'y'", "--value");
+    assertRefused(writeFile("c.csv.bz2", "BZh9"), "not gzip or zstd");
+    assertRefused(writeFile("d.parquet", ""), "cannot read");
+    writeFile("_delta_log/0.json", "{}");
+    assertRefused(directory, "deleted rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "zst"})
+  void readsConcatenatedCompressedStreamsAndRefusesEveryTruncation(String extension)
+      throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(compressText(extension, "key,value\na,1\n"));
+    int firstMemberBytes = bytes.size();
+    bytes.write(compressText(extension, "b,2\n"));
+    Path file = Files.write(directory.resolve("input.csv." + extension), bytes.toByteArray());
+    assertThat(readPairs(file)).containsExactly("a=1", "b=2");
+    for (int length = 0; length < bytes.size(); length++) {
+      if (length != firstMemberBytes) {
+        assertRefused(Files.write(file, Arrays.copyOf(bytes.toByteArray(), length)), "input.csv");
+      }
+    }
+  }
+
+  @Test
+  void detectsModifiedTruncatedAndAddedFiles() throws Exception {
+    String text = "key,value\n" + "a,1\n".repeat(1000);
+    for (List<String> change :
+        List.of(
+            List.of("a.csv", text + "b,2\n"),
+            List.of("a.csv", "key,value\n"),
+            List.of("b.csv", text))) {
+      writeFile("a.csv", text);
+      FileSource source = openSource(directory, InputSettings.DEFAULTS, Inputs.SPLIT_BYTES);
+      writeFile(change.get(0), change.get(1));
+      assertThatThrownBy(() -> readRows(source))
+          .hasMessageContainingAll(change.get(0), "during the build");
+    }
+  }
+
+  @Test
+  void passesSinkFailureThrough() throws Exception {
+    IOException diskFull = new IOException("No space left on device");
+    try (FileSource source =
+            openSource(writeFile("a.csv", "key\na\n"), InputSettings.DEFAULTS, Inputs.SPLIT_BYTES);
+        SplitReader reader = source.openReader()) {
+      RecordSink sink =
+          (key, keyOffset, keyLength, value, valueOffset, valueLength, line) -> {
+            throw diskFull;
+          };
+      assertThatThrownBy(() -> reader.readNextSplit(sink)).isSameAs(diskFull);
+    }
+  }
+
+  @Test
+  void estimatesRecordBytesOfCompressedInput() throws Exception {
+    String rows =
+        new Random(1)
+            .longs(200_000)
+            .mapToObj(value -> "%016x,constant-value-0,unselected\n".formatted(value))
+            .collect(Collectors.joining());
+    Path file =
+        Files.write(directory.resolve("a.csv.gz"), compressText("gz", "key,value,other\n" + rows));
+    try (FileSource source =
+        FileSource.open(
+            List.of(file.toString()), InputSettings.DEFAULTS, BlobStoreSettings.DEFAULTS)) {
+      assertThat(source.estimateRecordBytes()).isCloseTo(200_000 * 32, withinPercentage(15));
+    }
+  }
+
+  @Test
+  void readsPrefixAndResumesBrokenDownloads() throws Exception {
+    BlobStore store = new DisconnectingStore();
+    for (int index = 0; index < 1_100; index++) {
+      store.put(
+          "export/part-" + index,
+          ("key,value\n" + (index + ",v\n").repeat(index == 7 ? 5_001 : 1)).getBytes(UTF_8));
+    }
+    for (String key :
+        List.of("export/", "export/_SUCCESS", "export/.hidden/part", "export-old/part")) {
+      store.put(key, "\"".getBytes(UTF_8));
+    }
+    assertThat(readRows(openPrefix(store, "s3://bucket/export")))
+        .hasSize(6_100)
+        .extracting(Row::value)
+        .containsOnly("v");
+    assertThat(readRows(openPrefix(store, "s3://bucket/export/part-1")))
+        .containsExactly(new Row("s3://bucket/export/part-1", 2, "1", "v"));
+
+    FileSource source = openPrefix(store, "s3://bucket/export/");
+    store.put("export/part-1", "key,value\n1,w\n".getBytes(UTF_8));
+    assertThatThrownBy(() -> readRows(source))
+        .hasMessageContaining("s3://bucket/export/part-1: the file changed");
+  }
+
+  private static FileSource openPrefix(BlobStore store, String url) throws IOException {
+    return new FileSource(
+        new InputLister(List.of(url), bucket -> store), InputSettings.DEFAULTS, Inputs.SPLIT_BYTES);
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private static byte[] compressText(String extension, String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output =
+        extension.equals("gz") ? new GZIPOutputStream(bytes) : new ZstdOutputStream(bytes)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Breaks every download after 1,000 bytes. */
+  private static final class DisconnectingStore extends InMemoryBlobStore {
+    @Override
+    public BlobDownload openRange(String key, long offset, long length, Duration progressTimeout)
+        throws IOException {
+      BlobDownload download =
+          super.openRange(key, offset, Math.min(length, 1_000), progressTimeout);
+      return new BlobDownload() {
+        @Override
+        public int read(byte[] target, int targetOffset, int targetLength) throws IOException {
+          int count = download.read(target, targetOffset, targetLength);
+          if (count < 0 && length > 1_000) {
+            throw new IOException("Connection reset");
+          }
+          return count;
+        }
+
+        @Override
+        public long getObjectSizeBytes() {
+          return download.getObjectSizeBytes();
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+  }
+}

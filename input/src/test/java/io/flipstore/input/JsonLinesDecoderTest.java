@@ -1,0 +1,85 @@
+package io.flipstore.input;
+
+import static io.flipstore.input.Inputs.assertRefused;
+import static io.flipstore.input.Inputs.readPairs;
+import static io.flipstore.input.Inputs.selectColumns;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JsonLinesDecoderTest {
+  @TempDir Path directory;
+
+  @Test
+  void keepsNumbersExactAndNestedValuesAsJson() throws Exception {
+    Path file =
+        writeLines(
+            """
+            {"key": 18446744073709551615, "value": 1.10}\r
+
+              {"value": {"a b": [1, null, "x \\" \\\\"], "c": 1e400}, "key": "\\u00e9\\ud83d\\ude00", "other": {}}
+            {"key": "", "value": null}
+            {"key": true, "value": "a\\nb"}\
+            """);
+    assertThat(readPairs(file))
+        .containsExactly(
+            "18446744073709551615=1.10",
+            "é😀={\"a b\":[1,null,\"x \\\" \\\\\"],\"c\":1e400}",
+            "=",
+            "true=a\nb");
+  }
+
+  @Test
+  void omittedMemberIsNullUnlessNoRowHasIt() throws Exception {
+    Path file = writeLines("{\"id\":1,\"a\":\"x\"}\n{\"b\":2,\"id\":2}\n");
+    assertThat(readPairs(file))
+        .containsExactly("1={\"a\":\"x\",\"b\":null}", "2={\"a\":null,\"b\":2}");
+    assertRefused(file, selectColumns("id", "a", "c"), "column 'c' is missing from every row");
+  }
+
+  @Test
+  void lateMemberIsNeverDropped() throws Exception {
+    Path file = writeLines("{\"id\":1,\"a\":1}\n".repeat(2000) + "{\"id\":2,\"a\":1,\"late\":3}\n");
+    assertRefused(file, ":2001: column 'late'", "--value");
+    assertThat(readPairs(file, selectColumns("id", "a", "late")))
+        .endsWith("2={\"a\":1,\"late\":3}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"key": null, "value": 1}                | the key is null
+          {"value": 1}                             | column 'key' is missing
+          {"key": 1}                               | column 'value' is missing
+          {"key": 1.0, "value": 1}                 | the key is a floating-point number
+          {"key": 1, "key": 2, "value": 1}         | column 'key' appears twice
+          {"key": secret, "value": 1}              | invalid JSON
+          {"key": 1, "value":                      | invalid JSON
+          {"key": 1, "value": "\\ud83d"}           | a string has an unpaired surrogate
+          {"key": 1, "value": 1} {"key": 2}        | expected exactly one JSON object
+          [1]                                      | expected a JSON object
+          """)
+  void malformedLineDoesNotAffectOthers(String line, String problem) throws Exception {
+    String validLines = "{\"key\":\"a\",\"value\":1}\n".repeat(50);
+    assertRefused(
+        writeLines(validLines + line + "\n" + validLines), "1 malformed row:", ":51: " + problem);
+  }
+
+  @Test
+  void refusesJsonDocument() throws Exception {
+    assertRefused(writeLines("[\n{\n\"key\": 1\n}\n]\n"), "expected JSON Lines");
+  }
+
+  private Path writeLines(String text) throws IOException {
+    return Files.writeString(directory.resolve("input.jsonl"), text);
+  }
+}

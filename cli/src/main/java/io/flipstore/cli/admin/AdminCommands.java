@@ -4,7 +4,22 @@ import java.util.List;
 
 /** The top-level commands of this package. */
 public final class AdminCommands {
-  public static final List<Class<?>> COMMANDS = List.of();
+  public static final List<Class<?>> COMMANDS =
+      List.of(
+          PublishCommand.class,
+          RollbackCommand.class,
+          WaitCommand.class,
+          StatusCommand.class,
+          VersionsCommand.class,
+          PolicyCommand.class,
+          FreezeCommand.class,
+          UnfreezeCommand.class,
+          DropCommand.class,
+          PurgeCommand.class,
+          DrainCommand.class,
+          UndrainCommand.class,
+          DecommissionCommand.class,
+          CoordinatorCommand.class);
 
   private AdminCommands() {}
 }

@@ -1,0 +1,29 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.control.admin.IdempotencyKey;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.protocol.BuildId;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that {@code publish} and {@code push} share. */
+final class PublishOptions {
+  @Option(
+      names = "--force",
+      description =
+          "Skip the checks on record count, columns and data time, never those on integrity.")
+  private boolean isForced;
+
+  @Option(
+      names = "--data-time",
+      paramLabel = "TIME",
+      converter = DataTimeConverter.class,
+      description = "ISO 8601 time or date of the data. Older data cannot replace newer data.")
+  private @Nullable Instant dataTime;
+
+  PublishRequest createRequest(IdempotencyKey key, BuildId buildId) {
+    Long dataTimeMillis = dataTime == null ? null : dataTime.toEpochMilli();
+    return new PublishRequest(key.table(), buildId, isForced, key.idempotencyKey(), dataTimeMillis);
+  }
+}

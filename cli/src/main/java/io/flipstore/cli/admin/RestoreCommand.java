@@ -1,0 +1,38 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.CoordinatorRole;
+import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.admin.RestoreRequest;
+import io.flipstore.control.admin.RestoreResult;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restore",
+    description =
+        "Rebuild the coordinators' state from the bucket and the servers, after their disks were lost.")
+final class RestoreCommand extends AdminCommand {
+  @Option(names = "--force", description = "Restore although no majority of the servers answers.")
+  private boolean isForced;
+
+  @Override
+  void runCommand(CoordinatorClient client) {
+    List<CoordinatorStatus> coordinators = client.getCoordinators();
+    CoordinatorStatus target =
+        coordinators.stream()
+            .filter(coordinator -> coordinator.role() == CoordinatorRole.GATED)
+            .findFirst()
+            .orElseThrow(() ->
+                createFailure(
+                    "A restore needs a running coordinator that waits in its start gate:\n"
+                        + StatusFormatter.formatCoordinators(coordinators)));
+    RestoreResult result = client.restoreCluster(target.address(), new RestoreRequest(isForced));
+    output.printResult(
+        result,
+        () ->
+            "Restored tables %s from the bucket and %d of %d servers. Apply policies, freezes and drains again"
+                .formatted(result.tables(), result.witnessCount(), result.serverCount()));
+  }
+}

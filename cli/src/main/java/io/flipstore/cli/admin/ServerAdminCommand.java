@@ -1,0 +1,15 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.control.status.ServerStatus;
+import picocli.CommandLine.Parameters;
+
+/** A command whose first parameter is a server. */
+abstract class ServerAdminCommand extends AdminCommand {
+  @Parameters(index = "0", paramLabel = "SERVER_ID", description = "The server's --id.")
+  String serverId;
+
+  final void printHealth(ServerStatus status) {
+    output.printResult(
+        status, () -> "Server %s is %s".formatted(serverId, Formats.formatEnum(status.health())));
+  }
+}

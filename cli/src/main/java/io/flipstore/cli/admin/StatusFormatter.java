@@ -1,0 +1,164 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.ServerHealth;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionKind;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.control.status.ZoneCoverage;
+import io.flipstore.control.status.ZoneStatus;
+import io.flipstore.service.ByteSize;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The text output of {@code status}. It stays short on a large, healthy cluster. */
+final class StatusFormatter {
+  private static final int MAX_SERVER_COUNT = 20;
+  private static final int MAX_WARNING_COUNT = 5;
+
+  private StatusFormatter() {}
+
+  static String formatStatus(
+      ClusterStatus status, List<CoordinatorStatus> coordinators, boolean listsAllServers) {
+    String repairNote =
+        status.isRepairSuspended()
+            ? "\nRepairs are suspended: the leader hears from too few servers"
+            : "";
+    return Stream.of(
+            "Cluster " + status.clusterId() + repairNote,
+            formatCoordinators(coordinators),
+            formatZones(status.zones()),
+            status.tables().isEmpty() ? "No tables" : formatTables(status.tables()),
+            formatSwaps(status),
+            formatServers(status.servers(), listsAllServers),
+            formatWarnings(status.events()))
+        .filter(section -> !section.isEmpty())
+        .collect(Collectors.joining("\n\n"));
+  }
+
+  static String formatCoordinators(List<CoordinatorStatus> coordinators) {
+    TextTable text = new TextTable("COORDINATOR", "ADDRESS", "ROLE", "");
+    for (CoordinatorStatus member : coordinators) {
+      text.addRow(
+          member.id(), member.address(), Formats.formatEnum(member.role()), member.reason());
+    }
+    return text.toString();
+  }
+
+  private static String formatZones(List<ZoneStatus> zones) {
+    TextTable text = new TextTable("ZONE", "LIVE SERVERS", "TRANSFERRING");
+    for (ZoneStatus zone : zones) {
+      text.addRow(
+          zone.name() + (zone.isReachable() ? "" : " (unreachable)"),
+          zone.liveServerCount() + " of " + zone.serverCount(),
+          zone.transferGroup() == null ? "-" : "group " + zone.transferGroup());
+    }
+    return zones.isEmpty() ? "No servers" : text.toString();
+  }
+
+  private static String formatTables(List<TableStatus> tables) {
+    TextTable text = new TextTable("TABLE", "VERSION", "RECORDS", "SIZE", "DATA AGE", "REPLICAS");
+    for (TableStatus table : tables) {
+      Optional<VersionStatus> active =
+          table.versions().reversed().stream()
+              .filter(version -> table.activeVersions().containsValue(version.version()))
+              .findFirst();
+      text.addRow(
+          table.name() + (table.isFrozen() ? " (frozen)" : ""),
+          formatActiveVersions(table.activeVersions()),
+          active.map(version -> Formats.formatCount(version.recordCount())).orElse("-"),
+          active.map(version -> ByteSize.format(version.sizeBytes())).orElse("-"),
+          Formats.formatMillis(table.dataAgeMillis()),
+          table.coverage().stream()
+              .map(StatusFormatter::formatCoverage)
+              .collect(Collectors.joining(" ")));
+    }
+    return text.toString();
+  }
+
+  private static String formatActiveVersions(Map<String, Long> versionsByZone) {
+    Set<Long> versions = Set.copyOf(versionsByZone.values());
+    if (versions.size() <= 1) {
+      return versions.stream().map(String::valueOf).findFirst().orElse("-");
+    }
+    return versionsByZone.entrySet().stream()
+        .map(zone -> zone.getKey() + ":" + zone.getValue())
+        .collect(Collectors.joining(" "));
+  }
+
+  private static String formatCoverage(ZoneCoverage coverage) {
+    int missingCount = coverage.partitionCount() - coverage.coveredPartitionCount();
+    String gap =
+        " (%d of %d partitions missing)".formatted(missingCount, coverage.partitionCount());
+    return coverage.zone() + ":" + coverage.minReplicaCount() + (missingCount == 0 ? "" : gap);
+  }
+
+  private static String formatSwaps(ClusterStatus status) {
+    List<String> lines = new ArrayList<>();
+    for (TableStatus table : status.tables()) {
+      for (VersionStatus version : table.versions()) {
+        if (version.outcome() == SwapOutcome.PENDING) {
+          lines.add(SwapFormatter.formatProgress(version));
+        } else if (version.kind() == VersionKind.AUTOMATIC_ROLLBACK
+            && version.equals(table.versions().getLast())) {
+          lines.add(
+              "%s: the last swap failed and was rolled back; see 'flipstore versions %s'"
+                  .formatted(table.name(), table.name()));
+        }
+      }
+    }
+    for (PublishResult publish : status.waitingPublishes()) {
+      lines.add(
+          "%s build %s waits: %s".formatted(publish.table(), publish.buildId(), publish.reason()));
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String formatServers(List<ServerStatus> servers, boolean listsAll) {
+    List<ServerStatus> selected =
+        servers.stream().filter(server -> listsAll || needsAttention(server)).toList();
+    int shownCount = listsAll ? selected.size() : Math.min(selected.size(), MAX_SERVER_COUNT);
+    TextTable text =
+        new TextTable("SERVER", "ZONE", "GROUP", "HEALTH", "DATA", "PENDING", "LEASE", "PROBLEMS");
+    for (ServerStatus server : selected.subList(0, shownCount)) {
+      text.addRow(
+          server.id(),
+          server.zone(),
+          server.group(),
+          Formats.formatEnum(server.health()) + (server.isStraggler() ? ", straggler" : ""),
+          ByteSize.format(server.assignedBytes()),
+          ByteSize.format(server.pendingBytes()),
+          Formats.formatMillis(server.leaseRemainingMillis()),
+          String.join("; ", server.problems()));
+    }
+    int hiddenCount = selected.size() - shownCount;
+    String note = hiddenCount == 0 ? "" : "\nand " + hiddenCount + " more; --servers lists all";
+    return selected.isEmpty() ? "" : text + note;
+  }
+
+  private static boolean needsAttention(ServerStatus server) {
+    return server.health() != ServerHealth.SERVING
+        || server.isStraggler()
+        || !server.problems().isEmpty();
+  }
+
+  private static String formatWarnings(List<ClusterEvent> events) {
+    List<String> lines =
+        events.reversed().stream()
+            .filter(ClusterEvent::isWarning)
+            .limit(MAX_WARNING_COUNT)
+            .map(event -> Formats.formatTime(event.occurredAtMillis()) + "  " + event.message())
+            .toList();
+    return lines.isEmpty() ? "" : "RECENT WARNINGS\n" + String.join("\n", lines.reversed());
+  }
+}

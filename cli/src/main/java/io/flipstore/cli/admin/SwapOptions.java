@@ -1,0 +1,61 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.cli.OutputOptions;
+import io.flipstore.cli.UsageException;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.SwapWaiter;
+import io.flipstore.control.admin.IdempotencyKey;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.service.Errors;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and the last steps of the commands that create a version. */
+final class SwapOptions {
+  @Mixin private TimeoutOption timeout;
+
+  @Option(
+      names = "--wait",
+      description =
+          "Wait until the old version is retired. Exit with 1 unless the new one is live.")
+  private boolean waitsForOutcome;
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "Commands with the same table and key make one version.")
+  private String idempotencyKey = IdempotencyKey.createRandom();
+
+  IdempotencyKey getKey(String table) {
+    try {
+      return new IdempotencyKey(table, idempotencyKey);
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(Errors.describe(e));
+    }
+  }
+
+  SwapWaiter createWaiter(CoordinatorClient client) {
+    return timeout.createWaiter(client);
+  }
+
+  /** Waits until {@code request} is decided and, with {@code --wait}, until its swap is. */
+  void runSwap(
+      CoordinatorClient client, OutputOptions output, Function<SwapWaiter, PublishResult> request) {
+    SwapWaiter waiter = createWaiter(client);
+    PublishResult result = request.apply(waiter);
+    Long version = result.version();
+    if (version == null || result.state() != PublishResult.State.PUBLISHED) {
+      SwapReport.fromResult(result).printAndCheck(output, false);
+    } else if (waitsForOutcome) {
+      SwapReport.waitForOutcome(waiter, timeout, result.table(), version)
+          .printAndCheck(output, false);
+    } else {
+      // A repeated request may name a version whose swap has ended since.
+      VersionStatus status =
+          waiter.pollUntil(() -> client.getVersionStatus(result.table(), version), _ -> true);
+      SwapReport.fromStatus(status).printAndCheck(output, true);
+    }
+  }
+}

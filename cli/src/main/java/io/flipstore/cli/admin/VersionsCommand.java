@@ -1,0 +1,45 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.service.ByteSize;
+import picocli.CommandLine.Command;
+
+@Command(name = "versions", description = "List a table's versions and their outcomes.")
+final class VersionsCommand extends TableCommand {
+  @Override
+  void runCommand(CoordinatorClient client) {
+    TableStatus status = client.getTableStatus(table);
+    output.printResult(status, () -> formatVersions(status));
+  }
+
+  private static String formatVersions(TableStatus status) {
+    TextTable text =
+        new TextTable(
+            "VERSION",
+            "BUILD",
+            "KIND",
+            "STAGE",
+            "OUTCOME",
+            "RECORDS",
+            "SIZE",
+            "PUBLISHED",
+            "REASON");
+    for (VersionStatus version : status.versions()) {
+      text.addRow(
+          version.version(),
+          version.buildId(),
+          Formats.formatEnum(version.kind()),
+          version.isPurged() ? "purged" : Formats.formatEnum(version.stage()),
+          Formats.formatEnum(version.outcome()),
+          Formats.formatCount(version.recordCount()),
+          ByteSize.format(version.sizeBytes()),
+          Formats.formatTime(version.timings().publishedAtMillis()),
+          version.reason());
+    }
+    return text
+        + (status.isDropped() ? "\nThe table is dropped" : "")
+        + (status.isFrozen() ? "\nThe table is frozen" : "");
+  }
+}

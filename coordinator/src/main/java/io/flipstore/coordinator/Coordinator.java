@@ -1,0 +1,82 @@
+package io.flipstore.coordinator;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.coordinator.api.ApiRouter;
+import io.flipstore.coordinator.console.ConsoleRoutes;
+import io.flipstore.coordinator.ensemble.Ensemble;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.ConfigurationException;
+import io.flipstore.service.Errors;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.http.HttpService;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator. It configures ZooKeeper through system properties: use one per JVM. */
+public final class Coordinator implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+  private final HttpService http;
+  private final Thread roleThread;
+
+  /**
+   * Binds the API port and starts the start gate.
+   *
+   * @param listenHost the local address to bind; null selects the host in {@code coordinators}
+   */
+  public Coordinator(NodeContext context, @Nullable String listenHost) throws IOException {
+    Configuration configuration = context.getConfiguration();
+    Ensemble ensemble = Ensemble.create(configuration.getCoordinators(), context.getId());
+    InetSocketAddress advertised = Addresses.resolveAddress(ensemble.self().address());
+    InetSocketAddress address =
+        listenHost == null ? advertised : new InetSocketAddress(listenHost, advertised.getPort());
+    context.checkListenAddress(address);
+    boolean listensOnAllAddresses = address.getAddress().isAnyLocalAddress();
+    if (!listensOnAllAddresses) {
+      context.checkListenAddress(advertised); // ZooKeeper binds this one.
+    }
+    BlobStore blobStore =
+        BlobStore.open(
+            configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
+    RoleRunner roles = new RoleRunner(context, ensemble, blobStore);
+    context.getMetricsRegistry().register(new StatusMetrics(roles, context.getDataDirectory()));
+    http = context.createHttpService(address, roles::hasQuorum);
+    ApiRouter.addRoutes(http, context, roles, roles.getGate());
+    CoordinatorClient client = CoordinatorClient.create(configuration, Duration.ZERO);
+    new ConsoleRoutes(client::getStatus, client::getCoordinators, context.isLookupTokenRequired())
+        .addTo(http);
+    http.start();
+    LOG.info("Coordinator {} listens on {}", context.getId(), address);
+    roleThread =
+        Thread.ofPlatform().name("coordinator").start(() -> runRoles(roles, listensOnAllAddresses));
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    http.close();
+    roleThread.interrupt();
+    roleThread.join(SHUTDOWN_TIMEOUT);
+  }
+
+  private static void runRoles(RoleRunner roles, boolean listensOnAllAddresses) {
+    try {
+      roles.runRoles(listensOnAllAddresses);
+    } catch (InterruptedException e) {
+      LOG.info("Stopped");
+    } catch (IOException | ConfigurationException e) {
+      LOG.error("Exiting: {}", Errors.describe(e));
+      Runtime.getRuntime().halt(1);
+    } catch (RuntimeException | Error e) {
+      LOG.error("Exiting after an internal error", e);
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.flipstore.coordinator;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.control.admin.CoordinatorRole;
+import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.coordinator.api.LeaderTerm;
+import io.flipstore.coordinator.api.RoleSource;
+import io.flipstore.coordinator.bucket.BucketCleaner;
+import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.coordinator.bucket.PublishRecordWriter;
+import io.flipstore.coordinator.bucket.PublishService;
+import io.flipstore.coordinator.ensemble.Ensemble;
+import io.flipstore.coordinator.ensemble.EnsembleMember;
+import io.flipstore.coordinator.ensemble.MemberDisk;
+import io.flipstore.coordinator.ensemble.StateStore;
+import io.flipstore.coordinator.gate.StartGate;
+import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.coordinator.leader.LoopMetrics;
+import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.ConfigurationException;
+import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.service.Errors;
+import io.flipstore.service.NodeContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a coordinator through its roles on one thread: the start gate, membership in the ensemble,
+ * and a term whenever its member leads.
+ */
+final class RoleRunner implements RoleSource {
+  private static final Logger LOG = LoggerFactory.getLogger(RoleRunner.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration TERM_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration EXCLUSION_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration FILE_CLEANUP_INTERVAL = Duration.ofMinutes(1);
+
+  private final Configuration configuration;
+  private final SwapSettings swapSettings;
+  private final CoordinatorSettings settings;
+  private final Ensemble ensemble;
+  private final BlobStore blobStore;
+  private final BucketWitness bucket;
+  private final MemberDisk disk;
+  private final StartGate gate;
+  private final LoopMetrics metrics;
+  private volatile @Nullable EnsembleMember member;
+  private volatile @Nullable LeaderTerm term;
+
+  RoleRunner(NodeContext context, Ensemble ensemble, BlobStore blobStore) {
+    this.ensemble = ensemble;
+    this.blobStore = blobStore;
+    configuration = context.getConfiguration();
+    swapSettings = configuration.getSection("swap", SwapSettings.DEFAULTS);
+    settings = configuration.getSection(CoordinatorSettings.SECTION, CoordinatorSettings.DEFAULTS);
+    bucket = new BucketWitness(blobStore, configuration.getClusterId());
+    disk = new MemberDisk(context.getDataDirectory(), configuration.getClusterId());
+    gate = new StartGate(configuration, ensemble, disk, bucket);
+    metrics = new LoopMetrics(context.getMetricsRegistry());
+  }
+
+  StartGate getGate() {
+    return gate;
+  }
+
+  @Override
+  public CoordinatorStatus getStatus() {
+    CoordinatorRole role = CoordinatorRole.ELECTING;
+    if (member == null) {
+      role = CoordinatorRole.GATED;
+    } else if (term != null) {
+      role = CoordinatorRole.LEADER;
+    } else if (findOtherLeader().isPresent()) {
+      role = CoordinatorRole.FOLLOWER;
+    }
+    String reason = role == CoordinatorRole.GATED ? gate.getWaitReason() : null;
+    return new CoordinatorStatus(ensemble.self().id(), ensemble.self().address(), role, reason);
+  }
+
+  @Override
+  public Optional<LeaderTerm> findTerm() {
+    return Optional.ofNullable(term);
+  }
+
+  @Override
+  public Optional<CoordinatorAddress> findOtherLeader() {
+    return Optional.ofNullable(member)
+        .flatMap(EnsembleMember::findLeader)
+        .filter(leader -> !leader.equals(ensemble.self()));
+  }
+
+  boolean hasQuorum() {
+    return term != null || findOtherLeader().isPresent();
+  }
+
+  /** Returns only by an exception; an interrupt stops the member cleanly. */
+  void runRoles(boolean listensOnAllAddresses) throws IOException, InterruptedException {
+    while (true) {
+      gate.waitUntilPassed();
+      try (EnsembleMember running =
+              new EnsembleMember(
+                  ensemble, disk, configuration.findTls().orElse(null), listensOnAllAddresses);
+          ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+        member = running;
+        long intervalSeconds = FILE_CLEANUP_INTERVAL.toSeconds();
+        var _ =
+            timer.scheduleWithFixedDelay(
+                this::deleteOldFiles, intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
+        runUntilExcluded(running);
+      } finally {
+        member = null;
+      }
+    }
+  }
+
+  /**
+   * Returns if the others have elected a leader that this member must refuse. That happens when the
+   * gate skipped epochs for a missing member, which then came back and formed a quorum first.
+   */
+  private void runUntilExcluded(EnsembleMember running) throws IOException, InterruptedException {
+    long lastCheckNanos = System.nanoTime();
+    Optional<CoordinatorAddress> loggedLeader = Optional.empty();
+    while (true) {
+      Optional<CoordinatorAddress> leader = running.findLeader();
+      if (!leader.equals(loggedLeader)) {
+        LOG.info(leader.map(found -> "The leader is " + found.id()).orElse("Lost the quorum"));
+        loggedLeader = leader;
+      }
+      if (running.isLeader()) {
+        runTerm(running);
+      }
+      if (leader.isPresent()) {
+        lastCheckNanos = System.nanoTime();
+      } else if (System.nanoTime() - lastCheckNanos > EXCLUSION_CHECK_INTERVAL.toNanos()) {
+        if (gate.hasLeaderBelow(running.getAcceptedEpoch())) {
+          LOG.warn("The leader's epoch is below this member's; passing the start gate again");
+          return;
+        }
+        lastCheckNanos = System.nanoTime();
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void runTerm(EnsembleMember running) throws InterruptedException {
+    try (StateStore store = running.startTerm()) {
+      LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, store, metrics);
+      BucketCleaner cleaner = new BucketCleaner(loop, blobStore, bucket);
+      Thread.ofVirtual()
+          .name("bucket-cleaner")
+          .start(() ->
+              cleaner.runUntilTermEnds(
+                  settings.cleanupInterval(), settings.unpublishedBuildRetention()));
+      term = new LeaderTerm(loop, new PublishService(loop, blobStore, cleaner), cleaner);
+      LOG.info("Started the term of epoch {}", store.getEpoch());
+      try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
+        loop.runCycles(running::isLeader, records);
+      }
+    } catch (IOException e) {
+      LOG.warn("The term ended: {}", Errors.describe(e));
+    } catch (ConfigurationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOG.error("The term failed; the next one starts from the committed state", e);
+    } finally {
+      term = null;
+    }
+    Thread.sleep(TERM_RETRY_DELAY);
+  }
+
+  private void deleteOldFiles() {
+    try {
+      disk.deleteOldFiles();
+    } catch (IOException e) {
+      LOG.warn("Cannot delete old ZooKeeper snapshots and logs: {}", Errors.describe(e));
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.flipstore.coordinator.api;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.PurgeResult;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.protocol.Limits;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.service.Json;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.Exchange;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The routes that need the admin right for a table or for the cluster. */
+final class AdminRoutes {
+  private final LeaderAccess leader;
+  private final AuditLog audit;
+
+  AdminRoutes(LeaderAccess leader, AuditLog audit) {
+    this.leader = leader;
+    this.audit = audit;
+  }
+
+  void addTo(ApiRouter router) {
+    addTableCommand(router, "freeze", (reconciler, table) -> reconciler.setFrozen(table, true));
+    addTableCommand(router, "unfreeze", (reconciler, table) -> reconciler.setFrozen(table, false));
+    addTableCommand(router, "drop", Reconciler::dropTable);
+    addServerCommand(router, "drain", Reconciler::drainServer);
+    addServerCommand(router, "undrain", Reconciler::undrainServer);
+    addServerCommand(router, "decommission", Reconciler::decommissionServer);
+    router.addRoute("POST", getTableRoute("policy"), this::updatePolicy);
+    router.addRoute("POST", getTableRoute("purge"), this::purgeTable);
+    router.addRoute("POST", getTableRoute("purge-bucket"), this::purgeBucket);
+  }
+
+  private void addTableCommand(
+      ApiRouter router, String action, BiConsumer<Reconciler, String> command) {
+    router.addRoute(
+        "POST",
+        getTableRoute(action),
+        exchange -> runCommand(exchange, createTableChange(exchange, action, Map.of()), command));
+  }
+
+  private void addServerCommand(
+      ApiRouter router, String action, BiConsumer<Reconciler, String> command) {
+    router.addRoute(
+        "POST",
+        CoordinatorApi.SERVERS_PATH + "{id}/" + action,
+        exchange -> {
+          String id = NodeContext.checkName("server id", exchange.getPathParameter("id"));
+          return runCommand(exchange, Change.createForNode(action, id, Map.of()), command);
+        });
+  }
+
+  private Object runCommand(
+      Exchange exchange, Change change, BiConsumer<Reconciler, String> command) throws Exception {
+    return callReconciler(
+        exchange,
+        change,
+        reconciler -> {
+          command.accept(reconciler, change.target());
+          return Map.of();
+        });
+  }
+
+  private TablePolicy updatePolicy(Exchange exchange) throws Exception {
+    ObjectNode changes = exchange.readJson(ObjectNode.class);
+    Change change = createTableChange(exchange, "policy", changes);
+    mergePolicy(TablePolicy.DEFAULTS, changes); // Keeps invalid input out of the audit log.
+    return callReconciler(
+        exchange,
+        change,
+        reconciler -> {
+          TablePolicy current =
+              reconciler.getState().tables().stream()
+                  .filter(table -> table.name().equals(change.target()))
+                  .map(TableRecord::policy)
+                  .findFirst()
+                  .orElse(TablePolicy.DEFAULTS);
+          TablePolicy policy = mergePolicy(current, changes);
+          reconciler.setPolicy(change.target(), policy);
+          return policy;
+        });
+  }
+
+  private PurgeResult purgeTable(Exchange exchange) throws Exception {
+    Change change = createTableChange(exchange, "purge", Map.of());
+    return callReconciler(
+        exchange,
+        change,
+        reconciler -> new PurgeResult(reconciler.purgeTable(change.target()), false));
+  }
+
+  private PurgeResult purgeBucket(Exchange exchange) throws Exception {
+    Change change = createTableChange(exchange, "purge-bucket", Map.of());
+    return audit.applyChange(
+        exchange,
+        change,
+        () -> leader.requireTerm().cleaner().purgeBucket(change.target()),
+        PurgeResult::isBucketPurged);
+  }
+
+  private <T> T callReconciler(Exchange exchange, Change change, Function<Reconciler, T> command)
+      throws Exception {
+    return audit.applyChange(
+        exchange, change, () -> leader.requireTerm().loop().callReconciler(command), _ -> true);
+  }
+
+  private static TablePolicy mergePolicy(TablePolicy policy, ObjectNode changes) {
+    ObjectNode merged = Json.MAPPER.valueToTree(policy);
+    merged.setAll(changes);
+    try {
+      return Json.MAPPER
+          .reader(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .treeToValue(merged, TablePolicy.class);
+    } catch (JsonProcessingException e) {
+      String reason = e.getCause() == null ? e.getOriginalMessage() : e.getCause().getMessage();
+      throw new AdminException(AdminException.Code.INVALID_REQUEST, "Invalid policy: " + reason);
+    }
+  }
+
+  private static Change createTableChange(Exchange exchange, String action, Object request) {
+    String table = Limits.checkTableName(exchange.getPathParameter("table"));
+    return Change.createForTable(action, table, request, Right.ADMIN);
+  }
+
+  private static String getTableRoute(String action) {
+    return CoordinatorApi.TABLES_PATH + "{table}/" + action;
+  }
+}

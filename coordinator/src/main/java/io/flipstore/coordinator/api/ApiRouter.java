@@ -1,0 +1,64 @@
+package io.flipstore.coordinator.api;
+
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.coordinator.gate.StartGate;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.http.Exchange;
+import io.flipstore.service.http.HttpService;
+import io.flipstore.service.http.ServiceClient;
+import java.util.Optional;
+
+/** Adds the coordinator API to an HTTP service. Every route needs a valid token. */
+public final class ApiRouter {
+  private final HttpService http;
+
+  private ApiRouter(HttpService http) {
+    this.http = http;
+  }
+
+  public static void addRoutes(
+      HttpService http, NodeContext context, RoleSource roles, StartGate gate) {
+    ApiRouter router = new ApiRouter(http);
+    LeaderAccess leader = new LeaderAccess(roles, new ServiceClient(context.getConfiguration()));
+    AuditLog audit = new AuditLog(context.getDataDirectory());
+    new HeartbeatRoute(leader).addTo(router);
+    new StatusRoutes(leader, roles, CoordinatorClient.create(context.getConfiguration()))
+        .addTo(router);
+    new PublishRoutes(leader, audit).addTo(router);
+    new AdminRoutes(leader, audit).addTo(router);
+    new MemberRoutes(roles, gate, audit).addTo(router);
+  }
+
+  /** Adds a route. A handler that returns an empty {@link Optional} answers with status 204. */
+  void addRoute(String method, String path, HttpService.JsonHandler handler) {
+    http.addRoute(
+        method,
+        path,
+        exchange -> {
+          try {
+            exchange.authenticate();
+            checkApiVersion(exchange);
+            Object result = handler.handle(exchange);
+            Object body = result instanceof Optional<?> optional ? optional.orElse(null) : result;
+            if (body != null) {
+              exchange.sendJson(200, body);
+            }
+          } catch (AdminException e) {
+            throw e.toHttpException();
+          }
+        });
+  }
+
+  private static void checkApiVersion(Exchange exchange) {
+    String expected = Integer.toString(CoordinatorApi.VERSION);
+    String actual = exchange.findQueryParameter(CoordinatorApi.VERSION_PARAMETER).orElse(expected);
+    if (!actual.equals(expected)) {
+      throw new AdminException(
+          AdminException.Code.API_VERSION_MISMATCH,
+          "The caller uses coordinator API version %s, but this coordinator has version %s. Upgrade the older one"
+              .formatted(actual, expected));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.flipstore.coordinator.api;
+
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.Exchange;
+import io.flipstore.service.http.HttpException;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The route on which servers report their state and receive routing and leases. */
+final class HeartbeatRoute {
+  private final LeaderAccess leader;
+
+  HeartbeatRoute(LeaderAccess leader) {
+    this.leader = leader;
+  }
+
+  void addTo(ApiRouter router) {
+    router.addRoute("POST", CoordinatorApi.HEARTBEAT_PATH, this::handleHeartbeat);
+  }
+
+  private HeartbeatResponse handleHeartbeat(Exchange exchange) throws IOException {
+    exchange.requireRight(Right.NODE);
+    Heartbeat heartbeat = exchange.readJson(Heartbeat.class);
+    checkHeartbeat(heartbeat);
+    if (exchange.findQueryParameter(CoordinatorApi.RELAY_PARAMETER).isEmpty()) {
+      return leader.requireTerm().loop().processHeartbeat(heartbeat);
+    }
+    return leader.callOrRelay(
+        exchange,
+        CoordinatorApi.HEARTBEAT_PATH,
+        heartbeat,
+        HeartbeatResponse.class,
+        loop -> loop.processHeartbeat(heartbeat));
+  }
+
+  /** Refuses a heartbeat that would fail inside the reconciler, and so end the term. */
+  private static void checkHeartbeat(Heartbeat heartbeat) {
+    ServerIdentity identity = heartbeat.identity();
+    requireFields(
+        "heartbeat", identity, heartbeat.resources(), heartbeat.builds(), heartbeat.versions());
+    requireFields(
+        "identity",
+        identity.clusterId(),
+        identity.id(),
+        identity.zone(),
+        identity.lookupAddress(),
+        identity.httpAddress(),
+        identity.fallbacks());
+    NodeContext.checkName("server id", identity.id());
+    NodeContext.checkName("zone", identity.zone());
+    Addresses.parseAddress(identity.lookupAddress());
+    Addresses.parseAddress(identity.httpAddress());
+    for (BuildReport build : heartbeat.builds()) {
+      requireFields("builds", build);
+      requireFields("builds", build.table(), build.buildId(), build.readyPartitions());
+      requireFields("ready_partitions", build.readyPartitions().toArray());
+    }
+    for (VersionReport version : heartbeat.versions()) {
+      requireFields("versions", version);
+      requireFields("versions", version.table());
+    }
+  }
+
+  private static void requireFields(String objectName, @Nullable Object... values) {
+    if (Arrays.asList(values).contains(null)) {
+      throw HttpException.createBadRequest("A required field of " + objectName + " is missing");
+    }
+  }
+}

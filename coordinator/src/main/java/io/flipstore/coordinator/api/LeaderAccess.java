@@ -1,0 +1,79 @@
+package io.flipstore.coordinator.api;
+
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.service.Errors;
+import io.flipstore.service.http.Exchange;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a route the local term, or relays its request to the leader. Thread-safe. */
+final class LeaderAccess {
+  private static final Duration RELAY_TIMEOUT = Duration.ofMillis(1500);
+  private static final String RELAYED_PARAMETER = "relayed";
+
+  private final RoleSource roles;
+  private final ServiceClient client;
+
+  LeaderAccess(RoleSource roles, ServiceClient client) {
+    this.roles = roles;
+    this.client = client;
+  }
+
+  /** Returns the local term, or fails with an error that names the leader. */
+  LeaderTerm requireTerm() {
+    return roles.findTerm().orElseThrow(this::createNotLeaderError);
+  }
+
+  /**
+   * Answers from the local term, or relays the request to the leader.
+   *
+   * <p>A relayed request carries this process's node token, so only reads and heartbeats, which
+   * that token allows, can be relayed. The route has already checked the caller's rights.
+   */
+  <T> T callOrRelay(
+      Exchange exchange,
+      String path,
+      @Nullable Object body,
+      Class<T> responseType,
+      Function<LeaderLoop, T> call) {
+    Optional<CoordinatorAddress> leader = roles.findOtherLeader();
+    if (leader.isEmpty() || exchange.findQueryParameter(RELAYED_PARAMETER).isPresent()) {
+      return call.apply(requireTerm().loop());
+    }
+    String address = leader.get().address();
+    String target = CoordinatorApi.addVersion(path) + "&" + RELAYED_PARAMETER;
+    try {
+      return body == null
+          ? client.getJson(address, target, responseType, RELAY_TIMEOUT)
+          : client.postJson(address, target, body, responseType, RELAY_TIMEOUT);
+    } catch (IOException e) {
+      throw new AdminException(
+          AdminException.Code.UNAVAILABLE,
+          "leader " + leader.get().id() + " did not answer it: " + Errors.describe(e));
+    }
+  }
+
+  private HttpException createNotLeaderError() {
+    Optional<CoordinatorAddress> leader = roles.findOtherLeader();
+    if (leader.isPresent()) {
+      return new HttpException(
+          421,
+          CoordinatorApi.NOT_LEADER_CODE,
+          "the leader is " + leader.get().id() + " at " + leader.get().address(),
+          Map.of(CoordinatorApi.LEADER_DETAIL, leader.get().id()));
+    }
+    String gateReason = roles.getStatus().reason();
+    String message =
+        gateReason == null ? "it is not part of a quorum" : "it does not vote yet: " + gateReason;
+    return new AdminException(AdminException.Code.UNAVAILABLE, message).toHttpException();
+  }
+}

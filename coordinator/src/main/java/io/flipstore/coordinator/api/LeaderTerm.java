@@ -1,0 +1,8 @@
+package io.flipstore.coordinator.api;
+
+import io.flipstore.coordinator.bucket.BucketCleaner;
+import io.flipstore.coordinator.bucket.PublishService;
+import io.flipstore.coordinator.leader.LeaderLoop;
+
+/** The services that exist only while this coordinator leads. */
+public record LeaderTerm(LeaderLoop loop, PublishService publishes, BucketCleaner cleaner) {}

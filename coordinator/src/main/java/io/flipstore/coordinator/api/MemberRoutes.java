@@ -1,0 +1,52 @@
+package io.flipstore.coordinator.api;
+
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.admin.RestoreRequest;
+import io.flipstore.control.admin.RestoreResult;
+import io.flipstore.coordinator.gate.MemberReport;
+import io.flipstore.coordinator.gate.StartGate;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.Exchange;
+import java.io.IOException;
+import java.util.Optional;
+
+/** The routes of the start gate, which work without a quorum. */
+final class MemberRoutes {
+  private final RoleSource roles;
+  private final StartGate gate;
+  private final AuditLog audit;
+
+  MemberRoutes(RoleSource roles, StartGate gate, AuditLog audit) {
+    this.roles = roles;
+    this.gate = gate;
+    this.audit = audit;
+  }
+
+  void addTo(ApiRouter router) {
+    router.addRoute("GET", StartGate.REPORT_PATH, this::createReport);
+    router.addRoute(
+        "GET",
+        StartGate.IMAGE_PATH,
+        exchange -> {
+          exchange.requireRight(Right.NODE);
+          return gate.readImage();
+        });
+    router.addRoute("POST", CoordinatorApi.RESTORE_PATH, this::restoreCluster);
+  }
+
+  private MemberReport createReport(Exchange exchange) throws IOException {
+    exchange.requireRight(Right.NODE);
+    Optional<LeaderTerm> term = roles.findTerm();
+    term.ifPresent(running -> running.loop().runCommand(_ -> {}));
+    return gate.createReport(term.isPresent());
+  }
+
+  private RestoreResult restoreCluster(Exchange exchange) throws Exception {
+    RestoreRequest request = exchange.readJson(RestoreRequest.class);
+    return audit.applyChange(
+        exchange,
+        Change.createForNode("restore", roles.getStatus().id(), request),
+        () -> gate.restoreCluster(request),
+        _ -> true);
+  }
+}

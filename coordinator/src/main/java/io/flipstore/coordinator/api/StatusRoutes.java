@@ -1,0 +1,112 @@
+package io.flipstore.coordinator.api;
+
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.protocol.Limits;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.auth.Principal;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.Exchange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** The read-only routes. Every coordinator answers them, a follower by asking the leader. */
+final class StatusRoutes {
+  private final LeaderAccess leader;
+  private final RoleSource roles;
+  private final CoordinatorClient peers;
+
+  StatusRoutes(LeaderAccess leader, RoleSource roles, CoordinatorClient peers) {
+    this.leader = leader;
+    this.roles = roles;
+    this.peers = peers;
+  }
+
+  void addTo(ApiRouter router) {
+    router.addRoute("GET", CoordinatorApi.STATUS_PATH, this::getClusterStatus);
+    router.addRoute("GET", CoordinatorApi.COORDINATOR_PATH, _ -> roles.getStatus());
+    router.addRoute("GET", CoordinatorApi.COORDINATORS_PATH, _ -> peers.getCoordinators());
+    router.addRoute("GET", CoordinatorApi.TABLES_PATH + "{table}", this::getTableStatus);
+    router.addRoute(
+        "GET", CoordinatorApi.TABLES_PATH + "{table}/versions/{version}", this::getVersionStatus);
+    router.addRoute("GET", CoordinatorApi.SERVERS_PATH + "{id}", this::getServerStatus);
+  }
+
+  private ClusterStatus getClusterStatus(Exchange exchange) {
+    Principal principal = exchange.authenticate();
+    ClusterStatus status =
+        queryLeader(
+            exchange, CoordinatorApi.STATUS_PATH, ClusterStatus.class, Reconciler::getStatus);
+    if (hasAnyRight(principal, Principal.ALL_TABLES)) {
+      return status;
+    }
+    // Events and the servers' problems name other tables.
+    return new ClusterStatus(
+        status.clusterId(),
+        status.revision(),
+        status.isRepairSuspended(),
+        status.zones(),
+        status.tables().stream().filter(table -> hasAnyRight(principal, table.name())).toList(),
+        List.of(),
+        status.waitingPublishes().stream()
+            .filter(publish -> hasAnyRight(principal, publish.table()))
+            .toList(),
+        List.of());
+  }
+
+  private TableStatus getTableStatus(Exchange exchange) {
+    String table = getVisibleTable(exchange);
+    return queryLeader(
+        exchange,
+        CoordinatorApi.TABLES_PATH + table,
+        TableStatus.class,
+        reconciler -> reconciler.getTableStatus(table));
+  }
+
+  private VersionStatus getVersionStatus(Exchange exchange) {
+    String table = getVisibleTable(exchange);
+    long version = Long.parseLong(exchange.getPathParameter("version"));
+    return queryLeader(
+        exchange,
+        CoordinatorApi.TABLES_PATH + table + "/versions/" + version,
+        VersionStatus.class,
+        reconciler -> reconciler.getVersionStatus(table, version));
+  }
+
+  private ServerStatus getServerStatus(Exchange exchange) {
+    requireAnyRight(exchange, Principal.ALL_TABLES);
+    String id = NodeContext.checkName("server id", exchange.getPathParameter("id"));
+    return queryLeader(
+        exchange,
+        CoordinatorApi.SERVERS_PATH + id,
+        ServerStatus.class,
+        reconciler -> reconciler.getServerStatus(id));
+  }
+
+  private <T> T queryLeader(
+      Exchange exchange, String path, Class<T> type, Function<Reconciler, T> query) {
+    return leader.callOrRelay(exchange, path, null, type, loop -> loop.callReconciler(query));
+  }
+
+  private static String getVisibleTable(Exchange exchange) {
+    String table = Limits.checkTableName(exchange.getPathParameter("table"));
+    requireAnyRight(exchange, table);
+    return table;
+  }
+
+  private static void requireAnyRight(Exchange exchange, String table) {
+    if (!hasAnyRight(exchange.authenticate(), table)) {
+      exchange.requireRight(Right.READ, table);
+    }
+  }
+
+  private static boolean hasAnyRight(Principal principal, String table) {
+    return Arrays.stream(Right.values()).anyMatch(right -> principal.hasRight(right, table));
+  }
+}

@@ -1,0 +1,173 @@
+package io.flipstore.coordinator.bucket;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.StoredBuild;
+import io.flipstore.control.admin.PurgeResult;
+import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.service.Errors;
+import io.flipstore.service.RepeatedErrorLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes builds from the bucket during one term: those that are purged or past retention, those
+ * that were never published, and the remains of builders that died. Thread-safe.
+ *
+ * <p>A build is claimed on the leader's thread, where the reconciler says that nothing needs it and
+ * where later publishes see the claim. Ages use the blob store's clock, not this machine's.
+ */
+public final class BucketCleaner {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketCleaner.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
+  private final Set<BuildId> claimedBuilds = ConcurrentHashMap.newKeySet();
+  private final Set<TableRecord> recordedDrops = ConcurrentHashMap.newKeySet();
+  private final BackgroundCalls<String, List<BuildId>> purges =
+      new BackgroundCalls<>(Duration.ZERO);
+  private final LeaderLoop loop;
+  private final BlobStore store;
+  private final BuildRepository repository;
+  private final BucketWitness witness;
+
+  public BucketCleaner(LeaderLoop loop, BlobStore store, BucketWitness witness) {
+    this.loop = loop;
+    this.store = store;
+    this.witness = witness;
+    repository = new BuildRepository(store);
+  }
+
+  /** Cleans up until the term ends, listing the bucket every {@code scanInterval}. */
+  public void runUntilTermEnds(Duration scanInterval, Duration unpublishedRetention) {
+    long nextScanNanos = System.nanoTime();
+    while (!loop.isEnded()) {
+      try {
+        recordDrops();
+        if (System.nanoTime() - nextScanNanos >= 0) {
+          deleteUnpublishedBuilds(unpublishedRetention);
+          nextScanNanos = System.nanoTime() + scanInterval.toNanos();
+        }
+        deleteExpiredBuilds();
+      } catch (IOException | RuntimeException e) {
+        errorLog.warn("Bucket cleanup failed, and will be retried: " + Errors.describe(e));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Starts or polls the deletion of the purged and the old unpublished builds of a table. */
+  public PurgeResult purgeBucket(String table) {
+    return purges
+        .pollResult(table, () -> deleteOldBuilds(table))
+        .map(buildIds -> new PurgeResult(buildIds, true))
+        .orElseGet(() -> new PurgeResult(List.of(), false));
+  }
+
+  boolean isBeingDeleted(BuildId buildId) {
+    return claimedBuilds.contains(buildId);
+  }
+
+  void recordDrops() throws IOException {
+    for (TableRecord table : loop.getCommittedState().tables()) {
+      if (table.isDropped() && !recordedDrops.contains(table)) {
+        witness.writeDropRecord(table.name(), table.highestVersion());
+        recordedDrops.add(table);
+      }
+    }
+  }
+
+  void deleteExpiredBuilds() throws IOException {
+    for (var table : loop.callReconciler(Reconciler::getExpiredBuilds).entrySet()) {
+      for (BuildId buildId : table.getValue()) {
+        if (deleteBuild(table.getKey(), buildId)) {
+          loop.runCommand(
+              reconciler -> reconciler.markBuildsDeleted(table.getKey(), Set.of(buildId)));
+        }
+      }
+    }
+  }
+
+  void deleteUnpublishedBuilds(Duration retention) throws IOException {
+    Instant now = witness.writeMarker(loop.getCommittedZxid());
+    for (String table : repository.listTables()) {
+      deleteBuildsBefore(table, repository.listBuilds(table), now.minus(retention), now);
+    }
+  }
+
+  private List<BuildId> deleteOldBuilds(String table) throws IOException {
+    deleteExpiredBuilds();
+    Instant now = witness.writeMarker(loop.getCommittedZxid());
+    List<StoredBuild> builds = repository.listBuilds(table);
+    Set<BuildId> buildsToKeep = loop.callReconciler(Reconciler::getBuildsToKeep);
+    // An unpublished build that is newer than every served one is about to be published.
+    Instant cutoff =
+        builds.stream()
+            .filter(build -> buildsToKeep.contains(build.buildId()))
+            .map(StoredBuild::lastModified)
+            .max(Comparator.naturalOrder())
+            .orElse(Instant.MAX);
+    return deleteBuildsBefore(table, builds, cutoff, now);
+  }
+
+  private List<BuildId> deleteBuildsBefore(
+      String table, List<StoredBuild> builds, Instant cutoff, Instant now) throws IOException {
+    List<BuildId> deletedBuilds = new ArrayList<>();
+    for (StoredBuild build : builds) {
+      boolean isObsolete = !build.hasManifest() || build.lastModified().isBefore(cutoff);
+      if (isObsolete && !build.isInProgress(now) && deleteBuild(table, build.buildId())) {
+        deletedBuilds.add(build.buildId());
+      }
+    }
+    return deletedBuilds;
+  }
+
+  /** Returns false if the cluster still needs the build. */
+  private synchronized boolean deleteBuild(String table, BuildId buildId) throws IOException {
+    if (!claimBuild(buildId)) {
+      return false;
+    }
+    // A later leader knows nothing of the claim, and refuses the build only once its manifest is
+    // gone. So the files are deleted only if this term is proved to have outlasted the manifest.
+    String manifestKey = BucketLayout.getManifestKey(table, buildId);
+    Optional<byte[]> manifest = store.get(manifestKey);
+    boolean isConfirmed = false;
+    try {
+      store.delete(manifestKey);
+      isConfirmed = claimBuild(buildId);
+    } finally {
+      if (!isConfirmed && manifest.isPresent()) {
+        store.put(manifestKey, manifest.get());
+      }
+    }
+    if (isConfirmed) {
+      repository.deleteBuild(table, buildId);
+      LOG.info("Deleted build {} of table {} from the bucket", buildId, table);
+    }
+    return isConfirmed;
+  }
+
+  private boolean claimBuild(BuildId buildId) {
+    return loop.callReconciler(reconciler -> {
+      boolean isUnused = !reconciler.getBuildsToKeep().contains(buildId);
+      if (isUnused) {
+        claimedBuilds.add(buildId);
+      }
+      return isUnused;
+    });
+  }
+}

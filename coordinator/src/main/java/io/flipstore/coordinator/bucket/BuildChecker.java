@@ -1,0 +1,82 @@
+package io.flipstore.coordinator.bucket;
+
+import io.flipstore.blobstore.BlobInfo;
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.service.Errors;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionInfo;
+import io.flipstore.storage.UnsupportedFormatException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Checks that a build is complete in the bucket. Thread-safe. */
+final class BuildChecker {
+  private final BlobStore store;
+
+  BuildChecker(BlobStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Reads the manifest, and compares it with the size of every partition file.
+   *
+   * @throws AdminException with code REJECTED if the build is missing or incomplete
+   */
+  BuildDescription checkBuild(String table, BuildId buildId) throws IOException {
+    Manifest manifest = readManifest(table, buildId);
+    Map<String, Long> sizesByKey =
+        store.list(BucketLayout.getBuildPrefix(table, buildId)).stream()
+            .collect(Collectors.toMap(BlobInfo::key, BlobInfo::sizeBytes));
+    List<Long> partitionBytes =
+        manifest.partitions().stream().map(PartitionInfo::sizeBytes).toList();
+    for (int partition = 0; partition < partitionBytes.size(); partition++) {
+      String key = BucketLayout.getPartitionKey(table, buildId, partition);
+      Long actualBytes = sizesByKey.get(key);
+      if (actualBytes == null) {
+        throw createRejection("Partition file " + key + " is missing from the bucket");
+      }
+      if (!actualBytes.equals(partitionBytes.get(partition))) {
+        throw createRejection(
+            "Partition file %s has %d bytes, expected %d"
+                .formatted(key, actualBytes, partitionBytes.get(partition)));
+      }
+    }
+    return describeBuild(manifest);
+  }
+
+  static BuildDescription describeBuild(Manifest manifest) {
+    return new BuildDescription(
+        manifest.buildId(),
+        manifest.hashSeed(),
+        manifest.formatVersion(),
+        manifest.getRecordCount(),
+        manifest.createdAt().toEpochMilli(),
+        manifest.keyColumn(),
+        manifest.valueColumns(),
+        manifest.partitions().stream().map(PartitionInfo::sizeBytes).toList());
+  }
+
+  private Manifest readManifest(String table, BuildId buildId) throws IOException {
+    try {
+      return new BuildRepository(store)
+          .readManifest(table, buildId)
+          .orElseThrow(() ->
+              createRejection(
+                  "The bucket has no finished build %s of table '%s'".formatted(buildId, table)));
+    } catch (CorruptFileException | UnsupportedFormatException e) {
+      throw createRejection(Errors.describe(e));
+    }
+  }
+
+  private static AdminException createRejection(String reason) {
+    return new AdminException(AdminException.Code.REJECTED, reason);
+  }
+}

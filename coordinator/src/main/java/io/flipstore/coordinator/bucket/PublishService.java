@@ -1,0 +1,103 @@
+package io.flipstore.coordinator.bucket;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.service.Errors;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Handles publishes and rollbacks for one term. It reads the bucket on other threads than the
+ * leader's, and answers WAITING while that is slow. Thread-safe.
+ */
+public final class PublishService {
+  private static final Duration CHECK_LIFETIME = Duration.ofSeconds(30);
+
+  private record CheckKey(String table, BuildId buildId, String idempotencyKey) {}
+
+  private final BackgroundCalls<CheckKey, BuildDescription> checks =
+      new BackgroundCalls<>(CHECK_LIFETIME);
+  private final LeaderLoop loop;
+  private final BuildChecker checker;
+  private final BucketCleaner cleaner;
+
+  public PublishService(LeaderLoop loop, BlobStore store, BucketCleaner cleaner) {
+    this.loop = loop;
+    this.cleaner = cleaner;
+    checker = new BuildChecker(store);
+  }
+
+  public Optional<PublishResult> findPublish(String table, String idempotencyKey) {
+    return loop.callReconciler(
+        reconciler -> Optional.ofNullable(reconciler.findPublish(table, idempotencyKey)));
+  }
+
+  public PublishResult publishBuild(PublishRequest request) {
+    CheckKey key = new CheckKey(request.table(), request.buildId(), request.idempotencyKey());
+    return findPublish(request.table(), request.idempotencyKey())
+        .or(() -> decideAfterCheck(key, (reconciler, build) -> reconciler.publish(request, build)))
+        .orElseGet(() -> createWaitingResult(key));
+  }
+
+  /** Returns empty while the build is being checked. */
+  public Optional<PublishResult> planPublish(PublishRequest request) {
+    return decideAfterCheck(
+        new CheckKey(request.table(), request.buildId(), request.idempotencyKey()),
+        (reconciler, build) -> reconciler.dryRunPublish(request, build));
+  }
+
+  /** Reads the bucket only if the servers no longer hold the target's files. */
+  public PublishResult rollBackTable(RollbackRequest request) {
+    Optional<BuildId> buildToLoad =
+        loop.callReconciler(
+            reconciler -> Optional.ofNullable(reconciler.findRollbackBuildToLoad(request)));
+    if (buildToLoad.isEmpty()) {
+      return loop.callReconciler(reconciler -> reconciler.rollback(request, null));
+    }
+    CheckKey key = new CheckKey(request.table(), buildToLoad.get(), request.idempotencyKey());
+    return decideAfterCheck(key, (reconciler, build) -> reconciler.rollback(request, build))
+        .orElseGet(() -> createWaitingResult(key));
+  }
+
+  private Optional<PublishResult> decideAfterCheck(
+      CheckKey key, BiFunction<Reconciler, BuildDescription, PublishResult> decision) {
+    Optional<BuildDescription> build;
+    try {
+      build = checks.pollResult(key, () -> checker.checkBuild(key.table(), key.buildId()));
+    } catch (AdminException e) {
+      if (e.getCode() != AdminException.Code.REJECTED) {
+        throw e;
+      }
+      return Optional.of(createResult(key, PublishResult.State.REJECTED, Errors.describe(e)));
+    }
+    if (build.isEmpty()) {
+      return Optional.empty();
+    }
+    PublishResult result =
+        loop.callReconciler(reconciler ->
+            cleaner.isBeingDeleted(key.buildId())
+                ? createResult(key, PublishResult.State.REJECTED, "the build is being deleted")
+                : decision.apply(reconciler, build.get()));
+    if (result.state() != PublishResult.State.WAITING) {
+      checks.discardResult(key);
+    }
+    return Optional.of(result);
+  }
+
+  private static PublishResult createWaitingResult(CheckKey key) {
+    return createResult(key, PublishResult.State.WAITING, "the build's files are being checked");
+  }
+
+  private static PublishResult createResult(
+      CheckKey key, PublishResult.State state, String reason) {
+    return new PublishResult(key.table(), key.buildId(), state, null, reason, 0, 0, 0);
+  }
+}

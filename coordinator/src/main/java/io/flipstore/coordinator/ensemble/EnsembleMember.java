@@ -1,0 +1,172 @@
+package io.flipstore.coordinator.ensemble;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.service.TlsSettings;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running, embedded ZooKeeper member. Thread-safe.
+ *
+ * <p>The coordinator whose member leads the ensemble is the cluster's leader, so there is no second
+ * election and no session to expire.
+ */
+public final class EnsembleMember implements AutoCloseable {
+  private static final int TICK_MILLIS = 200;
+  private static final int SYNC_LIMIT_TICKS = 10;
+  private static final int INIT_LIMIT_TICKS = 25;
+  private static final int SESSION_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_CLIENT_CONNECTIONS = 60;
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Ensemble ensemble;
+  private final String clusterId;
+  private final boolean usesTls;
+  private final InetSocketAddress clientAddress;
+  private final QuorumPeer peer;
+
+  /** Starts a member on {@code disk}, which must have passed the start gate. */
+  public EnsembleMember(
+      Ensemble ensemble, MemberDisk disk, @Nullable TlsSettings tls, boolean listensOnAllAddresses)
+      throws IOException {
+    this.ensemble = ensemble;
+    clusterId = disk.getClusterId();
+    usesTls = tls != null;
+    if (tls != null) {
+      ZooKeeperProperties.applyTls(tls, disk.getDataDirectory());
+    }
+    int apiPort = Addresses.parseAddress(ensemble.self().address()).getPort();
+    clientAddress =
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), apiPort + Ensemble.CLIENT_PORT_OFFSET);
+    ProviderRegistry.initialize();
+    peer = new QuorumPeer();
+    peer.setTxnFactory(disk.openFiles());
+    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
+    peer.setMyid(ensemble.getZooKeeperId(ensemble.self()));
+    peer.setElectionType(3); // FastLeaderElection, the only implementation.
+    peer.setTickTime(TICK_MILLIS);
+    peer.setSyncLimit(SYNC_LIMIT_TICKS);
+    peer.setInitLimit(INIT_LIMIT_TICKS);
+    peer.setMaxSessionTimeout(SESSION_TIMEOUT_MILLIS);
+    peer.setQuorumVerifier(createQuorum(ensemble), false);
+    peer.initConfigInZKDatabase();
+    peer.setQuorumListenOnAllIPs(listensOnAllAddresses);
+    peer.setMultiAddressEnabled(false);
+    peer.setSslQuorum(usesTls);
+    if (usesTls) {
+      peer.setSecureCnxnFactory(bindClientPort(NettyServerCnxnFactory.class));
+    } else {
+      peer.setCnxnFactory(bindClientPort(NIOServerCnxnFactory.class));
+    }
+    peer.initialize();
+    peer.start();
+  }
+
+  /** Returns the leader, or empty unless this member is synchronized with a quorum. */
+  public Optional<CoordinatorAddress> findLeader() {
+    if (peer.getZabState() != QuorumPeer.ZabState.BROADCAST) {
+      return Optional.empty();
+    }
+    return Optional.of(ensemble.members().get((int) peer.getCurrentVote().getId() - 1));
+  }
+
+  public boolean isLeader() {
+    return findLeader().filter(ensemble.self()::equals).isPresent();
+  }
+
+  public long getAcceptedEpoch() throws IOException {
+    return peer.getAcceptedEpoch();
+  }
+
+  /** Starts a leadership term, and so ends every earlier one. */
+  public StateStore startTerm() throws IOException, InterruptedException {
+    ZooKeeper session = openSession();
+    boolean isStarted = false;
+    try {
+      StateStore store = new ZooKeeperStateStore(session, clusterId, peer.getCurrentEpoch());
+      isStarted = true;
+      return store;
+    } catch (KeeperException e) {
+      throw new IOException("ZooKeeper did not confirm the new term: " + e.code(), e);
+    } finally {
+      if (!isStarted) {
+        ZooKeeperStateStore.closeSession(session);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    peer.shutdown();
+    try {
+      peer.join(SHUTDOWN_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private ZooKeeper openSession() throws IOException {
+    ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(
+        ZKClientConfig.ZOOKEEPER_REQUEST_TIMEOUT, Integer.toString(SESSION_TIMEOUT_MILLIS));
+    if (usesTls) {
+      config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      config.setProperty(
+          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    }
+    String address =
+        Addresses.formatAddress(
+            clientAddress.getAddress().getHostAddress(), clientAddress.getPort());
+    ZooKeeper session = new ZooKeeper(address, SESSION_TIMEOUT_MILLIS, _ -> {}, config);
+    session.addAuthInfo("digest", ZooKeeperProperties.SUPERUSER_CREDENTIALS.getBytes(UTF_8));
+    return session;
+  }
+
+  private ServerCnxnFactory bindClientPort(Class<? extends ServerCnxnFactory> type)
+      throws IOException {
+    System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, type.getName());
+    ServerCnxnFactory factory = ServerCnxnFactory.createFactory();
+    try {
+      factory.configure(clientAddress, MAX_CLIENT_CONNECTIONS, -1, usesTls);
+    } catch (BindException e) {
+      throw new IOException("Cannot listen on " + clientAddress + ": " + e.getMessage(), e);
+    }
+    return factory;
+  }
+
+  private static QuorumMaj createQuorum(Ensemble ensemble) {
+    Map<Long, QuorumPeer.QuorumServer> servers = new HashMap<>();
+    for (CoordinatorAddress member : ensemble.members()) {
+      long id = ensemble.getZooKeeperId(member);
+      servers.put(
+          id,
+          new QuorumPeer.QuorumServer(
+              id,
+              Ensemble.resolveAddress(member, Ensemble.QUORUM_PORT_OFFSET),
+              Ensemble.resolveAddress(member, Ensemble.ELECTION_PORT_OFFSET)));
+    }
+    return new QuorumMaj(servers);
+  }
+}

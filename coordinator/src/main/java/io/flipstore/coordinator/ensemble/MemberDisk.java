@@ -1,0 +1,127 @@
+package io.flipstore.coordinator.ensemble;
+
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.service.AtomicFiles;
+import io.flipstore.service.ConfigurationException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import org.apache.commons.io.FileUtils;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/** The ZooKeeper directory of this coordinator. Thread-safe. */
+public final class MemberDisk {
+  private static final String FILES_DIRECTORY = "version-2";
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
+
+  static {
+    ZooKeeperProperties.applyDefaults();
+  }
+
+  private final Path dataDirectory;
+  private final Path directory;
+  private final String clusterId;
+
+  public MemberDisk(Path dataDirectory, String clusterId) {
+    this.dataDirectory = dataDirectory;
+    this.clusterId = clusterId;
+    directory = dataDirectory.resolve("zookeeper");
+  }
+
+  /**
+   * Reads the database, or returns empty if there is none. The member may be running: the result
+   * then holds at least what it had acknowledged when the call began.
+   *
+   * @throws ConfigurationException if the state has another format version or cluster id
+   */
+  public synchronized Optional<DiskImage> readImage() throws IOException {
+    if (!Files.isDirectory(directory.resolve(FILES_DIRECTORY))) {
+      return Optional.empty();
+    }
+    // The epoch is read before the logs, so that it never claims history that they lack.
+    long storedEpoch = readEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME);
+    MemberDatabase database = MemberDatabase.readDirectory(directory);
+    if (database == null) {
+      return Optional.empty();
+    }
+    long currentEpoch = Math.max(storedEpoch, database.getLastEpoch());
+    long acceptedEpoch = Math.max(currentEpoch, readEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME));
+    return Optional.of(database.encodeImage(clusterId, currentEpoch, acceptedEpoch));
+  }
+
+  /** Creates, in memory, a database that holds {@code state} at the start of {@code epoch}. */
+  public DiskImage createImage(ClusterState state, long epoch) throws IOException {
+    return MemberDatabase.createFromState(clusterId, epoch, state)
+        .encodeImage(clusterId, epoch, epoch);
+  }
+
+  /**
+   * Replaces the database of a stopped member. The replaced one stays in {@code zookeeper.previous}
+   * until the next replacement. A crash leaves the old database, the new one or none.
+   */
+  public synchronized void installImage(DiskImage image) throws IOException {
+    Path newDirectory = dataDirectory.resolve("zookeeper.new");
+    FileUtils.deleteDirectory(newDirectory.toFile());
+    MemberDatabase.decodeImage(image).writeDirectory(newDirectory);
+    writeEpochs(newDirectory, image.summary().currentEpoch(), image.summary().acceptedEpoch());
+    syncDirectory(newDirectory);
+    if (Files.exists(directory)) {
+      Path previousDirectory = dataDirectory.resolve("zookeeper.previous");
+      FileUtils.deleteDirectory(previousDirectory.toFile());
+      Files.move(directory, previousDirectory, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Files.move(newDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(dataDirectory);
+  }
+
+  /** Makes a stopped member refuse leaders below {@code acceptedEpoch}, and propose above it. */
+  public synchronized void setEpochs(long currentEpoch, long acceptedEpoch) throws IOException {
+    writeEpochs(directory, currentEpoch, Math.max(currentEpoch, acceptedEpoch));
+  }
+
+  /** Deletes old snapshots and the logs that only they need. */
+  public synchronized void deleteOldFiles() throws IOException {
+    PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
+  }
+
+  Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  FileTxnSnapLog openFiles() throws IOException {
+    return new FileTxnSnapLog(directory.toFile(), directory.toFile());
+  }
+
+  private long readEpoch(String fileName) throws IOException {
+    Path file = directory.resolve(FILES_DIRECTORY).resolve(fileName);
+    try {
+      return Long.parseLong(Files.readString(file).strip());
+    } catch (NumberFormatException e) {
+      throw new IOException(file + " does not contain an epoch number", e);
+    }
+  }
+
+  private static void writeEpochs(Path target, long currentEpoch, long acceptedEpoch)
+      throws IOException {
+    Path files = target.resolve(FILES_DIRECTORY);
+    AtomicFiles.writeString(
+        files.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME), Long.toString(acceptedEpoch));
+    AtomicFiles.writeString(
+        files.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), Long.toString(currentEpoch));
+  }
+
+  private static void syncDirectory(Path target) throws IOException {
+    try (FileChannel channel = FileChannel.open(target)) {
+      channel.force(true);
+    }
+  }
+}

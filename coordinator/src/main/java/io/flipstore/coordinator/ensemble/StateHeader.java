@@ -1,0 +1,37 @@
+package io.flipstore.coordinator.ensemble;
+
+import io.flipstore.service.ConfigurationException;
+import io.flipstore.service.Json;
+import java.io.IOException;
+
+/**
+ * The small document that every commit writes.
+ *
+ * @param revision no routing with a higher revision has left a leader
+ */
+record StateHeader(int formatVersion, String clusterId, long revision) {
+  static final int FORMAT_VERSION = 1;
+
+  static byte[] encode(String clusterId, long revision) {
+    return Json.toBytes(new StateHeader(FORMAT_VERSION, clusterId, revision));
+  }
+
+  /** Throws {@link ConfigurationException} for another format version or another cluster. */
+  static StateHeader decode(byte[] json, String expectedClusterId) throws IOException {
+    StateHeader header = Json.parse(json, StateHeader.class);
+    if (header.formatVersion != FORMAT_VERSION) {
+      throw new ConfigurationException(
+          "The coordinator state is too %s for this release: expected format version %d, actual %d"
+              .formatted(
+                  header.formatVersion > FORMAT_VERSION ? "new" : "old",
+                  FORMAT_VERSION,
+                  header.formatVersion));
+    }
+    if (!expectedClusterId.equals(header.clusterId)) {
+      throw new ConfigurationException(
+          "The coordinator state belongs to cluster '%s', but cluster_id is '%s'"
+              .formatted(header.clusterId, expectedClusterId));
+    }
+    return header;
+  }
+}

@@ -1,0 +1,90 @@
+package io.flipstore.coordinator.ensemble;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.service.AtomicFiles;
+import io.flipstore.service.TlsSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+
+/** The ZooKeeper settings that exist only as system properties. */
+final class ZooKeeperProperties {
+  /** The limit on one transaction, and so on one commit of the state. */
+  static final int MAX_TRANSACTION_BYTES = 64 << 20;
+
+  /**
+   * The credentials of this member's superuser. They never leave the process, and no ACL admits
+   * anyone else, so nothing else can read or write through the client port.
+   */
+  static final String SUPERUSER_CREDENTIALS = "super:" + UUID.randomUUID();
+
+  private ZooKeeperProperties() {}
+
+  /** Must run before any other ZooKeeper class is initialized. */
+  static void applyDefaults() {
+    // The coordinator logs role changes itself; ZooKeeper warns at each attempt to reach a peer.
+    setDefault("org.slf4j.simpleLogger.log.org.apache.zookeeper", "error");
+    setDefault("jute.maxbuffer", MAX_TRANSACTION_BYTES);
+    setDefault("zookeeper.admin.enableServer", false);
+    setDefault("zookeeper.sasl.client", false);
+    // An empty directory must read as "no data", not as a valid empty database.
+    setDefault("zookeeper.db.autocreate", false);
+    setDefault("zookeeper.snapCount", 10_000);
+    setDefault("zookeeper.snapSizeLimitInKb", 32 * 1024);
+    setDefault("zookeeper.preAllocSize", 1024);
+    setDefault("zookeeper.fastleader.maxNotificationInterval", 1000);
+    setDefault("zookeeper.cnxTimeout", 2000);
+    setDefault("zookeeper.tcpKeepAlive", true);
+    // Closing a TLS socket to a paused peer would otherwise delay the next election.
+    setDefault("zookeeper.learner.closeSocketAsync", true);
+    setDefault("zookeeper.leader.closeSocketAsync", true);
+    setDefault("zookeeper.commitProcessor.numWorkerThreads", 1);
+    setDefault("zookeeper.nio.numSelectorThreads", 1);
+    setDefault("zookeeper.nio.numWorkerThreads", 1);
+    System.setProperty("zookeeper.DigestAuthenticationProvider.superDigest", createSuperDigest());
+  }
+
+  /** Requires TLS with a certificate of the cluster's CA, on both sides of every connection. */
+  static void applyTls(TlsSettings tls, Path dataDirectory) throws IOException {
+    // ZooKeeper reads the key and the certificate chain from one file.
+    Path identityFile = dataDirectory.resolve("zookeeper-identity.pem");
+    AtomicFiles.writeString(
+        identityFile,
+        Files.readString(tls.requireKeyFile())
+            + "\n"
+            + Files.readString(tls.requireCertificateFile()));
+    for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
+      System.setProperty(prefix + "keyStore.location", identityFile.toString());
+      System.setProperty(prefix + "keyStore.type", "PEM");
+      System.setProperty(prefix + "trustStore.location", tls.caFile().toString());
+      System.setProperty(prefix + "trustStore.type", "PEM");
+      System.setProperty(prefix + "clientAuth", "need");
+      System.setProperty(prefix + "protocol", "TLSv1.3");
+      System.setProperty(prefix + "enabledProtocols", "TLSv1.3");
+    }
+    // The client port is on loopback, which the certificate need not name.
+    System.setProperty("zookeeper.ssl.hostnameVerification", "false");
+  }
+
+  private static void setDefault(String name, Object value) {
+    System.getProperties().putIfAbsent(name, value.toString());
+  }
+
+  // DigestAuthenticationProvider.generateDigest would initialize its class, which reads the
+  // superDigest property only once.
+  private static String createSuperDigest() {
+    try {
+      byte[] hash =
+          MessageDigest.getInstance("SHA-1").digest(SUPERUSER_CREDENTIALS.getBytes(UTF_8));
+      return "super:" + Base64.getEncoder().encodeToString(hash);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

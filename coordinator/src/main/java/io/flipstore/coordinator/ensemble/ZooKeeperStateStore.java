@@ -1,0 +1,113 @@
+package io.flipstore.coordinator.ensemble;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.state.ClusterState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.util.ZxidUtils;
+
+/** Commits the changed documents and the header in one version-checked ZooKeeper transaction. */
+final class ZooKeeperStateStore implements StateStore {
+  private final ZooKeeper session;
+  private final String clusterId;
+  private final long epoch;
+  private final ClusterState initialState;
+  private Map<String, Object> storedDocuments;
+  private int headerVersion;
+
+  /** Starts a term: the write of the new epoch makes every commit of an earlier term fail. */
+  ZooKeeperStateStore(ZooKeeper session, String clusterId, long zooKeeperEpoch)
+      throws IOException, InterruptedException, KeeperException {
+    this.session = session;
+    this.clusterId = clusterId;
+    Stat stat = new Stat();
+    StateHeader header =
+        StateHeader.decode(session.getData(StateCodec.ROOT_PATH, false, stat), clusterId);
+    // The start gate skips ZooKeeper epochs that a missing member may have used. Skip as many.
+    long skippedEpochs = zooKeeperEpoch - ZxidUtils.getEpochFromZxid(stat.getMzxid());
+    epoch = Routing.getEpoch(header.revision()) + Math.max(1, skippedEpochs);
+    byte[] claim = StateHeader.encode(clusterId, Routing.createRevision(epoch, 0));
+    headerVersion = session.setData(StateCodec.ROOT_PATH, claim, stat.getVersion()).getVersion();
+
+    Map<String, byte[]> documents = new HashMap<>();
+    for (String name : session.getChildren(StateCodec.ROOT_PATH, false)) {
+      documents.put(name, session.getData(StateCodec.getPath(name), false, null));
+    }
+    initialState = StateCodec.decodeState(documents);
+    storedDocuments = StateCodec.splitState(initialState);
+  }
+
+  @Override
+  public long getEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public ClusterState getInitialState() {
+    return initialState;
+  }
+
+  @Override
+  public long commitState(ClusterState state, long revision)
+      throws IOException, InterruptedException {
+    Map<String, Object> documents = StateCodec.splitState(state);
+    List<Op> operations = new ArrayList<>();
+    operations.add(
+        Op.setData(StateCodec.ROOT_PATH, StateHeader.encode(clusterId, revision), headerVersion));
+    addDocumentChanges(documents, operations);
+    try {
+      Stat stat = ((OpResult.SetDataResult) session.multi(operations).getFirst()).getStat();
+      headerVersion = stat.getVersion();
+      storedDocuments = documents;
+      return stat.getMzxid();
+    } catch (KeeperException e) {
+      throw new IOException("ZooKeeper did not confirm the write: " + e.code(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeSession(session);
+  }
+
+  /** Closes in the background, because a session without a server blocks until it times out. */
+  static void closeSession(ZooKeeper session) {
+    Thread.startVirtualThread(() -> {
+      try {
+        session.close();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    });
+  }
+
+  private void addDocumentChanges(Map<String, Object> documents, List<Op> operations)
+      throws IOException {
+    for (Map.Entry<String, Object> document : documents.entrySet()) {
+      Object stored = storedDocuments.get(document.getKey());
+      if (!Objects.equals(stored, document.getValue())) {
+        String path = StateCodec.getPath(document.getKey());
+        byte[] content = StateCodec.encodeDocument(document.getValue());
+        operations.add(
+            stored == null
+                ? Op.create(path, content, MemberDatabase.createAcl(), CreateMode.PERSISTENT)
+                : Op.setData(path, content, -1));
+      }
+    }
+    for (String name : storedDocuments.keySet()) {
+      if (!documents.containsKey(name)) {
+        operations.add(Op.delete(StateCodec.getPath(name), -1));
+      }
+    }
+  }
+}

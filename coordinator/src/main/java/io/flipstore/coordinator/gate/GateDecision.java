@@ -1,0 +1,74 @@
+package io.flipstore.coordinator.gate;
+
+import io.flipstore.coordinator.ensemble.DiskSummary;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The start gate's rule, free of I/O.
+ *
+ * <p>A starting coordinator cannot tell whether its disk still holds all that it acknowledged. It
+ * may vote once it has a copy of a disk that provably holds every committed write.
+ */
+sealed interface GateDecision {
+  /** The number of ZooKeeper epochs that a missing or lost disk is assumed not to have exceeded. */
+  long EPOCH_SKIP = 1000;
+
+  /** Copy the disk of {@code source}, accept no epoch below {@code acceptedEpoch}, and vote. */
+  record Join(MemberReport source, long acceptedEpoch, String proof) implements GateDecision {}
+
+  /** Do not vote yet. */
+  record Wait(String reason) implements GateDecision {}
+
+  /**
+   * Decides from {@code reports}, which include the caller's own. All of them, and the witnesses,
+   * must have been asked after the caller's process started.
+   */
+  static GateDecision decide(
+      int memberCount, List<MemberReport> reports, Function<DiskSummary, WitnessReport> witnesses) {
+    for (MemberReport report : reports) {
+      if (report.isLeader()) {
+        return new Join(report, report.disk().currentEpoch(), "the leader committed a write");
+      }
+    }
+    if (reports.size() * 2 <= memberCount) {
+      return new Wait("only %d of %d coordinators answer".formatted(reports.size(), memberCount));
+    }
+    MemberReport newest = findNewest(reports);
+    WitnessReport witness = witnesses.apply(newest.disk());
+    if (witness.zxid() > newest.disk().zxid() || witness.revision() > newest.disk().revision()) {
+      return new Wait(
+          "the bucket or a server has seen newer state than any answering coordinator holds. "
+              + (reports.size() < memberCount
+                  ? "Start the missing coordinator or, if its disk is lost, run"
+                  : "Run")
+              + " 'flipstore coordinator restore'");
+    }
+    long acceptedEpoch = getHighestEpoch(reports);
+    long emptyCount = reports.stream().filter(report -> report.disk().isEmpty()).count();
+    if (reports.size() == memberCount && emptyCount * 2 < memberCount) {
+      return new Join(newest, acceptedEpoch, "all coordinators compared their disks");
+    }
+    if (witness.gap() != null) {
+      return new Wait("a coordinator or its data is missing, and " + witness.gap());
+    }
+    boolean isNewCluster = newest.disk().zxid() == 0;
+    return isNewCluster
+        ? new Join(newest, acceptedEpoch, "the cluster is new")
+        : new Join(
+            newest,
+            Math.max(acceptedEpoch, newest.disk().currentEpoch() + EPOCH_SKIP),
+            "the bucket and most servers have seen nothing newer");
+  }
+
+  static MemberReport findNewest(List<MemberReport> reports) {
+    return Collections.max(
+        reports, Comparator.comparing(MemberReport::disk, DiskSummary.HISTORY_ORDER));
+  }
+
+  static long getHighestEpoch(List<MemberReport> reports) {
+    return reports.stream().mapToLong(report -> report.disk().acceptedEpoch()).max().orElseThrow();
+  }
+}

@@ -1,0 +1,107 @@
+package io.flipstore.coordinator.gate;
+
+import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.coordinator.ensemble.DiskSummary;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.wire.ProtocolException;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Gatherers;
+
+/** Finds the servers and asks each for the newest routing that it has seen. Thread-safe. */
+final class ServerWitnesses {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_CONCURRENT_REQUESTS = 32;
+
+  /**
+   * The answers of one round.
+   *
+   * @param routing the newest routing that any server reported
+   * @param answerCount how many of the {@code serverCount} servers last known as available answered
+   */
+  record Survey(Routing routing, int answerCount, int serverCount) {
+    boolean hasMajority() {
+      return serverCount == 0 || answerCount * 2 > serverCount;
+    }
+
+    String describeAnswers() {
+      return "only %d of %d servers answer".formatted(answerCount, serverCount);
+    }
+  }
+
+  private final ServiceClient client;
+  private final String clusterId;
+  private final List<String> bootstrapAddresses;
+
+  ServerWitnesses(Configuration configuration) {
+    client = new ServiceClient(configuration);
+    clusterId = configuration.getClusterId();
+    bootstrapAddresses =
+        configuration.getNames().contains("bootstrap")
+            ? configuration.getBootstrap().stream().map(ServerWitnesses::toHttpAddress).toList()
+            : List.of();
+  }
+
+  /** Asks the bootstrap servers, those in {@code disk}, and those in the routing that they hold. */
+  Survey surveyServers(DiskSummary disk) {
+    RoutingLog log = new RoutingLog(0);
+    Set<String> asked = new HashSet<>();
+    Set<String> answered = new HashSet<>();
+    Set<String> pending = new HashSet<>(bootstrapAddresses);
+    pending.addAll(disk.serverAddresses());
+    while (!pending.isEmpty()) {
+      pending.stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  MAX_CONCURRENT_REQUESTS,
+                  address -> Optional.of(address).filter(_ -> fetchRouting(address, log))))
+          .forEach(address -> address.ifPresent(answered::add));
+      asked.addAll(pending);
+      log.getRouting().servers().values().forEach(server -> pending.add(server.httpAddress()));
+      pending.removeAll(asked);
+    }
+    Routing routing = log.getRouting();
+    List<String> expected =
+        routing.revision() <= disk.revision()
+            ? disk.serverAddresses()
+            : routing.servers().values().stream()
+                .filter(server -> server.state() != ServerState.UNAVAILABLE)
+                .map(ServerInfo::httpAddress)
+                .toList();
+    answered.retainAll(Set.copyOf(expected));
+    return new Survey(routing, answered.size(), expected.size());
+  }
+
+  private boolean fetchRouting(String address, RoutingLog log) {
+    try {
+      ServerWitness witness =
+          client.getJson(address, ServerWitness.PATH, ServerWitness.class, REQUEST_TIMEOUT);
+      if (!clusterId.equals(witness.clusterId())) {
+        return false;
+      }
+      if (witness.revision() > 0) {
+        log.applyUpdate(witness.routingSnapshot());
+      }
+      return log.getRouting().revision() >= witness.revision();
+    } catch (IOException | HttpException | ProtocolException e) {
+      return false;
+    }
+  }
+
+  private static String toHttpAddress(String lookupAddress) {
+    InetSocketAddress address = Addresses.parseAddress(lookupAddress);
+    return Addresses.formatAddress(address.getHostString(), address.getPort() + 1);
+  }
+}

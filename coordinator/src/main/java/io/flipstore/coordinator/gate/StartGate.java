@@ -1,0 +1,209 @@
+package io.flipstore.coordinator.gate;
+
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.RestoreRequest;
+import io.flipstore.control.admin.RestoreResult;
+import io.flipstore.coordinator.bucket.BackgroundCalls;
+import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.coordinator.ensemble.DiskImage;
+import io.flipstore.coordinator.ensemble.DiskSummary;
+import io.flipstore.coordinator.ensemble.Ensemble;
+import io.flipstore.coordinator.ensemble.MemberDisk;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.service.Errors;
+import io.flipstore.service.RepeatedErrorLog;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a coordinator from voting until its disk is known to be up to date. Thread-safe.
+ *
+ * @see GateDecision
+ */
+public final class StartGate {
+  public static final String REPORT_PATH = "/v1/member/report";
+  public static final String IMAGE_PATH = "/v1/member/image";
+
+  private static final Logger LOG = LoggerFactory.getLogger(StartGate.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_ROUND_INTERVAL = Duration.ofSeconds(2);
+
+  private final Ensemble ensemble;
+  private final MemberDisk disk;
+  private final ServiceClient client;
+  private final BucketWitness bucket;
+  private final ServerWitnesses servers;
+  private final BackgroundCalls<String, Long> bucketReads = new BackgroundCalls<>(Duration.ZERO);
+  private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
+  private volatile String waitReason = "it is starting";
+  private volatile boolean isPassed;
+
+  public StartGate(
+      Configuration configuration, Ensemble ensemble, MemberDisk disk, BucketWitness bucket) {
+    this.ensemble = ensemble;
+    this.disk = disk;
+    this.bucket = bucket;
+    client = new ServiceClient(configuration);
+    servers = new ServerWitnesses(configuration);
+  }
+
+  /** Blocks until the disk of the stopped member holds every committed write. */
+  public void waitUntilPassed() throws InterruptedException {
+    isPassed = false;
+    for (int round = 0; !runRound(); round++) {
+      Thread.sleep(
+          Math.min(ROUND_INTERVAL.toMillis() * (1 + round / 10), MAX_ROUND_INTERVAL.toMillis()));
+    }
+  }
+
+  public String getWaitReason() {
+    return waitReason;
+  }
+
+  /** Reads this member's disk. A stopped member reports an unreadable one as empty. */
+  public MemberReport createReport(boolean isLeader) throws IOException {
+    DiskSummary summary = DiskSummary.EMPTY;
+    try {
+      summary = disk.readImage().map(DiskImage::summary).orElse(summary);
+    } catch (IOException e) {
+      if (isPassed) {
+        throw e;
+      }
+      errorLog.warn("Treating the unreadable database as empty: " + Errors.describe(e));
+    }
+    return new MemberReport(ensemble.self(), isLeader, summary);
+  }
+
+  public DiskImage readImage() throws IOException {
+    return disk.readImage().orElseThrow(() -> new IOException("This coordinator has no database"));
+  }
+
+  /** Returns whether the other members have a leader whose epoch is below {@code epoch}. */
+  public boolean hasLeaderBelow(long epoch) {
+    return fetchPeerReports().stream()
+        .anyMatch(report -> report.isLeader() && report.disk().currentEpoch() < epoch);
+  }
+
+  /** Replaces this member's disk with a state rebuilt from the bucket and the servers. */
+  public synchronized RestoreResult restoreCluster(RestoreRequest request) throws IOException {
+    List<MemberReport> reports = collectReports();
+    if (isPassed || decide(reports) instanceof GateDecision.Join) {
+      throw new AdminException(
+          AdminException.Code.REJECTED, "The coordinators' state is intact, and needs no restore");
+    }
+    if (reports.size() * 2 <= ensemble.members().size()) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "A restore needs a majority of the coordinators running, but only %d of %d answer"
+              .formatted(reports.size(), ensemble.members().size()));
+    }
+    ServerWitnesses.Survey survey = servers.surveyServers(GateDecision.findNewest(reports).disk());
+    RestoredState restored = RestoredState.rebuild(request, bucket, survey);
+    long epoch = Math.max(restored.highestEpoch(), GateDecision.getHighestEpoch(reports));
+    disk.installImage(disk.createImage(restored.state(), epoch + GateDecision.EPOCH_SKIP));
+    LOG.warn("Restored tables {} from the bucket and the servers", restored.getTableNames());
+    return new RestoreResult(
+        ensemble.self().id(), survey.answerCount(), survey.serverCount(), restored.getTableNames());
+  }
+
+  private synchronized boolean runRound() {
+    try {
+      List<MemberReport> reports = collectReports();
+      switch (decide(reports)) {
+        case GateDecision.Wait wait -> setWaitReason(wait.reason());
+        case GateDecision.Join join -> {
+          DiskSummary summary = catchUp(reports.getFirst().disk(), join.source());
+          disk.setEpochs(summary.currentEpoch(), join.acceptedEpoch());
+          LOG.info("Passed the start gate: {}", join.proof());
+          isPassed = true;
+        }
+      }
+    } catch (IOException | HttpException e) {
+      setWaitReason("catching up failed: " + Errors.describe(e));
+    }
+    return isPassed;
+  }
+
+  private GateDecision decide(List<MemberReport> reports) {
+    return GateDecision.decide(ensemble.members().size(), reports, this::askWitnesses);
+  }
+
+  private DiskSummary catchUp(DiskSummary local, MemberReport source) throws IOException {
+    if (!local.isEmpty() && DiskSummary.HISTORY_ORDER.compare(local, source.disk()) == 0) {
+      return local;
+    }
+    DiskImage image =
+        source.disk().isEmpty()
+            ? disk.createImage(ClusterState.EMPTY, 0)
+            : fetchFromPeer(source.member(), IMAGE_PATH, DiskImage.class);
+    if (DiskSummary.HISTORY_ORDER.compare(image.summary(), source.disk()) < 0) {
+      throw new IOException("The disk of " + source.member().id() + " is older than its report");
+    }
+    disk.installImage(image);
+    return image.summary();
+  }
+
+  private WitnessReport askWitnesses(DiskSummary newest) {
+    ServerWitnesses.Survey survey = servers.surveyServers(newest);
+    long revision = survey.routing().revision();
+    String serverGap = survey.hasMajority() ? null : survey.describeAnswers();
+    try {
+      return bucketReads
+          .pollResult("zxid", bucket::readHighestZxid)
+          .map(zxid -> new WitnessReport(zxid, revision, serverGap))
+          .orElseGet(() -> new WitnessReport(0, revision, "the blob store has not answered yet"));
+    } catch (AdminException e) {
+      return new WitnessReport(0, revision, "the bucket cannot be checked. " + e.getMessage());
+    }
+  }
+
+  /** Returns this member's report, followed by those of the peers that answer. */
+  private List<MemberReport> collectReports() throws IOException {
+    return Stream.concat(Stream.of(createReport(false)), fetchPeerReports().stream()).toList();
+  }
+
+  private List<MemberReport> fetchPeerReports() {
+    return ensemble.members().stream()
+        .filter(member -> !member.equals(ensemble.self()))
+        .gather(Gatherers.mapConcurrent(ensemble.members().size(), this::fetchReport))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<MemberReport> fetchReport(CoordinatorAddress peer) {
+    try {
+      MemberReport report = fetchFromPeer(peer, REPORT_PATH, MemberReport.class);
+      if (report.member().id().equals(peer.id())) {
+        return Optional.of(new MemberReport(peer, report.isLeader(), report.disk()));
+      }
+      errorLog.warn("Expected " + peer + ", but " + report.member().id() + " answered");
+    } catch (HttpException e) {
+      errorLog.warn("Coordinator " + peer.id() + " sent no report: " + e.getMessage());
+    } catch (IOException e) {
+      LOG.debug("Coordinator {} does not answer: {}", peer.id(), Errors.describe(e));
+    }
+    return Optional.empty();
+  }
+
+  private <T> T fetchFromPeer(CoordinatorAddress peer, String path, Class<T> type)
+      throws IOException {
+    return client.getJson(peer.address(), CoordinatorApi.addVersion(path), type, REQUEST_TIMEOUT);
+  }
+
+  private void setWaitReason(String reason) {
+    waitReason = reason;
+    errorLog.warn("Not voting yet: " + reason);
+  }
+}

@@ -1,0 +1,195 @@
+package io.flipstore.coordinator.leader;
+
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.coordinator.ensemble.StateStore;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.ReconcilerClock;
+import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.Publication;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Drives the {@link Reconciler} for one term. One thread runs the loop; any thread may call it.
+ *
+ * <p>Each cycle takes the queued calls, applies them, commits one write, and only then releases the
+ * results and the new routing. So nothing leaves the leader before a write that started after the
+ * request arrived has proved that it is still the leader.
+ */
+public final class LeaderLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderLoop.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofMillis(1800);
+  private static final int MAX_QUEUED_CALLS = 20_000;
+  private static final long TICK_INTERVAL_MILLIS = 100;
+
+  /** How long a cycle waits after its first call for the other heartbeats of the same slot. */
+  private static final long BATCH_WINDOW_MILLIS = 10;
+
+  /** Learns, on the loop's thread, which publish records are due after each commit. */
+  @FunctionalInterface
+  public interface CommitListener {
+    void onCommit(long zxid, List<Publication> unwrittenRecords);
+  }
+
+  private final BlockingQueue<PendingCall<?>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CALLS);
+  private final ReconcilerClock clock = new SystemClock();
+  private final RoutingLog routingLog = new RoutingLog();
+  private final StateStore store;
+  private final Reconciler reconciler;
+  private final LoopMetrics metrics;
+  private long loggedEventSequence;
+  private volatile ClusterState committedState;
+  private volatile long committedZxid;
+  private volatile boolean isEnded;
+
+  public LeaderLoop(
+      String clusterId, SwapSettings settings, StateStore store, LoopMetrics metrics) {
+    this.store = store;
+    this.metrics = metrics;
+    committedState = store.getInitialState();
+    reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
+  }
+
+  /** Runs cycles until {@code isLeader} is false or a commit fails. Later calls are refused. */
+  public void runCycles(BooleanSupplier isLeader, CommitListener listener)
+      throws IOException, InterruptedException {
+    List<PendingCall<?>> batch = new ArrayList<>();
+    try {
+      while (isLeader.getAsBoolean()) {
+        PendingCall<?> first = queue.poll(TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        if (first != null) {
+          batch.add(first);
+          Thread.sleep(BATCH_WINDOW_MILLIS);
+          queue.drainTo(batch);
+        }
+        runCycle(batch, listener);
+        batch.clear();
+      }
+    } finally {
+      isEnded = true;
+      queue.drainTo(batch);
+      batch.forEach(PendingCall::abortCall);
+    }
+  }
+
+  /**
+   * Applies {@code command} on the loop's thread, and returns its result after the next commit.
+   *
+   * @throws AdminException from the command, or with code UNAVAILABLE if no commit confirmed it
+   */
+  public <T> T callReconciler(Function<Reconciler, T> command) {
+    return submitCall(target -> {
+      T result = command.apply(target);
+      return () -> result;
+    });
+  }
+
+  /** Like {@link #callReconciler}, for a command without a result. */
+  public void runCommand(Consumer<Reconciler> command) {
+    callReconciler(target -> {
+      command.accept(target);
+      return true;
+    });
+  }
+
+  /** Returns the server's leases, with the committed routing that it lacks. */
+  public HeartbeatResponse processHeartbeat(Heartbeat heartbeat) {
+    metrics.countHeartbeat();
+    return submitCall(target -> {
+      target.processHeartbeat(heartbeat);
+      return () -> createResponse(heartbeat);
+    });
+  }
+
+  /** Returns the state of this term's last commit. A later term may have changed it since. */
+  public ClusterState getCommittedState() {
+    return committedState;
+  }
+
+  /** Returns the ZooKeeper transaction id of the last commit, or 0 before the first. */
+  public long getCommittedZxid() {
+    return committedZxid;
+  }
+
+  public boolean isEnded() {
+    return isEnded;
+  }
+
+  private HeartbeatResponse createResponse(Heartbeat heartbeat) {
+    HeartbeatResponse response =
+        reconciler.createResponse(
+            heartbeat, routingLog.getUpdatesSince(heartbeat.routingRevision()));
+    return new HeartbeatResponse(
+        response.rejection(),
+        response.routingUpdates(),
+        response.leases(),
+        response.usesTransferTurns(),
+        HeartbeatSchedule.getDelayMillis(
+            heartbeat.identity().id(),
+            routingLog.getRouting().servers().size(),
+            response.nextHeartbeatDelayMillis(),
+            clock.getMonotonicMillis()));
+  }
+
+  private <T> T submitCall(Function<Reconciler, Supplier<T>> command) {
+    PendingCall<T> call = new PendingCall<>(command);
+    if (!queue.offer(call)) {
+      throw PendingCall.createUnavailableError(MAX_QUEUED_CALLS + " requests are already queued");
+    }
+    if (isEnded) {
+      call.abortCall();
+    }
+    return call.waitForResult(CALL_TIMEOUT);
+  }
+
+  private void runCycle(List<PendingCall<?>> batch, CommitListener listener)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    batch.forEach(call -> call.runCommand(reconciler));
+    reconciler.tick();
+    ClusterState state = reconciler.getState();
+    Routing routing = reconciler.getRouting();
+    boolean hasNewRouting = routing.revision() > routingLog.getRouting().revision();
+    long decidedNanos = System.nanoTime();
+    metrics.recordDecision(decidedNanos - startNanos);
+    if (batch.isEmpty() && !hasNewRouting && Objects.equals(state, committedState)) {
+      return;
+    }
+
+    committedZxid = store.commitState(state, routing.revision());
+    committedState = state;
+    metrics.recordCommit(System.nanoTime() - decidedNanos);
+    if (hasNewRouting) {
+      routingLog.publish(routing);
+    }
+    batch.forEach(PendingCall::releaseResult);
+    listener.onCommit(committedZxid, reconciler.getUnwrittenPublishRecords());
+    logEvents();
+  }
+
+  private void logEvents() {
+    for (ClusterEvent event : reconciler.getEventsSince(loggedEventSequence)) {
+      LOG.atLevel(event.isWarning() ? Level.WARN : Level.INFO).log(event.message());
+      loggedEventSequence = event.sequence();
+    }
+  }
+}

@@ -3,12 +3,12 @@ package io.flipstore.local;
 import io.flipstore.local.init.ClusterFiles;
 import io.flipstore.local.init.ConfigProfile;
 import io.flipstore.service.AtomicFiles;
+import io.flipstore.service.FileLocks;
 import io.flipstore.service.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,16 +35,7 @@ record ClusterDirectory(Path path) {
 
   /** Excludes other processes from starting or stopping nodes until the result is closed. */
   FileChannel acquireLock() throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            path.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      channel.lock();
-    } catch (IOException | RuntimeException e) {
-      channel.close();
-      throw e;
-    }
-    return channel;
+    return FileLocks.acquireLock(path.resolve("cluster.lock"));
   }
 
   Optional<ClusterDefinition> readDefinition() throws IOException {

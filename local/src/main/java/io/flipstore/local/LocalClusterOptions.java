@@ -1,5 +1,6 @@
 package io.flipstore.local;
 
+import io.flipstore.local.init.Deployment;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.Durations;
 import java.nio.file.Path;
@@ -59,11 +60,7 @@ public final class LocalClusterOptions {
 
   /** 1 or 3. Default: 3. */
   public LocalClusterOptions coordinatorCount(int count) {
-    if (count != 1 && count != 3) {
-      throw new IllegalArgumentException(
-          "Invalid number of coordinators " + count + ": expected 1 or 3");
-    }
-    coordinatorCount = count;
+    coordinatorCount = Deployment.checkCoordinatorCount(count);
     return this;
   }
 

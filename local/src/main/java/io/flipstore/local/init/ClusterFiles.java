@@ -8,15 +8,18 @@ import static io.flipstore.local.init.CertificateAuthority.HOST_KEY_FILE;
 import io.flipstore.service.AtomicFiles;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.service.FileLocks;
 import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.auth.TokenSet;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** The directory that holds a cluster's configuration files, tokens and certificates. */
@@ -102,6 +105,16 @@ public final class ClusterFiles {
       tokens = tokens.withToken(profile.toString(), token, rights, List.of(Principal.ALL_TABLES));
     }
     tokens.write(getTokensFile());
+  }
+
+  /** Edits the tokens file under a lock, so that a concurrent edit cannot undo a revocation. */
+  public void updateTokens(UnaryOperator<TokenSet> update) throws IOException {
+    if (!Files.exists(getTokensFile())) {
+      throw new NoSuchFileException(getTokensFile().toString());
+    }
+    try (var _ = FileLocks.acquireLock(directory.resolve("tokens.lock"))) {
+      update.apply(TokenSet.load(getTokensFile())).write(getTokensFile());
+    }
   }
 
   /** Writes each profile's file: the settings of {@code cluster} that it needs, and its secrets. */

@@ -1,5 +1,7 @@
 package io.flipstore.service.auth;
 
+import java.util.Locale;
+
 /** What a token allows. */
 public enum Right {
   /** Look up keys. */
@@ -9,5 +11,10 @@ public enum Right {
   /** Operate tables and the cluster. Includes {@link #READ} and {@link #PUBLISH}. */
   ADMIN,
   /** Act as a member of the cluster: heartbeats, peer transfer and calls between coordinators. */
-  NODE
+  NODE;
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -12,7 +12,6 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -90,8 +89,7 @@ public final class Exchange {
       throw new HttpException(
           403,
           "forbidden",
-          "Token '%s' does not have the %s right for %s"
-              .formatted(principal.name(), right.name().toLowerCase(Locale.ROOT), scope));
+          "Token '%s' does not have the %s right for %s".formatted(principal.name(), right, scope));
     }
     return principal;
   }

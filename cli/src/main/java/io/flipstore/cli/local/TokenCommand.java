@@ -1,0 +1,98 @@
+package io.flipstore.cli.local;
+
+import io.flipstore.cli.ConfigOptions;
+import io.flipstore.cli.OutputOptions;
+import io.flipstore.cli.TableNameConverter;
+import io.flipstore.cli.UsageException;
+import io.flipstore.local.init.ClusterFiles;
+import io.flipstore.service.auth.Principal;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.auth.TokenSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Create, list and revoke tokens.")
+final class TokenCommand {
+  record TokenSummary(String name, List<Right> rights, List<String> tables) {}
+
+  static final class CommonOptions {
+    @Option(
+        names = "--dir",
+        paramLabel = "DIR",
+        description = "Directory of tokens.yaml. Default: the local cluster's.")
+    Path directory = ConfigOptions.getDefaultLocalDirectory();
+
+    @Mixin OutputOptions output;
+
+    void updateTokens(UnaryOperator<TokenSet> update) throws IOException {
+      ClusterFiles files = new ClusterFiles(directory);
+      try {
+        files.updateTokens(update);
+      } catch (IllegalArgumentException e) {
+        throw new UsageException(e);
+      }
+      output.printProgress(
+          "Updated "
+              + files.getTokensFile()
+              + ". Copy it to any other hosts; no restart is needed.");
+    }
+  }
+
+  @Command(name = "create", description = "Create a token and print it. Only its hash is stored.")
+  void createToken(
+      @Parameters(paramLabel = "NAME", description = "The holder, as the audit log shows it.")
+          String name,
+      @Option(
+              names = "--rights",
+              required = true,
+              split = ",",
+              paramLabel = "RIGHT",
+              description = "read, publish, admin or node.")
+          List<Right> rights,
+      @Option(
+              names = "--tables",
+              split = ",",
+              paramLabel = "TABLE",
+              converter = TableNameConverter.class,
+              description = "Default: all tables.")
+          @Nullable List<String> tables,
+      @Mixin CommonOptions options)
+      throws IOException {
+    String token = TokenSet.generateToken();
+    List<String> scope = Objects.requireNonNullElse(tables, List.of(Principal.ALL_TABLES));
+    options.updateTokens(tokens -> tokens.withToken(name, token, rights, scope));
+    options.output.printResult(Map.of("name", name, "token", token), () -> token);
+  }
+
+  @Command(name = "revoke", description = "Remove a token.")
+  void revokeToken(@Parameters(paramLabel = "NAME") String name, @Mixin CommonOptions options)
+      throws IOException {
+    options.updateTokens(tokens -> tokens.withoutToken(name));
+    options.output.printResult(Map.of("revoked", name), () -> "Revoked " + name);
+  }
+
+  @Command(name = "list", description = "List the tokens' names and rights.")
+  void listTokens(@Mixin CommonOptions options) {
+    List<TokenSummary> tokens =
+        TokenSet.load(new ClusterFiles(options.directory).getTokensFile()).getPrincipals().stream()
+            .map(token -> new TokenSummary(token.name(), token.rights(), token.tables()))
+            .toList();
+    options.output.printResult(
+        Map.of("tokens", tokens),
+        () ->
+            tokens.stream()
+                .map(token ->
+                    "%-24s %s on %s".formatted(token.name(), token.rights(), token.tables()))
+                .collect(Collectors.joining("\n")));
+  }
+}

@@ -41,6 +41,7 @@
           <reuseForks>false</reuseForks>
           <systemPropertyVariables>
             <flipstore.home>${project.basedir}/../distribution/target/flipstore</flipstore.home>
+            <flipstore.tarball>${project.basedir}/../distribution/target/flipstore-${project.version}.tar.gz</flipstore.tarball>
             <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
         </configuration>

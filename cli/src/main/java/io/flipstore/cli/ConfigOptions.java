@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,23 +30,27 @@ public final class ConfigOptions {
     return Path.of(home, ".flipstore", "local");
   }
 
-  public Path getConfigFile() {
+  public Optional<Path> findConfigFile() {
     if (file != null) {
-      return file;
+      return Optional.of(file);
     }
     String variable = System.getenv("FLIPSTORE_CONFIG");
     if (variable != null && !variable.isEmpty()) {
-      return Path.of(variable);
+      return Optional.of(Path.of(variable));
     }
-    Path localFile = getDefaultLocalDirectory().resolve("client.yaml");
-    if (!Files.exists(localFile)) {
-      throw new ConfigurationException(
-          "No cluster is configured. Pass --config FILE, set FLIPSTORE_CONFIG, or run 'flipstore local start'");
-    }
-    return localFile;
+    return Optional.of(getDefaultLocalDirectory().resolve("client.yaml")).filter(Files::exists);
+  }
+
+  public Path getConfigFile() {
+    return findConfigFile()
+        .orElseThrow(() ->
+            new ConfigurationException(
+                "No cluster is configured. Pass --config FILE, set FLIPSTORE_CONFIG, or run 'flipstore local start'"));
   }
 
   public Configuration loadConfiguration() {
-    return Configuration.load(getConfigFile()).withOverrides(overrides);
+    Configuration configuration = Configuration.load(getConfigFile()).withOverrides(overrides);
+    configuration.checkNames();
+    return configuration;
   }
 }

@@ -1,5 +1,6 @@
 package io.flipstore.local;
 
+import io.flipstore.control.CoordinatorClient;
 import io.flipstore.local.init.ConfigProfile;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.Durations;
@@ -12,26 +13,27 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Polls the health endpoints of starting nodes, and fails as soon as one of them exits. */
 final class HealthWaiter {
   static final String LIVE = "live";
   static final String READY = "ready";
 
-  private static final Duration NODE_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterDirectory directory;
   private final NodeProcesses nodeProcesses;
+  private final Configuration configuration;
   private final ServiceClient client;
 
   HealthWaiter(ClusterDirectory directory, NodeProcesses nodeProcesses) {
     this.directory = directory;
     this.nodeProcesses = nodeProcesses;
-    client =
-        new ServiceClient(
-            Configuration.load(directory.getFiles().getConfigFile(ConfigProfile.ADMIN)));
+    configuration = Configuration.load(directory.getFiles().getConfigFile(ConfigProfile.ADMIN));
+    client = new ServiceClient(configuration);
   }
 
   /** Waits until every node is in {@code state}: {@link #LIVE} or {@link #READY}. */
@@ -42,12 +44,13 @@ final class HealthWaiter {
       while (!isInState(node, state)) {
         checkRunning(processes);
         if (System.nanoTime() - startNanos > NODE_TIMEOUT.toNanos()) {
-          throw new IOException(
-              "%s is not %s after %s. See %s"
+          throw new NotReadyException(
+              "%s is running but not %s after %s%s. See %s"
                   .formatted(
                       node.id(),
                       state,
                       Durations.format(NODE_TIMEOUT),
+                      describeCoordinatorProblems(),
                       directory.getLogFile(node)));
         }
         Thread.sleep(POLL_INTERVAL);
@@ -75,6 +78,13 @@ final class HealthWaiter {
     } catch (IOException | HttpException e) {
       return false;
     }
+  }
+
+  private String describeCoordinatorProblems() {
+    return CoordinatorClient.create(configuration).getCoordinators().stream()
+        .filter(coordinator -> coordinator.reason() != null)
+        .map(coordinator -> "; " + coordinator.id() + ": " + coordinator.reason())
+        .collect(Collectors.joining());
   }
 
   private void checkRunning(Map<LocalNode, ProcessHandle> processes) throws IOException {

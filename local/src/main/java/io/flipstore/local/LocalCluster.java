@@ -46,7 +46,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Creates a cluster or reuses the one in the directory, starts the nodes that are not running,
-   * and returns when all are ready. On failure it stops the nodes that it started.
+   * and returns when all are ready. If a node exits, it stops the nodes that it started.
    */
   public static LocalCluster start(LocalClusterOptions options)
       throws IOException, InterruptedException {
@@ -54,16 +54,22 @@ public final class LocalCluster implements AutoCloseable {
     LocalCluster cluster = new LocalCluster(options);
     Thread killHook = new Thread(cluster.processes::killChildren, "local-cluster-shutdown");
     Runtime.getRuntime().addShutdownHook(killHook);
+    boolean shouldKeepNodes = false;
     try {
       cluster.applyOptions();
       cluster.startAllNodes();
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      cluster.processes.killChildren();
-      cluster.releasePorts();
+      shouldKeepNodes = true;
+    } catch (NotReadyException e) {
+      // 'coordinator restore' needs the gated coordinators and the servers to be running.
+      shouldKeepNodes = options.isDetached;
       throw e;
-    }
-    if (options.isDetached) {
-      Runtime.getRuntime().removeShutdownHook(killHook);
+    } finally {
+      if (!shouldKeepNodes) {
+        cluster.processes.killChildren();
+        cluster.releasePorts();
+      } else if (options.isDetached) {
+        Runtime.getRuntime().removeShutdownHook(killHook);
+      }
     }
     return cluster;
   }

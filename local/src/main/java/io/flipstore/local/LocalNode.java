@@ -30,7 +30,7 @@ public record LocalNode(String id, NodeRole role, @Nullable String zone, int por
   }
 
   /** Returns the port after the node's last one. */
-  int getEndPort() {
+  public int getEndPort() {
     return port + role.getPortCount();
   }
 }

@@ -25,6 +25,24 @@ import org.jspecify.annotations.Nullable;
 public final class Configuration {
   private static final Pattern OVERRIDE = Pattern.compile("((?:[\\w-]+\\.)*)([\\w-]+)=(.*)");
 
+  private static final List<String> TOP_LEVEL_NAMES =
+      List.of(
+          "blob_store",
+          "bootstrap",
+          "client",
+          "cluster_id",
+          "coordinator",
+          "coordinators",
+          "gateway",
+          "lookup",
+          "server",
+          "swap",
+          "tls",
+          "token_file",
+          "tokens_file",
+          "zone");
+  private static final List<String> TLS_NAMES = List.of("ca_file", "certificate_file", "key_file");
+
   private final ObjectNode root;
   private final @Nullable Path file;
 
@@ -75,6 +93,22 @@ public final class Configuration {
   /** Returns the names of the top-level settings and sections. */
   public List<String> getNames() {
     return root.properties().stream().map(Map.Entry::getKey).toList();
+  }
+
+  /** Rejects a misspelled name among those that no {@link #getSection} call checks. */
+  public void checkNames() {
+    checkNames(root, "", TOP_LEVEL_NAMES);
+    checkNames(root.path("tls"), "tls.", TLS_NAMES);
+  }
+
+  private void checkNames(JsonNode section, String prefix, List<String> expectedNames) {
+    for (Map.Entry<String, JsonNode> setting : section.properties()) {
+      if (!expectedNames.contains(setting.getKey())) {
+        throw new ConfigurationException(
+            "Invalid setting %s%s in %s: unknown name, expected one of %s"
+                .formatted(prefix, setting.getKey(), describeSource(), expectedNames));
+      }
+    }
   }
 
   /** Returns {@code defaults} with the settings of section {@code name} applied. */

@@ -2,6 +2,7 @@ package io.flipstore.service;
 
 import io.flipstore.service.auth.TokenStore;
 import io.flipstore.service.http.HttpService;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,6 +39,7 @@ public final class NodeContext implements AutoCloseable {
     this.dataDirectory = Files.createDirectories(dataDirectory).toAbsolutePath();
     this.configuration = configuration;
     this.isInsecure = isInsecure;
+    configuration.findTls().ifPresent(this::registerCertificateExpiry);
     lockFile = lockDirectory(dataDirectory);
     try {
       tokenStore = TokenStore.open(configuration);
@@ -115,6 +117,14 @@ public final class NodeContext implements AutoCloseable {
   public void close() throws IOException {
     tokenStore.close();
     lockFile.close();
+  }
+
+  private void registerCertificateExpiry(TlsSettings tls) {
+    Gauge.builder()
+        .name("flipstore_certificate_expiry_timestamp_seconds")
+        .help("When the first of this process's TLS certificates expires")
+        .register(metricsRegistry)
+        .set((double) tls.readEarliestExpiry().getEpochSecond());
   }
 
   private static FileChannel lockDirectory(Path directory) throws IOException {

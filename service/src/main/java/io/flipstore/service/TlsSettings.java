@@ -3,7 +3,16 @@ package io.flipstore.service;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +38,26 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
       return ((JdkSslContext) builder.build()).context();
     } catch (SSLException | IllegalArgumentException e) {
       throw new ConfigurationException("Invalid tls settings: " + Errors.describe(e), e);
+    }
+  }
+
+  /** Returns the time at which the first of the certificates, the CA's included, expires. */
+  public Instant readEarliestExpiry() {
+    return Stream.concat(Stream.of(caFile), Stream.ofNullable(certificateFile))
+        .flatMap(file -> readCertificates(file).stream())
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Instant::compareTo)
+        .orElseThrow(() -> new ConfigurationException(caFile + " contains no certificate"));
+  }
+
+  public static List<X509Certificate> readCertificates(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+          .map(X509Certificate.class::cast)
+          .toList();
+    } catch (IOException | CertificateException e) {
+      throw new ConfigurationException(
+          "Cannot read certificates from " + file + ": " + Errors.describe(e), e);
     }
   }
 

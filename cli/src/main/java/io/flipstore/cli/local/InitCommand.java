@@ -1,6 +1,7 @@
 package io.flipstore.cli.local;
 
 import io.flipstore.cli.OutputOptions;
+import io.flipstore.cli.SettingsValidator;
 import io.flipstore.cli.UsageException;
 import io.flipstore.local.init.ClusterFiles;
 import io.flipstore.local.init.ConfigProfile;

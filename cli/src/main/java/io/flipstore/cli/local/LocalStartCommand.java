@@ -2,6 +2,7 @@ package io.flipstore.cli.local;
 
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
+import io.flipstore.cli.SettingsValidator;
 import io.flipstore.cli.UsageException;
 import io.flipstore.local.LocalCluster;
 import io.flipstore.local.LocalClusterOptions;
@@ -106,7 +107,10 @@ final class LocalStartCommand implements Callable<Integer> {
     hasGateways.ifPresent(options::gatewaysEnabled);
     hasBlobService.ifPresent(options::blobServiceEnabled);
     overrides.forEach(options::addOverrides);
-    return options.detached(true).progressListener(output::printProgress);
+    return options
+        .detached(true)
+        .settingsValidator(SettingsValidator::validateSettings)
+        .progressListener(output::printProgress);
   }
 
   private String formatSummary(LocalCluster cluster) {

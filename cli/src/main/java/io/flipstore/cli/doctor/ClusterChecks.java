@@ -1,0 +1,144 @@
+package io.flipstore.cli.doctor;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.CoordinatorRole;
+import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.ServerHealth;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.Configuration;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+
+/** Checks the bucket, coordinators and servers that a configuration names. */
+final class ClusterChecks {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_LISTED_NAMES = 3;
+
+  private ClusterChecks() {}
+
+  static void checkBucket(Configuration configuration, Findings findings) throws IOException {
+    BlobStoreSettings settings =
+        configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
+    String key = "doctor/" + UUID.randomUUID();
+    try (BlobStore store = BlobStore.open(settings)) {
+      store.put(key, new byte[] {1, 2, 3});
+      try (InputStream range = store.openRange(key, 1, 1, TIMEOUT)) {
+        if (!Arrays.equals(range.readAllBytes(), new byte[] {2})) {
+          findings.addError(settings + " returned the wrong bytes for a range request");
+        } else if (store.list(key).isEmpty()) {
+          findings.addError(settings + " does not list an object right after it was written");
+        } else if (store.putIfAbsent(key, new byte[] {4})) {
+          findings.addError(settings + " ignores If-None-Match, which publishing depends on");
+        } else {
+          findings.addOk(settings + ": put, conditional put, range read and list work");
+        }
+      } finally {
+        store.delete(key);
+      }
+    }
+  }
+
+  static void checkCoordinators(Configuration configuration, Findings findings) {
+    CoordinatorClient client = CoordinatorClient.create(configuration, TIMEOUT);
+    boolean hasLeader = false;
+    for (CoordinatorStatus coordinator : client.getCoordinators()) {
+      hasLeader |= coordinator.role() == CoordinatorRole.LEADER;
+      String state =
+          "%s (%s) is %s"
+              .formatted(coordinator.id(), coordinator.address(), toLowerCase(coordinator.role()));
+      if (coordinator.reason() == null) {
+        findings.addOk(state);
+      } else {
+        findings.addWarning(state + ": " + coordinator.reason());
+      }
+    }
+    if (hasLeader) {
+      findings.runCheck("servers", _ -> checkServers(configuration, client.getStatus(), findings));
+    } else {
+      findings.addError("No leader was reached");
+    }
+  }
+
+  static void checkBootstrap(Configuration configuration, Findings findings) {
+    List<String> addresses = configuration.getBootstrap();
+    List<String> unreachable =
+        addresses.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    64, address -> Optional.of(address).filter(ClusterChecks::isUnreachable)))
+            .flatMap(Optional::stream)
+            .toList();
+    if (unreachable.isEmpty()) {
+      findings.addOk("All " + addresses.size() + " addresses accept connections");
+    } else if (unreachable.size() < addresses.size()) {
+      findings.addWarning("Cannot connect to " + formatNames(unreachable));
+    } else {
+      findings.addError("Cannot connect to any of " + formatNames(unreachable));
+    }
+  }
+
+  private static void checkServers(
+      Configuration configuration, ClusterStatus status, Findings findings) {
+    String expectedId =
+        configuration.findValue("cluster_id", String.class).orElse(status.clusterId());
+    if (!expectedId.equals(status.clusterId())) {
+      findings.addError(
+          "cluster_id is " + expectedId + ", but the coordinators belong to " + status.clusterId());
+    }
+    Map<String, List<String>> serversByProblem = new TreeMap<>();
+    for (ServerStatus server : status.servers()) {
+      List<String> problems = new ArrayList<>(server.fallbacks());
+      problems.addAll(server.problems());
+      if (server.health() != ServerHealth.SERVING) {
+        problems.add(toLowerCase(server.health()));
+      }
+      problems.forEach(problem ->
+          serversByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(server.id()));
+    }
+    serversByProblem.forEach(
+        (problem, ids) -> findings.addWarning(formatNames(ids) + ": " + problem));
+    if (status.servers().isEmpty()) {
+      findings.addWarning("No server has joined");
+    } else if (serversByProblem.isEmpty()) {
+      findings.addOk(
+          "All "
+              + status.servers().size()
+              + " are serving, with no fallback from io_uring or direct I/O");
+    }
+  }
+
+  private static boolean isUnreachable(String address) {
+    try (Socket socket = new Socket()) {
+      socket.connect(Addresses.resolveAddress(address), (int) TIMEOUT.toMillis());
+      return false;
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  private static String formatNames(List<String> names) {
+    int omittedCount = names.size() - MAX_LISTED_NAMES;
+    return omittedCount <= 0
+        ? String.join(", ", names)
+        : String.join(", ", names.subList(0, MAX_LISTED_NAMES)) + " and " + omittedCount + " more";
+  }
+
+  private static String toLowerCase(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

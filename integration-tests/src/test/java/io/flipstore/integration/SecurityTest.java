@@ -108,7 +108,7 @@ class SecurityTest {
   void everyPortRefusesAnonymousCaller() throws Exception {
     assertThat(fetchStatusAnonymously(findLeader().getAddress(), "/v1/status")).isEqualTo(401);
     assertThat(fetchStatusAnonymously(nodes.getNode("blob-service").getAddress(), "/flipstore")).isEqualTo(403);
-    assertThat(fetchStatusAnonymously(nodes.getNode("server-a-0").getHttpAddress(), PEER_PATH)).isEqualTo(401);
+    assertThat(fetchStatusAnonymously(nodes.getNode("server-a-0").getHttpAddress(), "/v1/files/cookies/0000000000000000/0")).isEqualTo(401);
     LocalNode gateway = nodes.getNode("gateway-a");
     assertThat(fetchStatusAnonymously(gateway.getAddress(), "/v1/tables/cookies/keys/" + KEY)).isEqualTo(401);
     for (LocalNode node : nodes.getNodes()) {

@@ -1,7 +1,6 @@
 package io.flipstore.cli;
 
 import io.flipstore.blobstore.BlobStoreSettings;
-import io.flipstore.coordinator.CoordinatorSettings;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.GatewaySettings;
 import io.flipstore.lookup.LookupSettings;
@@ -16,7 +15,6 @@ public final class SettingsValidator {
       Map.of(
           "blob_store", BlobStoreSettings.DEFAULTS,
           "swap", SwapSettings.DEFAULTS,
-          "coordinator", CoordinatorSettings.DEFAULTS,
           "server", ServerSettings.DEFAULTS,
           "lookup", LookupSettings.DEFAULTS,
           "gateway", GatewaySettings.DEFAULTS);

@@ -20,11 +20,17 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class AlertRulesTest {
-  private static final Path RULES_FILE = TestPaths.PROJECT_DIRECTORY.resolve("deploy/prometheus/alerts.yaml");
+  private static final Path RULES_FILE =
+      TestPaths.PROJECT_DIRECTORY.resolve("deploy/prometheus/alerts.yaml");
 
   @Test
   void rulesPassPromtoolTests() throws Exception {
-    Commands.runProgram(TestPaths.requireProgram("promtool"), "test", "rules", RULES_FILE.resolveSibling("alerts-test.yaml")).assertSuccess();
+    Commands.runProgram(
+            TestPaths.requireProgram("promtool"),
+            "test",
+            "rules",
+            RULES_FILE.resolveSibling("alerts-test.yaml"))
+        .assertSuccess();
   }
 
   @Test
@@ -39,7 +45,8 @@ class AlertRulesTest {
   @Test
   void rulesUseOnlyExportedMetrics() throws Exception {
     List<String> usedMetrics = findMatches("flipstore_\\w+", Files.readString(RULES_FILE));
-    try (TestCluster cluster = TestCluster.start("alerts", options -> options.tlsEnabled(true).gatewaysEnabled(true))) {
+    try (TestCluster cluster =
+        TestCluster.start("alerts", options -> options.tlsEnabled(true).gatewaysEnabled(true))) {
       cluster.pushTable("t", Map.of("k", "1"));
       Set<String> exportedMetrics = new HashSet<>();
       for (LocalNode node : cluster.getLocalCluster().getNodes()) {
@@ -51,14 +58,17 @@ class AlertRulesTest {
         cluster.getLocalCluster().restartNode(server, "blob_store.secret_key=wrong");
       }
       cluster.runCommand("push", "t", cluster.writeCsv(Map.of("k", "2"))).assertSuccess();
-      await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
-        exportedMetrics.addAll(fetchMetricNames(cluster, "coordinator-0"));
-        assertThat(exportedMetrics).containsAll(usedMetrics);
-      });
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> {
+            exportedMetrics.addAll(fetchMetricNames(cluster, "coordinator-0"));
+            assertThat(exportedMetrics).containsAll(usedMetrics);
+          });
     }
   }
 
-  private static List<String> fetchMetricNames(TestCluster cluster, String nodeId) throws IOException {
+  private static List<String> fetchMetricNames(TestCluster cluster, String nodeId)
+      throws IOException {
     return findMatches("(?m)^flipstore_\\w+", cluster.fetchMetrics(nodeId));
   }
 

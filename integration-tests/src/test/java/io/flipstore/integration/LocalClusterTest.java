@@ -11,9 +11,9 @@ import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
 import io.flipstore.integration.support.CommandResult;
-import io.flipstore.integration.support.TestPaths;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
+import io.flipstore.integration.support.TestPaths;
 import io.flipstore.local.ClusterDescription;
 import io.flipstore.local.LocalCluster;
 import io.flipstore.local.PortReservation;
@@ -43,8 +43,10 @@ class LocalClusterTest {
     ports = PortReservation.reservePorts(100);
     directory = temporaryDirectory.resolve("my cluster");
     configFile = directory.resolve("client.yaml");
-    runFlipstore("local", "start", "--dir", directory, "--base-port", ports.getFirstPort()).assertSuccess();
-    Path input = Files.writeString(temporaryDirectory.resolve("users.csv"), "key,value\n@ada,1815\n");
+    runFlipstore("local", "start", "--dir", directory, "--base-port", ports.getFirstPort())
+        .assertSuccess();
+    Path input =
+        Files.writeString(temporaryDirectory.resolve("users.csv"), "key,value\n@ada,1815\n");
     runFlipstore("push", "users", input, "--wait", "--config", configFile).assertSuccess();
   }
 
@@ -57,7 +59,8 @@ class LocalClusterTest {
   @Test
   void readsBackEveryRowOfWorldCities() throws Exception {
     Path input = TestPaths.requireSample("tables/world-cities.csv");
-    runFlipstore("push", "cities", input, "--key", "geonameid", "--wait", "--config", configFile).assertSuccess();
+    runFlipstore("push", "cities", input, "--key", "geonameid", "--wait", "--config", configFile)
+        .assertSuccess();
 
     List<NamedCsvRecord> rows;
     try (CsvReader<NamedCsvRecord> reader = CsvReader.builder().ofNamedCsvRecord(input)) {
@@ -65,9 +68,14 @@ class LocalClusterTest {
     }
     assertThat(rows).hasSizeGreaterThan(20_000);
     try (FlipstoreClient client =
-        FlipstoreClient.builder().configFile(configFile).zone("b").timeout(Duration.ofSeconds(30)).build()) {
+        FlipstoreClient.builder()
+            .configFile(configFile)
+            .zone("b")
+            .timeout(Duration.ofSeconds(30))
+            .build()) {
       for (List<NamedCsvRecord> batch : rows.stream().gather(Gatherers.windowFixed(500)).toList()) {
-        List<LookupResult> results = client.getAll("cities", batch.stream().map(row -> row.getField("geonameid")).toList());
+        List<LookupResult> results =
+            client.getAll("cities", batch.stream().map(row -> row.getField("geonameid")).toList());
         for (int index = 0; index < batch.size(); index++) {
           ObjectNode expected = Json.MAPPER.valueToTree(batch.get(index).getFieldsAsMap());
           expected.remove("geonameid");
@@ -83,9 +91,12 @@ class LocalClusterTest {
     JsonNode firstNode = description.at("/nodes/0");
 
     assertThat(firstNode.get("id").asText()).isEqualTo("server-a-0");
-    assertThat(description.get("bootstrap").asText()).startsWith(firstNode.get("address").asText() + ",");
+    assertThat(description.get("bootstrap").asText())
+        .startsWith(firstNode.get("address").asText() + ",");
     assertThat(Path.of(firstNode.get("data_directory").asText())).isDirectory();
-    assertThat(description.findValuesAsText("role")).hasSize(19).containsOnly("server", "coordinator", "gateway", "blob-service");
+    assertThat(description.findValuesAsText("role"))
+        .hasSize(19)
+        .containsOnly("server", "coordinator", "gateway", "blob-service");
     assertThat(description.findValuesAsText("resp_address")).hasSize(3);
     assertThat(readPids()).allMatch(LocalClusterTest::isRunning);
   }
@@ -125,11 +136,19 @@ class LocalClusterTest {
   @Test
   void reportsBusyPort() throws Exception {
     try (PortReservation otherPorts = PortReservation.reservePorts(100);
-        ServerSocket socket = new ServerSocket(otherPorts.getFirstPort() + 13, 1, InetAddress.getLoopbackAddress())) {
+        ServerSocket socket =
+            new ServerSocket(otherPorts.getFirstPort() + 13, 1, InetAddress.getLoopbackAddress())) {
       CommandResult result =
-          runFlipstore("local", "start", "--dir", temporaryDirectory.resolve("other"), "--base-port", otherPorts.getFirstPort());
+          runFlipstore(
+              "local",
+              "start",
+              "--dir",
+              temporaryDirectory.resolve("other"),
+              "--base-port",
+              otherPorts.getFirstPort());
 
-      assertThat(result.assertExitCode(1).stderr()).contains("Port " + socket.getLocalPort(), "--base-port");
+      assertThat(result.assertExitCode(1).stderr())
+          .contains("Port " + socket.getLocalPort(), "--base-port");
     }
   }
 
@@ -153,22 +172,31 @@ class LocalClusterTest {
     Path java = Path.of(System.getProperty("java.home"), "bin/java");
 
     assertThat(classPath).doesNotContain("jackson", "zookeeper");
-    assertThat(runProgram(java, "-cp", classPath, source, configFile).assertSuccess().stdout()).isEqualTo("1815");
+    assertThat(runProgram(java, "-cp", classPath, source, configFile).assertSuccess().stdout())
+        .isEqualTo("1815");
   }
 
   @Test
   void doctorReportsBadSettingAndBucketAccess() throws Exception {
     assertThat(runFlipstore("doctor", "--config", configFile).assertSuccess().stdout())
-        .containsPattern("ok +bucket").contains("is leader", "io_uring", "direct_io");
-    assertThat(runFlipstore("doctor", "--config", configFile, "--set", "blob_store.secret_key=wrong").assertExitCode(1).stdout())
+        .containsPattern("ok +bucket")
+        .contains("is leader", "io_uring", "direct_io");
+    assertThat(
+            runFlipstore("doctor", "--config", configFile, "--set", "blob_store.secret_key=wrong")
+                .assertExitCode(1)
+                .stdout())
         .containsPattern("error +bucket");
-    assertThat(runFlipstore("doctor", "--config", configFile, "--set", "server.transfer_rat=1MB").assertExitCode(1).stdout())
+    assertThat(
+            runFlipstore("doctor", "--config", configFile, "--set", "server.transfer_rat=1MB")
+                .assertExitCode(1)
+                .stdout())
         .containsPattern("error +configuration +Invalid setting server.transfer_rat");
   }
 
   @Test
   void doctorReportsServerWithoutIoUring() throws Exception {
-    ProcessBuilder restart = Commands.prepareFlipstore("local", "restart", "server-a-1", "--dir", directory);
+    ProcessBuilder restart =
+        Commands.prepareFlipstore("local", "restart", "server-a-1", "--dir", directory);
     restart.environment().put("FLIPSTORE_JAVA_OPTIONS", "-Dio.netty.transport.noNative=true");
     new RunningCommand(restart).waitForResult().assertSuccess();
 
@@ -177,7 +205,10 @@ class LocalClusterTest {
   }
 
   private static void assertUsersAreServed() throws Exception {
-    assertThat(runFlipstore("get", "users", "@ada", "x", "--json", "--config", configFile).assertSuccess().parseJson())
+    assertThat(
+            runFlipstore("get", "users", "@ada", "x", "--json", "--config", configFile)
+                .assertSuccess()
+                .parseJson())
         .isEqualTo(
             Json.MAPPER.readTree(
                 """
@@ -187,7 +218,9 @@ class LocalClusterTest {
   }
 
   private static List<Long> readPids() throws Exception {
-    return LocalCluster.open(directory).readDescription().nodes().stream().map(ClusterDescription.Node::pid).toList();
+    return LocalCluster.open(directory).readDescription().nodes().stream()
+        .map(ClusterDescription.Node::pid)
+        .toList();
   }
 
   private static boolean isRunning(long pid) {

@@ -22,7 +22,9 @@ class ModuleDependencyTest {
     List<String> modules = queryPom(".", "/project/modules/module");
     assertThat(modules).contains("protocol", "cli");
     for (int index = 0; index < modules.size(); index++) {
-      assertThat(getDependencies(modules.get(index))).as(modules.get(index)).isSubsetOf(modules.subList(0, index));
+      assertThat(getDependencies(modules.get(index)))
+          .as(modules.get(index))
+          .isSubsetOf(modules.subList(0, index));
     }
   }
 
@@ -34,7 +36,9 @@ class ModuleDependencyTest {
   @ParameterizedTest
   @ValueSource(strings = {"server", "coordinator", "gateway"})
   void servicesAreIndependent(String module) throws Exception {
-    assertThat(getDependencies(module)).contains("service").doesNotContain("server", "coordinator", "gateway");
+    assertThat(getDependencies(module))
+        .contains("service")
+        .doesNotContain("server", "coordinator", "gateway");
   }
 
   @Test
@@ -48,7 +52,9 @@ class ModuleDependencyTest {
     Set<String> modules = getDependencies(library);
     modules.add(library);
     for (String module : modules) {
-      assertThat(queryPom(module, "/project/properties/maven.compiler.release")).as(module).containsExactly("17");
+      assertThat(queryPom(module, "/project/properties/maven.compiler.release"))
+          .as(module)
+          .containsExactly("17");
     }
   }
 
@@ -56,7 +62,9 @@ class ModuleDependencyTest {
   private static Set<String> getDependencies(String module) throws Exception {
     Set<String> dependencies = new TreeSet<>();
     for (String artifact :
-        queryPom(module, "/project/dependencies/dependency[groupId='io.flipstore' and not(scope='test')]/artifactId")) {
+        queryPom(
+            module,
+            "/project/dependencies/dependency[groupId='io.flipstore' and not(scope='test')]/artifactId")) {
       String dependency = artifact.substring("flipstore-".length());
       if (dependencies.add(dependency)) {
         dependencies.addAll(getDependencies(dependency));
@@ -67,9 +75,13 @@ class ModuleDependencyTest {
 
   private static List<String> queryPom(String module, String expression) throws Exception {
     Document pom =
-        DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(TestPaths.PROJECT_DIRECTORY.resolve(module, "pom.xml").toFile());
+        DocumentBuilderFactory.newInstance()
+            .newDocumentBuilder()
+            .parse(TestPaths.PROJECT_DIRECTORY.resolve(module, "pom.xml").toFile());
     List<String> values = new ArrayList<>();
-    XPathFactory.newInstance().newXPath().evaluateExpression(expression, pom, XPathNodes.class)
+    XPathFactory.newInstance()
+        .newXPath()
+        .evaluateExpression(expression, pom, XPathNodes.class)
         .forEach(node -> values.add(node.getTextContent()));
     return values;
   }

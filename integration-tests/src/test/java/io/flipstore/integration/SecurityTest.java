@@ -1,20 +1,16 @@
 package io.flipstore.integration;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.Optional;
-import java.nio.file.StandardCopyOption;
-import java.net.ConnectException;
-import java.util.function.Function;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.CoordinatorRole;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.client.AccessDeniedException;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.integration.support.TestPaths;
@@ -27,18 +23,22 @@ import io.flipstore.service.http.ServiceClient;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -50,7 +50,8 @@ class SecurityTest {
 
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster(options -> options.tlsEnabled(true).coordinatorCount(3).gatewaysEnabled(true));
+      new TestCluster(
+          options -> options.tlsEnabled(true).coordinatorCount(3).gatewaysEnabled(true));
 
   private static LocalCluster nodes;
 
@@ -65,7 +66,9 @@ class SecurityTest {
   static void assertLogsHoldNoSecrets() {
     String secretKey = nodes.loadConfiguration().getValue("blob_store.secret_key", String.class);
     for (LocalNode node : nodes.getNodes()) {
-      assertThat(nodes.getLogFile(node.id())).content(UTF_8).doesNotContain(KEY, VALUE, secretKey, "fst_");
+      assertThat(nodes.getLogFile(node.id()))
+          .content(UTF_8)
+          .doesNotContain(KEY, VALUE, secretKey, "fst_");
     }
   }
 
@@ -75,7 +78,8 @@ class SecurityTest {
     List<Long> versions = new ArrayList<>();
     try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
       versions.add(lookUpVersion(client));
-      RunningCommand push = CLUSTER.startCommand("push", "swapped", CLUSTER.writeCsv(Map.of(KEY, "v2")), "--wait");
+      RunningCommand push =
+          CLUSTER.startCommand("push", "swapped", CLUSTER.writeCsv(Map.of(KEY, "v2")), "--wait");
       while (push.getProcess().isAlive()) {
         versions.add(lookUpVersion(client));
       }
@@ -89,7 +93,12 @@ class SecurityTest {
   void everyPortSpeaksTls() throws Exception {
     List<String> protocols = new ArrayList<>();
     for (LocalNode node : nodes.getNodes()) {
-      protocols.addAll(probePorts("node.yaml", node.port(), node.getEndPort(), socket -> socket.getSession().getProtocol()));
+      protocols.addAll(
+          probePorts(
+              "node.yaml",
+              node.port(),
+              node.getEndPort(),
+              socket -> socket.getSession().getProtocol()));
     }
     // Of the three quorum ports, only the ZooKeeper leader's is open.
     assertThat(protocols).hasSize(18).containsOnly("TLSv1.3");
@@ -99,7 +108,12 @@ class SecurityTest {
   void zooKeeperRequiresClientCertificate() throws Exception {
     List<Throwable> errors = new ArrayList<>();
     for (LocalNode node : nodes.getNodes(NodeRole.COORDINATOR)) {
-      errors.addAll(probePorts("client.yaml", node.port() + 1, node.getEndPort(), socket -> catchThrowable(() -> socket.getInputStream().read())));
+      errors.addAll(
+          probePorts(
+              "client.yaml",
+              node.port() + 1,
+              node.getEndPort(),
+              socket -> catchThrowable(() -> socket.getInputStream().read())));
     }
     assertThat(errors).hasSize(7).hasOnlyElementsOfTypes(SSLException.class, SocketException.class);
   }
@@ -107,19 +121,36 @@ class SecurityTest {
   @Test
   void everyPortRefusesAnonymousCaller() throws Exception {
     assertThat(fetchStatusAnonymously(findLeader().getAddress(), "/v1/status")).isEqualTo(401);
-    assertThat(fetchStatusAnonymously(nodes.getNode("blob-service").getAddress(), "/flipstore")).isEqualTo(403);
-    assertThat(fetchStatusAnonymously(nodes.getNode("server-a-0").getHttpAddress(), "/v1/files/cookies/0000000000000000/0")).isEqualTo(401);
+    assertThat(fetchStatusAnonymously(nodes.getNode("blob-service").getAddress(), "/flipstore"))
+        .isEqualTo(403);
+    assertThat(
+            fetchStatusAnonymously(
+                nodes.getNode("server-a-0").getHttpAddress(),
+                "/v1/files/cookies/0000000000000000/0"))
+        .isEqualTo(401);
     LocalNode gateway = nodes.getNode("gateway-a");
-    assertThat(fetchStatusAnonymously(gateway.getAddress(), "/v1/tables/cookies/keys/" + KEY)).isEqualTo(401);
+    assertThat(fetchStatusAnonymously(gateway.getAddress(), "/v1/tables/cookies/keys/" + KEY))
+        .isEqualTo(401);
     for (LocalNode node : nodes.getNodes()) {
-      assertThat(fetchStatusAnonymously(node.getHttpAddress(), "/metrics")).as(node.id()).isEqualTo(401);
-      assertThat(fetchStatusAnonymously(node.getHttpAddress(), "/health/live")).as(node.id()).isEqualTo(200);
+      assertThat(fetchStatusAnonymously(node.getHttpAddress(), "/metrics"))
+          .as(node.id())
+          .isEqualTo(401);
+      assertThat(fetchStatusAnonymously(node.getHttpAddress(), "/health/live"))
+          .as(node.id())
+          .isEqualTo(200);
     }
     try (SSLSocket socket = openTlsSocket("client.yaml", gateway.port() + 1)) {
       socket.getOutputStream().write(("GET cookies:" + KEY + "\r\n").getBytes(UTF_8));
-      assertThat(new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine()).startsWith("-NOAUTH");
+      assertThat(
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine())
+          .startsWith("-NOAUTH");
     }
-    assertThat(CLUSTER.runCommand("get", "cookies", KEY, "--set", "token_file=").assertExitCode(1).stderr()).contains("token");
+    assertThat(
+            CLUSTER
+                .runCommand("get", "cookies", KEY, "--set", "token_file=")
+                .assertExitCode(1)
+                .stderr())
+        .contains("token");
   }
 
   @Test
@@ -128,12 +159,19 @@ class SecurityTest {
     try (FlipstoreClient client = CLUSTER.prepareClient("a").tokenFile(tokenFile).build()) {
       assertThat(client.get("cookies", KEY).value()).asString(UTF_8).isEqualTo(VALUE);
       assertThatThrownBy(() -> client.get("emails", KEY)).isInstanceOf(AccessDeniedException.class);
-      assertThat(CLUSTER.runCommand("rollback", "cookies", "--set", "token_file=" + tokenFile).assertExitCode(1).stderr())
+      assertThat(
+              CLUSTER
+                  .runCommand("rollback", "cookies", "--set", "token_file=" + tokenFile)
+                  .assertExitCode(1)
+                  .stderr())
           .contains("does not have the publish right");
 
       CLUSTER.runCommand("token", "revoke", "pixel", "--dir", nodes.getDirectory()).assertSuccess();
-      await().atMost(TIMEOUT)
-          .untilAsserted(() -> assertThatThrownBy(() -> client.get("cookies", KEY)).isInstanceOf(AccessDeniedException.class));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThatThrownBy(() -> client.get("cookies", KEY))
+                  .isInstanceOf(AccessDeniedException.class));
     }
   }
 
@@ -159,12 +197,23 @@ class SecurityTest {
 
     CLUSTER.runCommand("push", "devices", input, "--wait", "--set", tokenSetting).assertSuccess();
 
-    assertThat(CLUSTER.runCommand("push", "emails", input, "--set", tokenSetting).assertExitCode(1).stderr())
+    assertThat(
+            CLUSTER
+                .runCommand("push", "emails", input, "--set", tokenSetting)
+                .assertExitCode(1)
+                .stderr())
         .contains("does not have the publish right");
-    assertThat(CLUSTER.runCommand("drain", "server-a-0", "--set", tokenSetting).assertExitCode(1).stderr())
+    assertThat(
+            CLUSTER
+                .runCommand("drain", "server-a-0", "--set", tokenSetting)
+                .assertExitCode(1)
+                .stderr())
         .contains("does not have the admin right");
     assertThat(nodes.getNodes(NodeRole.COORDINATOR))
-        .anySatisfy(node -> assertThat(nodes.getDataDirectory(node.id()).resolve("audit.log")).content(UTF_8).containsPattern("nightly-job.*devices"));
+        .anySatisfy(node ->
+            assertThat(nodes.getDataDirectory(node.id()).resolve("audit.log"))
+                .content(UTF_8)
+                .containsPattern("nightly-job.*devices"));
   }
 
   @Test
@@ -174,13 +223,20 @@ class SecurityTest {
     try {
       TestPaths.deleteRecursively(nodes.getDataDirectory("server-a-0"));
       nodes.restartNode("server-a-0");
-      await().atMost(TIMEOUT).until(() -> CoordinatorClient.create(nodes.loadConfiguration()).getServerStatus("server-a-0"),
-          server -> server.assignedBytes() > 0 && server.pendingBytes() == 0);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  CoordinatorClient.create(nodes.loadConfiguration()).getServerStatus("server-a-0"),
+              server -> server.assignedBytes() > 0 && server.pendingBytes() == 0);
       nodes.killNode("server-a-1");
 
       try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
-        await().atMost(TIMEOUT).ignoreExceptions()
-            .untilAsserted(() -> assertThat(client.get("cookies", KEY).value()).asString(UTF_8).isEqualTo(VALUE));
+        await()
+            .atMost(TIMEOUT)
+            .ignoreExceptions()
+            .untilAsserted(() ->
+                assertThat(client.get("cookies", KEY).value()).asString(UTF_8).isEqualTo(VALUE));
       }
     } finally {
       nodes.startAllNodes();
@@ -196,8 +252,19 @@ class SecurityTest {
   /** Creates a token, waits until every node accepts it, and returns its file. */
   private static Path createToken(String name, String right, String table) throws Exception {
     String token =
-        CLUSTER.runCommand("token", "create", name, "--rights", right, "--tables", table, "--dir", nodes.getDirectory())
-            .assertSuccess().stdout();
+        CLUSTER
+            .runCommand(
+                "token",
+                "create",
+                name,
+                "--rights",
+                right,
+                "--tables",
+                table,
+                "--dir",
+                nodes.getDirectory())
+            .assertSuccess()
+            .stdout();
     Path file = Files.writeString(nodes.getDirectory().resolve(name + ".token"), token);
     waitForTokenStatus(file, 200);
     return file;
@@ -205,7 +272,11 @@ class SecurityTest {
 
   private static void waitForTokenStatus(Path tokenFile, int expectedStatus) {
     for (LocalNode node : nodes.getNodes()) {
-      await().atMost(TIMEOUT).until(() -> fetchStatus(node.getHttpAddress(), "/metrics", tokenFile.toString()) == expectedStatus);
+      await()
+          .atMost(TIMEOUT)
+          .until(() ->
+              fetchStatus(node.getHttpAddress(), "/metrics", tokenFile.toString())
+                  == expectedStatus);
     }
   }
 
@@ -214,7 +285,8 @@ class SecurityTest {
   }
 
   private static int fetchStatus(String address, String path, String tokenFile) throws IOException {
-    Configuration configuration = nodes.loadConfiguration().withOverrides(List.of("token_file=" + tokenFile));
+    Configuration configuration =
+        nodes.loadConfiguration().withOverrides(List.of("token_file=" + tokenFile));
     try {
       new ServiceClient(configuration).sendRequest("GET", address, path, null, TIMEOUT);
       return 200;
@@ -224,7 +296,9 @@ class SecurityTest {
   }
 
   /** Applies {@code probe} to a connection to each open port in the range. */
-  private static <T> List<T> probePorts(String configFileName, int firstPort, int endPort, Function<SSLSocket, T> probe) throws IOException {
+  private static <T> List<T> probePorts(
+      String configFileName, int firstPort, int endPort, Function<SSLSocket, T> probe)
+      throws IOException {
     List<T> results = new ArrayList<>();
     for (int port = firstPort; port < endPort; port++) {
       try (SSLSocket socket = openTlsSocket(configFileName, port)) {
@@ -239,7 +313,13 @@ class SecurityTest {
   private static SSLSocket openTlsSocket(String configFileName, int port) throws IOException {
     Configuration configuration = Configuration.load(nodes.getDirectory().resolve(configFileName));
     SSLSocket socket =
-        (SSLSocket) configuration.findTls().orElseThrow().createSslContext().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+        (SSLSocket)
+            configuration
+                .findTls()
+                .orElseThrow()
+                .createSslContext()
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     return socket;
   }
@@ -247,8 +327,15 @@ class SecurityTest {
   private static LocalNode findLeader() {
     CoordinatorClient client = CoordinatorClient.create(nodes.loadConfiguration());
     return nodes.getNode(
-        await().atMost(TIMEOUT)
-            .until(() -> client.getCoordinators().stream().filter(member -> member.role() == CoordinatorRole.LEADER).findAny(), Optional::isPresent)
-            .orElseThrow().id());
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    client.getCoordinators().stream()
+                        .filter(member -> member.role() == CoordinatorRole.LEADER)
+                        .findAny(),
+                Optional::isPresent)
+            .orElseThrow()
+            .id());
   }
 }

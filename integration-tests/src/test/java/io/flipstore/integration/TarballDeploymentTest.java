@@ -38,7 +38,13 @@ class TarballDeploymentTest {
   void unpackTarball() throws Exception {
     ports = PortReservation.reservePorts(100);
     installation = new Installation(Files.createDirectory(directory.resolve("opt flipstore")));
-    Commands.runProgram("tar", "-xzf", System.getProperty("flipstore.tarball"), "--strip-components=1", "-C", installation.home())
+    Commands.runProgram(
+            "tar",
+            "-xzf",
+            System.getProperty("flipstore.tarball"),
+            "--strip-components=1",
+            "-C",
+            installation.home())
         .assertSuccess();
   }
 
@@ -53,30 +59,46 @@ class TarballDeploymentTest {
 
   @Test
   void swapsTableOnClusterCreatedByInit() throws Exception {
-    runCommand("init --dir secrets --blob-service %s --coordinators %s --servers %s,%s", getAddress(0), getAddress(2), getAddress(10), getAddress(12));
-    startService("blob-service --config %s --data-dir blobs --listen %s", NODE_CONFIG, getAddress(0));
+    runCommand(
+        "init --dir secrets --blob-service %s --coordinators %s --servers %s,%s",
+        getAddress(0), getAddress(2), getAddress(10), getAddress(12));
+    startService(
+        "blob-service --config %s --data-dir blobs --listen %s", NODE_CONFIG, getAddress(0));
     startService("coordinator --config %s --data-dir state --id coordinator-0", NODE_CONFIG);
     for (int offset : List.of(10, 12)) {
-      startService("server --config %s --data-dir data-%d --id server-%d --zone eu-1 --listen %s", NODE_CONFIG, offset, offset, getAddress(offset));
+      startService(
+          "server --config %s --data-dir data-%d --id server-%d --zone eu-1 --listen %s",
+          NODE_CONFIG, offset, offset, getAddress(offset));
     }
     ServiceClient tlsClient = new ServiceClient(Configuration.load(directory.resolve(NODE_CONFIG)));
-    List.of(11, 13).forEach(offset -> waitForResponse(tlsClient, offset, "/health/ready", "{\"status\":\"ready\"}"));
-    startService("gateway --config secrets/client/client.yaml --data-dir floors --id sidecar --zone eu-1 --listen %s", getAddress(20));
+    List.of(11, 13)
+        .forEach(offset ->
+            waitForResponse(tlsClient, offset, "/health/ready", "{\"status\":\"ready\"}"));
+    startService(
+        "gateway --config secrets/client/client.yaml --data-dir floors --id sidecar --zone eu-1 --listen %s",
+        getAddress(20));
 
     for (String value : List.of("first", "second")) {
       Files.writeString(directory.resolve("input.csv"), "key,value\nk," + value + "\n");
       runCommand("push table input.csv --wait --config %s", "secrets/admin.yaml");
 
-      CommandResult lookup = runCommand("get table k --json --config %s", "secrets/client/client.yaml");
+      CommandResult lookup =
+          runCommand("get table k --json --config %s", "secrets/client/client.yaml");
       assertThat(lookup.parseJson().at("/results/0/value").asText()).isEqualTo(value);
-      waitForResponse(new ServiceClient(Configuration.createEmpty()), 20, "/v1/tables/table/keys/k", value);
+      waitForResponse(
+          new ServiceClient(Configuration.createEmpty()), 20, "/v1/tables/table/keys/k", value);
     }
   }
 
-  private void waitForResponse(ServiceClient client, int portOffset, String path, String expectedBody) {
-    await().atMost(TIMEOUT).ignoreExceptions()
-        .untilAsserted(() -> assertThat(client.sendRequest("GET", getAddress(portOffset), path, null, TIMEOUT))
-            .asString(StandardCharsets.UTF_8).isEqualTo(expectedBody));
+  private void waitForResponse(
+      ServiceClient client, int portOffset, String path, String expectedBody) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(() ->
+            assertThat(client.sendRequest("GET", getAddress(portOffset), path, null, TIMEOUT))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo(expectedBody));
   }
 
   private String getAddress(int portOffset) {
@@ -94,6 +116,7 @@ class TarballDeploymentTest {
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   private RunningCommand startCommand(String format, Object... values) throws IOException {
     List<String> arguments = List.of(format.formatted(values).split(" "));
-    return new RunningCommand(installation.createProcessBuilder(arguments).directory(directory.toFile()));
+    return new RunningCommand(
+        installation.createProcessBuilder(arguments).directory(directory.toFile()));
   }
 }

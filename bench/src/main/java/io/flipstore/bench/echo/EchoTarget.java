@@ -78,7 +78,7 @@ public final class EchoTarget implements LoadTarget {
   public void sendRequest(String table, List<byte[]> keys, ResponseListener listener) {
     channels
         .get(ThreadLocalRandom.current().nextInt(channels.size()))
-        .write(listener)
+        .writeAndFlush(listener)
         .addListener(write -> {
           if (!write.isSuccess()) {
             listener.onFailure(RequestHandler.CLOSED_ERROR);

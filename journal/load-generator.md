@@ -1,0 +1,43 @@
+# The load generator and the checker
+
+## Knowing what a version must contain
+The checker must know the right answer for (table, version, key) in load processes on other machines, after rollbacks that
+nobody asked for, and while the coordinators are down.
+
+| Option | Problem |
+|---|---|
+| Generation = version number | A rollback publishes an old build under a new number |
+| Ask the coordinator at each new version | Fails in exactly the fault tests that matter, and puts answers on hold meanwhile |
+| Put the generation into each value | "Absent" has no value, and a 4-byte value has no room |
+| **Keep the set of generations that agree with all answers so far** | Bounded number of generations (1,000) |
+
+The last one won. The first present key reduces the set to one generation, and from then on a check regenerates one value.
+`bench check` then intersects the sets of all processes and compares the result with the publish and build records. If the
+very first answer of a version is wrong in a way that matches another generation, the later right answers are counted as
+wrong instead: the count is off, but the run still fails.
+
+Builds record their generation as an empty object in the bucket. A file per builder would have to be collected before a
+publisher on another machine could start.
+
+## Checking version order
+Comparing callbacks in the order in which they run reports false regressions: a future that is already complete runs its
+callback on the sender's thread, after later replies. Comparing only with the highest version at send time is sound, but
+misses a late reply that the client should have retried. The checker uses the send-time floor, and also the delivery order
+among callbacks that one client thread runs.
+
+## Pacing
+Delay from the intended to the actual wake-up, Poisson arrivals at 5,000/s, three alternating runs of 2,000 arrivals on a
+busy 32-core virtual machine:
+
+| Method | p50, µs | p99, µs | CPU of one core |
+|---|---|---|---|
+| `parkNanos` | 90-91 | 221-245 | 11-13% |
+| `parkNanos`, timer slack set to 1 ns | 40-44 | 127-276 | 14-15% |
+| Spinning | 0 | 9-20 | 100% |
+
+Spinning would take half of a 2-core load machine from the client. The generator sleeps without timer slack, so every
+reported latency, the echo baseline's included, contains about 40 µs of its wake-up time.
+
+## A wrong first baseline
+The first echo run showed a p50 of 426 ms on loopback. Netty does not wake an event loop for a `write` without a flush, so
+requests waited for unrelated events. "Max send delay" was 3.8 ms, which ruled out the pacing at once.

@@ -1,6 +1,7 @@
 package io.flipstore.cli;
 
 import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.coordinator.CoordinatorSettings;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.GatewaySettings;
 import io.flipstore.lookup.LookupSettings;
@@ -13,11 +14,18 @@ import java.util.Map;
 public final class SettingsValidator {
   public static final Map<String, Record> DEFAULTS_BY_SECTION =
       Map.of(
-          "blob_store", BlobStoreSettings.DEFAULTS,
-          "swap", SwapSettings.DEFAULTS,
-          "server", ServerSettings.DEFAULTS,
-          "lookup", LookupSettings.DEFAULTS,
-          "gateway", GatewaySettings.DEFAULTS);
+          "blob_store",
+          BlobStoreSettings.DEFAULTS,
+          "swap",
+          SwapSettings.DEFAULTS,
+          "coordinator",
+          CoordinatorSettings.DEFAULTS,
+          "server",
+          ServerSettings.DEFAULTS,
+          "lookup",
+          LookupSettings.DEFAULTS,
+          "gateway",
+          GatewaySettings.DEFAULTS);
 
   private SettingsValidator() {}
 

@@ -6,6 +6,7 @@ import java.util.List;
 public final class AdminCommands {
   public static final List<Class<?>> COMMANDS =
       List.of(
+          PushCommand.class,
           PublishCommand.class,
           RollbackCommand.class,
           WaitCommand.class,

@@ -1,0 +1,47 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.cli.build.BuildOptions;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.IdempotencyKey;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.service.ByteSize;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "push", description = "Build a table and publish it.")
+final class PushCommand extends AdminCommand {
+  @Mixin private BuildOptions build;
+  @Mixin private PublishOptions publish;
+  @Mixin private SwapOptions swap;
+
+  @Override
+  void runCommand(CoordinatorClient client) throws IOException {
+    IdempotencyKey key = swap.getKey(build.getTable());
+    // This call also finds a missing right or an unreachable cluster before a long build.
+    Optional<PublishResult> earlier = client.findPublish(key);
+    BuildId buildId;
+    if (earlier.isPresent()) {
+      buildId = earlier.get().buildId();
+      output.printProgress("Skipped the build: the idempotency key belongs to build " + buildId);
+    } else {
+      BlobStoreSettings store =
+          config
+              .loadConfiguration()
+              .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
+      Manifest manifest = build.runBuild(store);
+      buildId = manifest.buildId();
+      output.printProgress(
+          "Built %s: %s records, %s"
+              .formatted(
+                  buildId,
+                  Formats.formatCount(manifest.getRecordCount()),
+                  ByteSize.format(manifest.getSizeBytes())));
+    }
+    swap.runSwap(client, output, waiter -> waiter.publish(publish.createRequest(key, buildId)));
+  }
+}

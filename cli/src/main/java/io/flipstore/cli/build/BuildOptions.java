@@ -1,0 +1,101 @@
+package io.flipstore.cli.build;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.builder.BuildSettings;
+import io.flipstore.builder.TableBuilder;
+import io.flipstore.cli.TableNameConverter;
+import io.flipstore.cli.UsageException;
+import io.flipstore.input.RecordSource;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The parameters and options that {@code build} and {@code push} share. */
+public final class BuildOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "TABLE",
+      converter = TableNameConverter.class,
+      description = "Table name.")
+  private String table;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "INPUT",
+      description = "Files, directories or s3:// prefixes.")
+  private List<String> inputs;
+
+  @Mixin private InputOptions inputOptions;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "COUNT",
+      description = "Partition count. Default: by size, about 32 MiB each.")
+  private @Nullable Integer partitionCount;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "COUNT",
+      description = "Thread count. Default: one per core.")
+  private int threadCount = BuildSettings.DEFAULTS.threadCount();
+
+  @Option(
+      names = "--temp-dir",
+      paramLabel = "DIR",
+      description =
+          "Directory for sorting; needs about 1.2 times the table's size. Default: ${DEFAULT-VALUE}.")
+  private Path temporaryDirectory = BuildSettings.DEFAULTS.temporaryDirectory();
+
+  @Option(
+      names = "--hash-seed",
+      paramLabel = "NUMBER",
+      description = "Seed of the key hash. Default: the build id.")
+  private @Nullable Long hashSeed;
+
+  @Option(
+      names = "--build-id",
+      paramLabel = "ID",
+      description = "16 hexadecimal digits, for reproducible files. Default: random.")
+  private @Nullable BuildId buildId;
+
+  public String getTable() {
+    return table;
+  }
+
+  /** Builds the table into the blob store, with progress on standard error. */
+  public Manifest runBuild(BlobStoreSettings storeSettings) throws IOException {
+    BuildSettings settings = createSettings();
+    try (RecordSource source = inputOptions.openSource(inputs, storeSettings);
+        BlobStore store = BlobStore.open(storeSettings);
+        ProgressPrinter progress = ProgressPrinter.create(command)) {
+      return new TableBuilder(store, settings, progress).build(table, source);
+    }
+  }
+
+  private BuildSettings createSettings() {
+    try {
+      return new BuildSettings(
+          threadCount,
+          BuildSettings.DEFAULTS.memoryBytes(),
+          temporaryDirectory,
+          partitionCount,
+          hashSeed,
+          buildId);
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(String.valueOf(e.getMessage()));
+    }
+  }
+}

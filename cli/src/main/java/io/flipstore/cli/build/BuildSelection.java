@@ -1,0 +1,66 @@
+package io.flipstore.cli.build;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.StoredBuild;
+import io.flipstore.cli.TableNameConverter;
+import io.flipstore.cli.UsageException;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The parameters that select one finished build. */
+final class BuildSelection {
+  @Parameters(
+      index = "0",
+      paramLabel = "TABLE",
+      converter = TableNameConverter.class,
+      description = "Table name.")
+  private String table;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "BUILD_ID",
+      description = "Default: the table's newest build.")
+  private @Nullable BuildId buildId;
+
+  @Option(
+      names = "--version",
+      paramLabel = "VERSION",
+      description = "Select the build of a published version.")
+  private @Nullable Long version;
+
+  Manifest readManifest(BlobStore store) throws IOException {
+    BuildRepository repository = new BuildRepository(store);
+    BuildId selected = resolveBuildId(repository);
+    return repository
+        .readManifest(table, selected)
+        .orElseThrow(
+            () -> new IOException("Table " + table + " has no finished build " + selected));
+  }
+
+  private BuildId resolveBuildId(BuildRepository repository) throws IOException {
+    if (buildId != null && version != null) {
+      throw new UsageException("Pass either BUILD_ID or --version, not both");
+    }
+    if (buildId != null) {
+      return buildId;
+    }
+    if (version != null) {
+      return repository
+          .readPublishRecord(table, version)
+          .orElseThrow(() -> new IOException("Table " + table + " has no version " + version))
+          .buildId();
+    }
+    return repository.listBuilds(table).stream()
+        .filter(StoredBuild::hasManifest)
+        .max(Comparator.comparing(StoredBuild::lastModified))
+        .orElseThrow(() -> new IOException("Table " + table + " has no finished build"))
+        .buildId();
+  }
+}

@@ -1,0 +1,43 @@
+package io.flipstore.cli.build;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.service.ByteSize;
+import io.flipstore.storage.Manifest;
+import java.util.List;
+import java.util.Locale;
+
+/** The result of {@code build}. */
+public record BuildSummary(
+    String table,
+    BuildId buildId,
+    long recordCount,
+    long sizeBytes,
+    int partitionCount,
+    String keyColumn,
+    List<String> valueColumns) {
+
+  public static BuildSummary of(Manifest manifest) {
+    return new BuildSummary(
+        manifest.table(),
+        manifest.buildId(),
+        manifest.getRecordCount(),
+        manifest.getSizeBytes(),
+        manifest.getPartitionCount(),
+        manifest.keyColumn(),
+        manifest.valueColumns());
+  }
+
+  /** Names the columns, so that a wrong default is noticed. */
+  public String formatText() {
+    return String.format(
+        Locale.ROOT,
+        "Built %s: build_id %s (records: %,d; size: %s; partitions: %d; key: %s; value: %s)",
+        table,
+        buildId,
+        recordCount,
+        ByteSize.format(sizeBytes),
+        partitionCount,
+        keyColumn,
+        String.join(", ", valueColumns));
+  }
+}

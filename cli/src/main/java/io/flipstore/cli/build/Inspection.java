@@ -1,0 +1,86 @@
+package io.flipstore.cli.build;
+
+import io.flipstore.builder.BuildInspector.PartitionStatistics;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.service.ByteSize;
+import io.flipstore.storage.Manifest;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+
+/** The result of {@code inspect}. Both ratios are 0 for an empty table. */
+record Inspection(
+    String table,
+    BuildId buildId,
+    int formatVersion,
+    Instant createdAt,
+    String hashSeed,
+    String keyColumn,
+    List<String> valueColumns,
+    long recordCount,
+    long rawBytes,
+    long sizeBytes,
+    double sizeRatio,
+    long indexMemoryBytes,
+    double indexBitsPerKey,
+    int partitionCount,
+    List<PartitionStatistics> partitions) {
+
+  static Inspection of(Manifest manifest, List<PartitionStatistics> partitions) {
+    long indexBytes = partitions.stream().mapToLong(PartitionStatistics::indexMemoryBytes).sum();
+    return new Inspection(
+        manifest.table(),
+        manifest.buildId(),
+        manifest.formatVersion(),
+        manifest.createdAt(),
+        Long.toString(manifest.hashSeed()), // Text, because many JSON parsers round 64-bit numbers.
+        manifest.keyColumn(),
+        manifest.valueColumns(),
+        manifest.getRecordCount(),
+        manifest.getRawBytes(),
+        manifest.getSizeBytes(),
+        computeRatio(manifest.getSizeBytes(), manifest.getRawBytes()),
+        indexBytes,
+        computeRatio(indexBytes * Byte.SIZE, manifest.getRecordCount()),
+        partitions.size(),
+        partitions);
+  }
+
+  String formatText() {
+    return String.format(
+        Locale.ROOT,
+        """
+        Build         %s of %s, format %d
+        Created       %s
+        Hash seed     %s
+        Key column    %s
+        Value columns %s
+        Records       %,d
+        Raw size      %s
+        File size     %s (%.3fx raw), of which %s in out-of-line records
+        Index memory  %s (%.3f bits per key)
+        Partitions    %d (packed keys: %d, packed values: %d)\
+        """,
+        buildId,
+        table,
+        formatVersion,
+        createdAt,
+        hashSeed,
+        keyColumn,
+        String.join(", ", valueColumns),
+        recordCount,
+        ByteSize.format(rawBytes),
+        ByteSize.format(sizeBytes),
+        sizeRatio,
+        ByteSize.format(partitions.stream().mapToLong(PartitionStatistics::outOfLineBytes).sum()),
+        ByteSize.format(indexMemoryBytes),
+        indexBitsPerKey,
+        partitionCount,
+        partitions.stream().filter(partition -> partition.keyAlphabetSize() > 0).count(),
+        partitions.stream().filter(partition -> partition.valueAlphabetSize() > 0).count());
+  }
+
+  private static double computeRatio(long numerator, long denominator) {
+    return denominator == 0 ? 0 : (double) numerator / denominator;
+  }
+}

@@ -1,0 +1,62 @@
+package io.flipstore.cli.build;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.builder.BuildInspector;
+import io.flipstore.cli.ConfigOptions;
+import io.flipstore.cli.OutputOptions;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "verify",
+    description = "Read all files of a build from the blob store and check them.")
+final class VerifyCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private BuildSelection selection;
+  @Mixin private ConfigOptions config;
+  @Mixin private OutputOptions output;
+
+  record Result(
+      String table, BuildId buildId, int partitionCount, boolean isValid, List<String> problems) {
+    String formatText() {
+      String summary =
+          "Build %s of %s is %s: %d of %d partition files verified"
+              .formatted(
+                  buildId,
+                  table,
+                  isValid ? "intact" : "damaged",
+                  partitionCount - problems.size(),
+                  partitionCount);
+      return isValid ? summary : String.join("\n", problems) + "\n" + summary;
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Result result = verifyBuild();
+    output.printResult(result, result::formatText);
+    return result.isValid() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private Result verifyBuild() throws IOException {
+    try (BlobStore store = BlobStore.open(BuildCommands.loadStoreSettings(config));
+        ProgressPrinter progress = ProgressPrinter.create(command)) {
+      Manifest manifest = selection.readManifest(store);
+      List<String> problems = new BuildInspector(store, manifest).verifyPartitions(progress);
+      return new Result(
+          manifest.table(),
+          manifest.buildId(),
+          manifest.getPartitionCount(),
+          problems.isEmpty(),
+          problems);
+    }
+  }
+}

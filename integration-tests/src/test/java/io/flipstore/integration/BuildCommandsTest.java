@@ -1,0 +1,128 @@
+package io.flipstore.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.integration.support.CommandResult;
+import io.flipstore.integration.support.RunningCommand;
+import io.flipstore.integration.support.TestCluster;
+import io.flipstore.protocol.BuildId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class BuildCommandsTest {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(_ -> {});
+  private static final BuildId BUILD_ID = new BuildId(7);
+
+  @TempDir Path directory;
+  @AutoClose private BlobStore store;
+  private Path input;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store =
+        BlobStore.open(
+            CLUSTER
+                .getLocalCluster()
+                .loadConfiguration()
+                .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
+    input = CLUSTER.writeCsv(Map.of("a", "1", "b", "22", "c", ""));
+  }
+
+  @Test
+  void inspectDescribesABuildAndVerifyFindsDamage() throws Exception {
+    JsonNode built =
+        CLUSTER
+            .runCommand("build", "intact", input, "--partitions", 3, "--json")
+            .assertSuccess()
+            .parseJson();
+    BuildId buildId = BuildId.parse(built.required("build_id").asText());
+
+    JsonNode inspection =
+        CLUSTER.runCommand("inspect", "intact", "--json").assertSuccess().parseJson();
+    assertThat(inspection.required("record_count").asLong()).isEqualTo(3);
+    assertThat(inspection.required("raw_bytes").asLong()).isEqualTo(6);
+    assertThat(inspection.required("partitions")).hasSize(3);
+    assertThat(CLUSTER.runCommand("verify", "intact", buildId).assertSuccess().stdout())
+        .contains("intact: 3 of 3");
+
+    String key = BucketLayout.getPartitionKey("intact", buildId, 1);
+    byte[] damaged = store.get(key).orElseThrow();
+    damaged[2000] ^= 1;
+    store.put(key, damaged);
+    assertThat(CLUSTER.runCommand("verify", "intact", buildId).assertExitCode(1).stdout())
+        .contains(key, "damaged: 2 of 3");
+  }
+
+  @Test
+  void conflictingDuplicatesFailWithFileAndLines() throws Exception {
+    Path rows = Files.writeString(directory.resolve("rows.csv"), "key,value\na,1\nb,2\nb,2\na,3\n");
+
+    CommandResult result = CLUSTER.runCommand("build", "conflict", rows).assertExitCode(1);
+
+    assertThat(result.stderr())
+        .contains("1 key has", "key 'a'", "rows.csv line 2", "rows.csv line 5");
+    assertThat(store.list(BucketLayout.getBuildsPrefix("conflict"))).isEmpty();
+  }
+
+  @Test
+  void invalidPartitionCountIsAUsageError() throws Exception {
+    assertThat(
+            CLUSTER
+                .runCommand("build", "usage", input, "--partitions", 0)
+                .assertExitCode(2)
+                .stderr())
+        .contains("expected 1 to 65536");
+  }
+
+  @Test
+  void killedBuildCannotBePublished() throws Exception {
+    try (RunningCommand build = startLongBuild("killed")) {
+      build.getProcess().destroyForcibly().waitFor();
+    }
+
+    assertThat(CLUSTER.runCommand("verify", "killed").assertExitCode(1).stderr())
+        .contains("no finished build");
+    CLUSTER.runCommand("publish", "killed", BUILD_ID, "--force").assertExitCode(1);
+  }
+
+  @Test
+  void terminatedBuildDeletesItsTemporaryFiles() throws Exception {
+    try (RunningCommand build = startLongBuild("terminated")) {
+      build.getProcess().toHandle().destroy();
+      assertThat(build.waitForResult().exitCode()).isNotZero();
+    }
+
+    assertThat(directory).isEmptyDirectory();
+    assertThat(store.head(BucketLayout.getManifestKey("terminated", BUILD_ID))).isEmpty();
+  }
+
+  /** Returns once the first of 65,536 partitions is uploaded. */
+  private RunningCommand startLongBuild(String table) throws IOException {
+    RunningCommand build =
+        CLUSTER.startCommand(
+            "build",
+            table,
+            input,
+            "--partitions=65536",
+            "--threads=1",
+            "--build-id=" + BUILD_ID,
+            "--temp-dir=" + directory);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> store.head(BucketLayout.getPartitionKey(table, BUILD_ID, 0)).isPresent());
+    return build;
+  }
+}

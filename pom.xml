@@ -34,6 +34,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>storage-benchmarks</module>
     <module>distribution</module>
     <module>integration-tests</module>
   </modules>

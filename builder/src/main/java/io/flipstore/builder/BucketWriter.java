@@ -1,23 +1,40 @@
 package io.flipstore.builder;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** One thread's write buffers, one for each bucket of a {@link BucketSet}. */
+/**
+ * One thread's write buffers (chunks), one for each bucket of a {@link BucketSet}.
+ *
+ * <p>Appending to a chunk is nearly always a cache miss. So records are first collected in a batch
+ * that fits the L1 cache, and the misses of a whole batch overlap.
+ */
 final class BucketWriter {
+  private static final int BATCH_BYTES = 8 * 1024;
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
   private static final int GROWTH_FACTOR = 16;
   private static final byte[] EMPTY_CHUNK = new byte[0];
 
   private final BucketSet buckets;
+  private final HashFunction hashFunction;
   private final int chunkBytes;
   private final byte[][] chunks;
   private final int[] lengths;
   private final int[] recordCounts;
 
-  BucketWriter(BucketSet buckets, long memoryBytes) {
+  private final byte[] batch = new byte[BATCH_BYTES];
+  private final int[] batchOffsets = new int[BATCH_BYTES / SpillRecord.HEADER_BYTES + 1];
+  private final int[] batchBuckets = new int[batchOffsets.length];
+  private int batchCount;
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private int prefetchedByteSum;
+
+  BucketWriter(BucketSet buckets, HashFunction hashFunction, long memoryBytes) {
     this.buckets = buckets;
+    this.hashFunction = hashFunction;
     int bucketCount = buckets.getBucketCount();
     chunkBytes = Math.clamp(memoryBytes / bucketCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     chunks = new byte[bucketCount][];
@@ -27,46 +44,76 @@ final class BucketWriter {
   }
 
   void addRecord(
-      long hash,
-      byte[] key,
-      int keyOffset,
-      int keyLength,
-      byte[] value,
-      int valueOffset,
-      int valueLength)
+      byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength)
       throws IOException {
-    int index = buckets.getIndex(hash);
-    int recordLength = SpillRecord.HEADER_BYTES + keyLength + valueLength;
-    if (lengths[index] + recordLength > chunks[index].length) {
-      reserveSpace(index, recordLength);
+    int length = SpillRecord.HEADER_BYTES + keyLength + valueLength;
+    if (batchOffsets[batchCount] + length > BATCH_BYTES) {
+      flushBatch();
     }
-    byte[] chunk = chunks[index];
-    int offset = lengths[index];
-    SpillRecord.writeHeader(chunk, offset, keyLength, valueLength);
-    System.arraycopy(key, keyOffset, chunk, offset + SpillRecord.HEADER_BYTES, keyLength);
-    System.arraycopy(value, valueOffset, chunk, offset + recordLength - valueLength, valueLength);
-    lengths[index] = offset + recordLength;
-    recordCounts[index]++;
-    if (recordLength > chunkBytes) {
-      flushChunk(index, false);
-      chunks[index] = EMPTY_CHUNK;
+    boolean isBatched = length <= BATCH_BYTES;
+    byte[] data = isBatched ? batch : new byte[length];
+    int offset = batchOffsets[batchCount];
+    SpillRecord.writeHeader(data, offset, keyLength, valueLength);
+    System.arraycopy(key, keyOffset, data, offset + SpillRecord.HEADER_BYTES, keyLength);
+    System.arraycopy(value, valueOffset, data, offset + length - valueLength, valueLength);
+    if (isBatched) {
+      batchOffsets[++batchCount] = offset + length;
+    } else {
+      appendRecord(findBucket(data, 0), data, 0, length);
     }
   }
 
-  /** Adds the {@link SpillRecord} at {@code offset}. */
+  /** Adds the {@link SpillRecord} at {@code offset}, without batching. */
   void copyRecord(long hash, byte[] data, int offset) throws IOException {
-    int keyOffset = offset + SpillRecord.HEADER_BYTES;
-    int keyLength = SpillRecord.getKeyLength(data, offset);
-    int valueLength = SpillRecord.getValueLength(data, offset);
-    addRecord(hash, data, keyOffset, keyLength, data, keyOffset + keyLength, valueLength);
+    appendRecord(buckets.getIndex(hash), data, offset, SpillRecord.getLength(data, offset));
   }
 
   /** Transfers the buffered records to the buckets. */
   void finish() throws IOException {
+    flushBatch();
     for (int index = 0; index < chunks.length; index++) {
       flushChunk(index, true);
       chunks[index] = EMPTY_CHUNK;
     }
+  }
+
+  private int findBucket(byte[] data, int offset) {
+    return buckets.getIndex(SpillRecord.hashKey(hashFunction, data, offset));
+  }
+
+  private void flushBatch() throws IOException {
+    for (int record = 0; record < batchCount; record++) {
+      batchBuckets[record] = findBucket(batch, batchOffsets[record]);
+    }
+    prefetchDestinations();
+    for (int record = 0; record < batchCount; record++) {
+      int offset = batchOffsets[record];
+      appendRecord(batchBuckets[record], batch, offset, batchOffsets[record + 1] - offset);
+    }
+    batchCount = 0;
+  }
+
+  private void prefetchDestinations() {
+    int sum = 0;
+    for (int record = 0; record < batchCount; record++) {
+      byte[] chunk = chunks[batchBuckets[record]];
+      int end = lengths[batchBuckets[record]] + batchOffsets[record + 1] - batchOffsets[record];
+      sum += end < chunk.length ? chunk[end] : 0;
+    }
+    prefetchedByteSum = sum;
+  }
+
+  private void appendRecord(int index, byte[] data, int offset, int length) throws IOException {
+    if (lengths[index] + length > chunks[index].length) {
+      if (length > chunkBytes) {
+        buckets.getBucket(index).appendChunk(ByteBuffer.wrap(data, offset, length), 1, false);
+        return;
+      }
+      reserveSpace(index, length);
+    }
+    System.arraycopy(data, offset, chunks[index], lengths[index], length);
+    lengths[index] += length;
+    recordCounts[index]++;
   }
 
   /** Chunks grow on demand, so that a small build allocates little. */
@@ -84,9 +131,8 @@ final class BucketWriter {
 
   private void flushChunk(int index, boolean isLast) throws IOException {
     if (recordCounts[index] > 0) {
-      buckets
-          .getBucket(index)
-          .appendChunk(chunks[index], lengths[index], recordCounts[index], isLast);
+      ByteBuffer chunk = ByteBuffer.wrap(chunks[index], 0, lengths[index]);
+      buckets.getBucket(index).appendChunk(chunk, recordCounts[index], isLast);
       lengths[index] = 0;
       recordCounts[index] = 0;
     }

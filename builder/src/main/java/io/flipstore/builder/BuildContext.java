@@ -1,6 +1,7 @@
 package io.flipstore.builder;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -14,6 +15,10 @@ record BuildContext(
     BuildSettings settings,
     TemporaryDirectory directory,
     BuildProgress progress) {
+
+  HashFunction createHashFunction() {
+    return new KeyHasher(hashSeed)::hashKey;
+  }
 
   /** Runs {@code task} on every worker thread, and reports {@code fraction} meanwhile. */
   <T> List<T> runPhase(BuildProgress.Phase phase, Callable<T> task, DoubleSupplier fraction)

@@ -37,19 +37,20 @@ final class ExternalSorter {
     int lastIndex = buckets.getIndex(range.maxHash());
     for (int index = buckets.getIndex(range.minHash()); index <= lastIndex; index++) {
       Workers.checkInterrupt();
-      HashRange overlap = buckets.getRange(index).intersectWith(range);
-      sortBucket(buckets.getBucket(index), overlap, consumer);
-      if (overlap.equals(buckets.getRange(index))) {
-        buckets.getBucket(index).close();
-      }
+      sortBucket(buckets.getBucket(index), buckets.getRange(index), range, consumer);
     }
   }
 
-  private void sortBucket(SpillBucket bucket, HashRange range, SpillRecord.Consumer consumer)
+  private void sortBucket(
+      SpillBucket bucket,
+      HashRange bucketRange,
+      HashRange requestedRange,
+      SpillRecord.Consumer consumer)
       throws IOException {
+    HashRange range = bucketRange.intersectWith(requestedRange);
     if (RadixSorter.estimateMemoryBytes(bucket) <= memoryBytes || bucket.getRecordCount() == 1) {
       radixSorter.sortBucket(bucket, range, consumer);
-    } else if (range.getBitWidth() == 0) {
+    } else if (bucketRange.getBitWidth() == 0) {
       collapseDuplicates(bucket, consumer);
     } else {
       try (BucketSet parts = new BucketSet(range, REDISTRIBUTION_INDEX_BITS, directory)) {
@@ -57,11 +58,14 @@ final class ExternalSorter {
         sortRange(parts, range, consumer);
       }
     }
+    if (range.equals(bucketRange)) {
+      bucket.close();
+    }
   }
 
   private void redistributeRecords(SpillBucket bucket, HashRange range, BucketSet parts)
       throws IOException {
-    BucketWriter writer = new BucketWriter(parts, REDISTRIBUTION_BUFFER_BYTES);
+    BucketWriter writer = new BucketWriter(parts, hashFunction, REDISTRIBUTION_BUFFER_BYTES);
     bucket.scanRecords((data, offset) -> {
       long hash = SpillRecord.hashKey(hashFunction, data, offset);
       if (range.contains(hash)) {

@@ -3,7 +3,6 @@ package io.flipstore.builder;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
-import io.flipstore.protocol.KeyHasher;
 import io.flipstore.storage.RecordLimits;
 import io.flipstore.storage.RecordSample;
 import java.io.IOException;
@@ -11,12 +10,10 @@ import java.util.List;
 
 /** The first phase of a build: each thread distributes input records to the buckets by hash. */
 final class InputDistributor implements RecordSink {
-  private final KeyHasher hasher;
   private final BucketWriter writer;
   private final RecordSample sample = new RecordSample();
 
-  private InputDistributor(KeyHasher hasher, BucketWriter writer) {
-    this.hasher = hasher;
+  private InputDistributor(BucketWriter writer) {
     this.writer = writer;
   }
 
@@ -25,13 +22,13 @@ final class InputDistributor implements RecordSink {
       BuildContext context, RecordSource source, BucketSet buckets) throws IOException {
     // The other two thirds are left to the input readers, which may decode whole row groups.
     long bufferBytes = context.settings().getWorkerMemoryBytes() / 3;
-    KeyHasher hasher = new KeyHasher(context.hashSeed());
+    HashFunction hashFunction = context.createHashFunction();
     try (SplitReader reader = source.openReader()) {
       List<RecordSample> samples =
           context.runPhase(
               BuildProgress.Phase.READING,
               () ->
-                  new InputDistributor(hasher, new BucketWriter(buckets, bufferBytes))
+                  new InputDistributor(new BucketWriter(buckets, hashFunction, bufferBytes))
                       .readSplits(reader),
               reader::getProgress);
       reader.checkComplete();
@@ -51,8 +48,7 @@ final class InputDistributor implements RecordSink {
       throws IOException {
     RecordLimits.checkLengths(keyLength, valueLength);
     sample.offer(key, keyOffset, keyLength, value, valueOffset, valueLength);
-    long hash = hasher.hashKey(key, keyOffset, keyLength);
-    writer.addRecord(hash, key, keyOffset, keyLength, value, valueOffset, valueLength);
+    writer.addRecord(key, keyOffset, keyLength, value, valueOffset, valueLength);
   }
 
   private RecordSample readSplits(SplitReader reader) throws IOException {

@@ -44,7 +44,7 @@ final class PartitionProducer {
             PartitionCounts.chooseCount(buckets.getRawBytes()));
     partitions = new PartitionInfo[partitionCount];
     KeyHasher hasher = new KeyHasher(context.hashSeed());
-    hashFunction = hasher::hashKey;
+    hashFunction = context.createHashFunction();
     samplesByPartition = RecordSample.groupByPartition(samples, hasher, partitionCount);
   }
 

@@ -33,18 +33,18 @@ final class SpillBucket implements Closeable {
    *
    * @param mayRetain whether the bucket may keep {@code chunk}, so that it needs no file
    */
-  synchronized void appendChunk(byte[] chunk, int length, int chunkRecordCount, boolean mayRetain)
+  synchronized void appendChunk(ByteBuffer chunk, int chunkRecordCount, boolean mayRetain)
       throws IOException {
-    sizeBytes += length;
+    sizeBytes += chunk.remaining();
     recordCount += chunkRecordCount;
     if (file == null && mayRetain) {
-      memoryChunks.add(ByteBuffer.wrap(chunk, 0, length));
+      memoryChunks.add(chunk.slice());
       return;
     }
     if (file == null) {
       file = SpillFile.create(directory.allocatePath());
     }
-    file.appendBytes(chunk, length);
+    file.appendBytes(chunk);
   }
 
   synchronized long getSizeBytes() {

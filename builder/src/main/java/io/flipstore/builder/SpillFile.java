@@ -36,18 +36,18 @@ final class SpillFile implements Closeable {
     return new SpillFile(path, FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
   }
 
-  void appendBytes(byte[] source, int length) throws IOException {
-    checksum.update(source, 0, length);
+  void appendBytes(ByteBuffer source) throws IOException {
+    checksum.update(source.duplicate());
     try {
-      for (int offset = 0; offset < length; ) {
+      for (int offset = source.position(); offset < source.limit(); ) {
         offset +=
             channel.write(
-                ByteBuffer.wrap(source, offset, Math.min(length - offset, MAX_TRANSFER_BYTES)));
+                source.slice(offset, Math.min(source.limit() - offset, MAX_TRANSFER_BYTES)));
       }
     } catch (IOException e) {
       throw new IOException("Cannot write the temporary file " + path + ": " + e.getMessage(), e);
     }
-    sizeBytes += length;
+    sizeBytes += source.remaining();
   }
 
   /**

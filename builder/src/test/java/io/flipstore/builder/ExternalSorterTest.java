@@ -26,7 +26,7 @@ class ExternalSorterTest {
     return Arbitraries.of(-1L, 0L, 0xFFL, 0x7FFF_FFFFL, 0xF000_0000_0000_0003L, Long.MIN_VALUE);
   }
 
-  @Property(tries = 100)
+  @Property(tries = 400)
   void matchesComparisonSortForAnyMemoryAndRangeBoundary(
       @ForAll long seed,
       @ForAll("provideHashMasks") long hashMask,
@@ -52,11 +52,11 @@ class ExternalSorterTest {
 
     try (var directory = new TemporaryDirectory(BuildSettings.DEFAULTS.temporaryDirectory());
         BucketSet buckets = new BucketSet(HashRange.ALL, 2, directory)) {
-      BucketWriter writer = new BucketWriter(buckets, 4096);
+      BucketWriter writer = new BucketWriter(buckets, hashFunction, 4096);
       for (int key : random.ints(recordCount, 0, 5000).toArray()) {
         byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(key).array();
         long hash = hashFunction.hashKey(bytes, 0, bytes.length);
-        writer.addRecord(hash, bytes, 0, bytes.length, bytes, 0, key % 5);
+        writer.addRecord(bytes, 0, bytes.length, bytes, 0, key % 5);
         expected.add(new Row(hash, key));
       }
       writer.finish();

@@ -20,7 +20,7 @@ class SpillFileTest {
   @Test
   void hasNoDirectoryEntryWhileOpen() throws IOException {
     try (SpillFile file = SpillFile.create(directory.resolve("spill"))) {
-      file.appendBytes(new byte[] {1, 2, 3}, 2);
+      file.appendBytes(ByteBuffer.wrap(new byte[] {0, 1, 2, 3}, 1, 2));
 
       assertThat(directory).isEmptyDirectory();
       assertThat(file.openStream().readAllBytes()).containsExactly(1, 2);
@@ -32,7 +32,7 @@ class SpillFileTest {
     Path path = directory.resolve("spill");
     FileChannel channel = FileChannel.open(path, CREATE_NEW, READ, WRITE);
     try (SpillFile file = new SpillFile(path, channel)) {
-      file.appendBytes(new byte[300_000], 300_000);
+      file.appendBytes(ByteBuffer.allocate(300_000));
 
       channel.write(ByteBuffer.wrap(new byte[] {1}), 1234);
       assertThatThrownBy(() -> file.openStream().readNBytes(300_000))

@@ -83,6 +83,8 @@ record ClusterDefinition(
               ClusterFiles.createBlobServiceOverrides(
                   node.getAddress(), blobSecretKey, isTlsEnabled));
     }
-    return configuration.withOverrides(overrides);
+    return configuration
+        .withOverrides(NodeSizing.measureMachine(topology).getSettingOverrides())
+        .withOverrides(overrides);
   }
 }

@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 
 /** An installation directory, with {@code bin/} and {@code lib/}. */
 public record Installation(Path home) {
+  static final String JAVA_OPTIONS_VARIABLE = "FLIPSTORE_JAVA_OPTIONS";
+
   private static final String HOME_PROPERTY = "flipstore.home";
 
   /** Returns the installation whose launcher started this process. */

@@ -155,6 +155,7 @@ public final class LocalCluster implements AutoCloseable {
           processes.startNodes(topology, batch, List.of());
       waiter.waitForNodes(batchProcesses, HealthWaiter.LIVE);
       started.putAll(batchProcesses);
+      new ClassArchive(directory).createArchiveIfMissing();
     }
     waiter.waitForNodes(started, HealthWaiter.READY);
     waiter.waitForNodes(processes.startNodes(topology, gateways, List.of()), HealthWaiter.READY);
@@ -255,6 +256,7 @@ public final class LocalCluster implements AutoCloseable {
         return;
       }
       options.settingsValidator.accept(configuration);
+      NodeSizing.measureMachine(requested.topology()).checkMemory();
       if (Objects.equals(options.basePort, LocalClusterOptions.ANY_FREE_PORT)) {
         Topology topology = requested.topology();
         PortReservation reservation =
@@ -267,6 +269,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       directory.writeDefinition(requested);
       directory.writeConfigFiles(requested);
+      new ClassArchive(directory).deleteArchive();
       definition = requested;
     }
   }

@@ -1,5 +1,7 @@
 package io.flipstore.local;
 
+import static io.flipstore.local.Installation.JAVA_OPTIONS_VARIABLE;
+
 import io.flipstore.local.init.ConfigProfile;
 import java.io.File;
 import java.io.IOException;
@@ -12,7 +14,7 @@ import java.util.Objects;
 
 /** Starts the process of one node. */
 record NodeLauncher(ClusterDirectory directory, LocalClusterOptions options, NodeSizing sizing) {
-  private static final String JAVA_OPTIONS_VARIABLE = "FLIPSTORE_JAVA_OPTIONS";
+
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   Process launchNode(LocalNode node, List<String> overrides) throws IOException {
@@ -57,6 +59,9 @@ record NodeLauncher(ClusterDirectory directory, LocalClusterOptions options, Nod
 
   private List<String> createJavaOptions(LocalNode node) {
     List<String> javaOptions = new ArrayList<>(sizing.getJavaOptions(node.role()));
+    if (sizing.isLarge() && node.role() == NodeRole.SERVER) {
+      javaOptions.addAll(new ClassArchive(directory).getJavaOptions(node));
+    }
     javaOptions.add(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
     javaOptions.addAll(options.javaOptions);
     if (node.role() == NodeRole.SERVER) {

@@ -50,7 +50,7 @@ final class NodeProcesses {
   synchronized Map<LocalNode, ProcessHandle> startNodes(
       Topology topology, List<LocalNode> nodes, List<String> overrides)
       throws IOException, InterruptedException {
-    NodeSizing sizing = NodeSizing.measureMachine(topology.getNodes(NodeRole.SERVER).size());
+    NodeSizing sizing = NodeSizing.measureMachine(topology);
     NodeLauncher launcher = new NodeLauncher(directory, options, sizing);
     try (var _ = directory.acquireLock()) {
       Map<LocalNode, ProcessHandle> processes = findProcesses(nodes);

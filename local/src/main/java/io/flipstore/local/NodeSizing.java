@@ -1,6 +1,7 @@
 package io.flipstore.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.flipstore.service.ByteSize;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,16 +10,40 @@ import java.util.List;
 record NodeSizing(int coreCount, long memoryBytes, int serverCount) {
   private static final long MIB = 1 << 20;
 
-  static NodeSizing measureMachine(int serverCount) {
+  private static final int LARGE_SERVER_COUNT = 100;
+  private static final long MIN_BYTES_PER_SERVER = 80 * MIB;
+
+  static NodeSizing measureMachine(Topology topology) {
     return new NodeSizing(
         Runtime.getRuntime().availableProcessors(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-        serverCount);
+        topology.getNodes(NodeRole.SERVER).size());
+  }
+
+  void checkMemory() {
+    if (serverCount > memoryBytes / MIN_BYTES_PER_SERVER) {
+      throw new IllegalArgumentException(
+          "%d servers need at least %s of memory, but this machine has %s"
+              .formatted(
+                  serverCount,
+                  ByteSize.format(serverCount * MIN_BYTES_PER_SERVER),
+                  ByteSize.format(memoryBytes)));
+    }
+  }
+
+  boolean isLarge() {
+    return serverCount >= LARGE_SERVER_COUNT;
+  }
+
+  List<String> getSettingOverrides() {
+    return isLarge()
+        ? List.of("lookup.cache_size=2MiB", "lookup.warm_up_lookups=0", "server.download_threads=1")
+        : List.of();
   }
 
   /** With this many servers, start-up cost and memory matter more than peak speed. */
   boolean isOversubscribed() {
-    return serverCount > 2 * coreCount;
+    return isLarge() || serverCount > 2 * coreCount;
   }
 
   List<String> getJavaOptions(NodeRole role) {

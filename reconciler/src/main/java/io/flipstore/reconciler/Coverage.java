@@ -31,6 +31,10 @@ final class Coverage {
     return getReplicaCounts().allMatch(count -> count > 0);
   }
 
+  int countCoveredPartitions() {
+    return (int) getReplicaCounts().filter(count -> count > 0).count();
+  }
+
   /** Returns the number of groups that serve each partition. */
   IntStream getReplicaCounts() {
     return IntStream.range(0, placement.getPartitionCount()).map(this::countReplicas);

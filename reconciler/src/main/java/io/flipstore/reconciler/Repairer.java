@@ -47,11 +47,10 @@ final class Repairer {
         .filter(server ->
             !server.equals(owner.server) && (candidate == null || !server.equals(candidate.server)))
         .filter(server ->
-            server.isEligible()
-                && !server.progress.isStraggler
-                && server.getUnassignedBytes() >= assignment.getSizeBytes())
+            server.isEligible() && server.getUnassignedBytes() >= assignment.getSizeBytes())
         .min(
-            Comparator.comparing(this::isPenalized)
+            Comparator.<Server, Boolean>comparing(server -> server.progress.isStraggler)
+                .thenComparing(this::isPenalized)
                 .thenComparingInt(
                     server -> server.shares.getProjectedCount(owner.placement.buildId))
                 .thenComparingLong(server -> server.shares.getLoadBytes()))
@@ -63,7 +62,7 @@ final class Repairer {
     for (Assignment assignment : share.getAssignments()) {
       if (assignment.findCandidate() == null && needsCandidate(assignment)) {
         Server target = findTarget(assignment);
-        if (target == null) {
+        if (target == null || !isImprovement(share.server, target)) {
           break;
         }
         assignment.setCandidate(target, false);
@@ -103,9 +102,8 @@ final class Repairer {
   private void resolveCandidate(Assignment assignment) {
     Share owner = assignment.getOwner();
     Share candidate = requireNonNull(assignment.findCandidate());
-    boolean canOwnerStay = owner.server.isEligible() && owner.isReady(assignment.partition);
-    boolean canCandidateStay =
-        candidate.server.isEligible() && candidate.isReady(assignment.partition);
+    boolean canOwnerStay = canKeepPartition(owner, assignment.partition);
+    boolean canCandidateStay = canKeepPartition(candidate, assignment.partition);
     if (canCandidateStay && (assignment.isMove || !canOwnerStay)) {
       if (canRemoveReplica(assignment, owner)) {
         assignment.promoteCandidate();
@@ -124,6 +122,16 @@ final class Repairer {
     }
   }
 
+  /** A rollback gives a build a second version, and a replica must be able to answer both. */
+  private boolean canKeepPartition(Share share, int partition) {
+    return share.server.isEligible()
+        && share.isReady(partition)
+        && cluster.getTable(share.placement.table).getPlacedVersions().stream()
+            .filter(
+                version -> version.isServed() && version.buildId.equals(share.placement.buildId))
+            .allMatch(share.server::hasLease);
+  }
+
   private void replaceCandidate(Assignment assignment, Share candidate) {
     if (candidate.placement.isListedReady(candidate, assignment.partition)
         && !assignment.getOwner().isServing(assignment.partition)) {
@@ -133,9 +141,16 @@ final class Repairer {
     }
     Server target = findTarget(assignment);
     boolean isOnlySlow = candidate.server.isEligible() && !candidate.server.progress.isStalled();
-    if (target != null && !(isOnlySlow && isPenalized(target))) {
+    if (target != null
+        && isImprovement(candidate.server, target)
+        && !(isOnlySlow && isPenalized(target))) {
       assignment.setCandidate(target, false);
     }
+  }
+
+  /** A straggler may be stuck on one corrupt file only, so it is better than a failed server. */
+  private static boolean isImprovement(Server current, Server target) {
+    return !target.progress.isStraggler || current.hasFailed || current.isDraining();
   }
 
   private boolean canRemoveReplica(Assignment assignment, Share share) {

@@ -29,7 +29,7 @@ final class Rollout {
       if (current == null || current.number == version.number) {
         continue;
       }
-      if (isExpiring(current, zone)) {
+      if (isExpiring(current)) {
         cluster.events.addWarning("The leases on %s end in zone %s", current, zone.name);
         flipZone(version, zone);
       } else if (!version.hasFlag(Flag.ABANDONED)
@@ -57,11 +57,10 @@ final class Rollout {
         && new Coverage(cluster, version, zone).isPlaced();
   }
 
-  private boolean isExpiring(Version version, Zone zone) {
-    // An unreachable zone runs on the leases that it has, which may outlast what this leader knows.
-    long expiryMillis =
-        zone.isReachable ? version.expiry.getSafeMillis() : version.expiry.getEstimatedMillis();
-    return cluster.nowMillis >= expiryMillis - cluster.timing.flipMarginMillis;
+  /** Returns whether zones must leave {@code version} now, whatever they cover of its successor. */
+  boolean isExpiring(Version version) {
+    return cluster.nowMillis
+        >= version.expiry.getEstimatedMillis() - cluster.timing.flipMarginMillis;
   }
 
   private void checkCanary(Version version) {

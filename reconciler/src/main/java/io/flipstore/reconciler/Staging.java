@@ -4,6 +4,7 @@ import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStage;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ final class Staging {
     if (firstZone != null
         && (version.isRollback()
             || getReachableZones().noneMatch(zone -> isBlocking(zone, version)))) {
-      activateVersion(version, live == null ? cluster.fleet.getZones() : List.of(firstZone));
+      Collection<Zone> zones = live == null ? cluster.fleet.getZones() : List.of(firstZone);
+      zones.forEach(zone -> rollout.flipZone(version, zone));
     } else if (remainingMillis <= cluster.timing.rollbackMarginMillis) {
       handleDeadline(version, live, remainingMillis);
     }
@@ -66,7 +68,15 @@ final class Staging {
         && !version.table.getPolicy().prefersErrorsToStaleData()) {
       rollbacks.rollBackAutomatically(live, describeFailure(version));
     } else if (remainingMillis <= cluster.timing.flipMarginMillis) {
-      activateVersion(version, getReachableZones().toList());
+      // Without leases on the live version, a partly covered successor is all that can be served.
+      getReachableZones()
+          .filter(zone ->
+              rollout.isExpiring(live)
+                  || new Coverage(cluster, version, zone).countCoveredPartitions() > 0)
+          .max(
+              Comparator.comparingInt(
+                  zone -> new Coverage(cluster, version, zone).countCoveredPartitions()))
+          .ifPresent(zone -> rollout.flipZone(version, zone));
     }
   }
 
@@ -79,10 +89,6 @@ final class Staging {
             ? "it was not staged when a new leader found no lease that proves time is left before its deadline"
             : "it was not staged before its deadline";
     return cause + " (" + progress.describeWait(version) + ")";
-  }
-
-  private void activateVersion(Version version, Collection<Zone> zones) {
-    zones.forEach(zone -> rollout.flipZone(version, zone));
   }
 
   private Stream<Zone> getReachableZones() {

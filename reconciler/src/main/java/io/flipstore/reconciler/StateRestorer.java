@@ -95,8 +95,8 @@ public final class StateRestorer {
       versions.add(restoreVersion(table, version, build));
     }
     long highestVersion =
-        Math.max(witness.highestVersion(), builds.isEmpty() ? 0 : builds.lastKey())
-            + SKIPPED_VERSION_COUNT;
+        skipUnseenVersions(
+            Math.max(witness.highestVersion(), builds.isEmpty() ? 0 : builds.lastKey()));
     if (!builds.isEmpty()) {
       BuildDescription newest = builds.lastEntry().getValue();
       addPlacement(name, newest, List.of());
@@ -119,6 +119,11 @@ public final class StateRestorer {
         TablePolicy.DEFAULTS,
         table.activeVersions(),
         List.copyOf(versions));
+  }
+
+  /** A rollback takes its number before any witness learns of it. */
+  private static long skipUnseenVersions(long highestSeenVersion) {
+    return highestSeenVersion + SKIPPED_VERSION_COUNT;
   }
 
   private VersionRecord restoreVersion(

@@ -33,12 +33,7 @@ final class SwapProgress {
         remainingBytes += getExpectedDownloadBytes(share);
       }
     }
-    int coveredCount =
-        (int)
-            new Coverage(cluster, version, zone)
-                .getReplicaCounts()
-                .filter(count -> count > 0)
-                .count();
+    int coveredCount = new Coverage(cluster, version, zone).countCoveredPartitions();
     return new ZoneProgress(
         zone.name,
         version.table.isActiveIn(version, zone),

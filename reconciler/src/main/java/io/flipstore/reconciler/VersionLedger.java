@@ -25,7 +25,7 @@ final class VersionLedger {
     for (Version older : version.table.getPlacedVersions()) {
       if (older.getStage() == VersionStage.ACTIVE) {
         older.expiry.limitTo(expiryMillis);
-      } else if (older.number < version.number && older.isPending()) {
+      } else if (older.number < version.number && older.getStage() != VersionStage.RETAINED) {
         older.abortSwap(outcome, reason, epochMillis);
       }
     }

@@ -8,7 +8,7 @@ import org.apache.commons.rng.sampling.distribution.GuideTableDiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
 /** Draws tables in proportion to their sizes, and key indexes in a table. Not thread-safe. */
-final class KeySampler {
+public final class KeySampler {
   private static final double ZIPF_EXPONENT = 0.99;
   private static final int HOT_KEY_COUNT = 8;
   private static final double HOT_FRACTION = 0.9;
@@ -19,7 +19,7 @@ final class KeySampler {
   private final List<DiscreteSampler> keySamplers;
   private final double outsideKeySpaceFraction;
 
-  KeySampler(
+  public KeySampler(
       List<GeneratedTable> tables,
       KeyDistribution distribution,
       double absentFraction,
@@ -43,7 +43,7 @@ final class KeySampler {
     return tableSampler.sample();
   }
 
-  long drawKeyIndex(int tableIndex) {
+  public long drawKeyIndex(int tableIndex) {
     long offset = random.nextDouble() < outsideKeySpaceFraction ? keySpaceSizes[tableIndex] : 0;
     return offset + keySamplers.get(tableIndex).sample();
   }

@@ -18,7 +18,8 @@ public final class BenchCommands {
         PublishStepsCommand.class,
         LoadCommand.class,
         Echo.class,
-        CheckCommand.class
+        CheckCommand.class,
+        ServerCpuCommand.class
       })
   static final class Bench {}
 

@@ -1,0 +1,46 @@
+package io.flipstore.bench.peers;
+
+import io.flipstore.bench.data.GeneratedTable;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+
+/** Sends lookups of a table's first version to a loopback server that holds all its partitions. */
+public record LookupProtocol(GeneratedTable table, BuildId buildId) implements PeerProtocol {
+  @Override
+  public void writeHandshake(ByteBuf out) {
+    new Hello("").writeFrame(out);
+  }
+
+  @Override
+  public void writeRequest(ByteBuf out, int requestIndex, long keyIndex) {
+    Frames.writeLookup(out, requestIndex + 1, 1, buildId.value(), table.getKey(keyIndex));
+  }
+
+  @Override
+  public boolean readReply(ByteBuf in, long[] keyIndexes, int replyIndex) {
+    int frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REPLY_BYTES);
+    if (frameSize == 0) {
+      return false;
+    }
+    ByteBuf frame = in.readSlice(frameSize);
+    FrameType type = Frames.getType(frame, 0);
+    if (type == FrameType.HELLO_REPLY) {
+      return readReply(in, keyIndexes, replyIndex);
+    }
+    ByteBuf payload = Frames.slicePayload(frame, 0);
+    if (type == FrameType.ERROR) {
+      throw new IllegalStateException("A lookup failed: " + ErrorReply.readPayload(payload));
+    }
+    long keyIndex = keyIndexes[Frames.getRequestId(frame, 0) - 1];
+    if (!table.matchesAnswer(
+        keyIndex, GENERATION, type == FrameType.ABSENT ? null : ByteBufUtil.getBytes(payload))) {
+      throw new IllegalStateException("Wrong answer for key index " + keyIndex);
+    }
+    return true;
+  }
+}

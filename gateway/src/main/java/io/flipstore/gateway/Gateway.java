@@ -8,9 +8,6 @@ import io.flipstore.service.Configuration;
 import io.flipstore.service.NodeContext;
 import io.flipstore.service.TlsSettings;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,9 +25,6 @@ import org.slf4j.LoggerFactory;
 public final class Gateway implements AutoCloseable {
   /** The limit on an HTTP body, a Redis command or a transaction. */
   static final int MAX_REQUEST_BYTES = 4 << 20;
-
-  /** Fits the longest key with every byte percent-encoded. */
-  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
@@ -94,26 +88,15 @@ public final class Gateway implements AutoCloseable {
         new MonitoringEndpoints(context.getMetricsRegistry(), client::isReady);
     BrowserGuard guard =
         new BrowserGuard(sslContext == null && httpAddress.getAddress().isLoopbackAddress());
-    int respPort = httpAddress.getPort() + 1;
-    listeners.bindAddress(
-        new InetSocketAddress(httpAddress.getAddress(), respPort),
-        (pipeline, queue) ->
-            pipeline.addLast(
-                new RedisDecoder(/* decodeInlineCommands= */ true),
-                new RespCommandAggregator(),
-                new RespHandler(backend, queue)));
-    listeners.bindAddress(
-        httpAddress,
-        (pipeline, queue) ->
-            pipeline.addLast(
-                new HttpServerCodec(
-                    new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
-                new HttpRequestAggregator(),
-                new HttpHandler(backend, queue, guard, monitoring)));
+    Protocols protocols = new Protocols(backend, guard, monitoring);
+    InetSocketAddress respAddress =
+        new InetSocketAddress(httpAddress.getAddress(), httpAddress.getPort() + 1);
+    int respPort = listeners.bindAddress(respAddress, protocols::addRespHandlers);
+    int httpPort = listeners.bindAddress(httpAddress, protocols::addHttpHandlers);
     LOG.info(
         "Listening on {}: HTTP on port {}, Redis protocol on port {}",
         httpAddress.getHostString(),
-        httpAddress.getPort(),
+        httpPort,
         respPort);
   }
 

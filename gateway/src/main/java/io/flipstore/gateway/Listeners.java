@@ -54,8 +54,11 @@ final class Listeners implements AutoCloseable {
     return connections.size();
   }
 
-  /** Listens on {@code address}; {@code protocol} adds its handlers to each new connection. */
-  void bindAddress(InetSocketAddress address, BiConsumer<ChannelPipeline, ReplyQueue> protocol)
+  /**
+   * Listens on {@code address} and returns the port. {@code protocol} adds its handlers to each new
+   * connection.
+   */
+  int bindAddress(InetSocketAddress address, BiConsumer<ChannelPipeline, ReplyQueue> protocol)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -77,6 +80,7 @@ final class Listeners implements AutoCloseable {
           "Cannot listen on " + text + ": " + Errors.describe(bound.cause()), bound.cause());
     }
     serverChannels.add(bound.channel());
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
   /** Stops accepting, answers the requests already received, and closes every connection. */

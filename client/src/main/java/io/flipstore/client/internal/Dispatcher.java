@@ -129,6 +129,8 @@ final class Dispatcher {
     if (error.code() != ErrorCode.PERMISSION_DENIED) {
       attempt.endpoint.health.recordLateReply(nowNanos);
       lookup.recordError(error);
+      lookup.isServerBehind |=
+          error.routingRevision() < routing.revision() && error.code() == ErrorCode.UNKNOWN_VERSION;
       retryLookup(lookup, nowNanos);
     } else if (!lookup.isDone) {
       String message = "The token has no read right on table '" + lookup.request.table + "'";
@@ -188,6 +190,7 @@ final class Dispatcher {
   }
 
   private void routeRequest(Request<?> request, long nowNanos) {
+    request.cancelLookups();
     TableView table = findTable(request.table);
     if (table == null) {
       failRequest(request, Failures.createUnknownTable(request.table));
@@ -205,7 +208,6 @@ final class Dispatcher {
   private void startLookups(
       Request<?> request, TableView table, VersionRouting version, long nowNanos) {
     if (request.lookups.length > 0) {
-      request.cancelLookups();
       state.retryCount.add(request.keys.length);
     }
     KeyLookup[] lookups = new KeyLookup[request.keys.length];
@@ -267,6 +269,11 @@ final class Dispatcher {
   }
 
   private void failOverLookup(KeyLookup lookup, long nowNanos) {
+    if (lookup.inFlightCount == 0) {
+      // The servers that did not know the version have had time to receive the routing.
+      routeRequest(lookup.request, nowNanos);
+      return;
+    }
     Attempt current = Objects.requireNonNull(lookup.lastAttempt);
     current.endpoint.health.recordStall(current.sentNanos, nowNanos);
     TableView table = findTableOrReroute(lookup, nowNanos);
@@ -294,6 +301,8 @@ final class Dispatcher {
     if (!isOverloaded && lookup.highestServerRevision > routing.revision()) {
       lookup.request.cancelLookups();
       requestsAwaitingRouting.add(lookup.request);
+    } else if (lookup.isServerBehind) {
+      failoverQueue.startTimer(lookup, nowNanos);
     } else if (isOverloaded || !tryStartSuccessor(lookup, table, nowNanos)) {
       List<Endpoint> endpoints =
           table.getReplicas(lookup).stream()
@@ -340,7 +349,6 @@ final class Dispatcher {
     if (current != null && current.version() <= lookup.version) {
       return table;
     }
-    lookup.request.cancelLookups();
     routeRequest(lookup.request, nowNanos);
     return null;
   }

@@ -24,6 +24,9 @@ final class KeyLookup extends TimerQueue.Entry {
   long successorVersion;
   long highestServerRevision;
 
+  /** Whether a server refused the version because its routing is older than the client's. */
+  boolean isServerBehind;
+
   KeyLookup(Request<?> request, int keyIndex, long version, long buildId, int partition) {
     this.request = request;
     this.keyIndex = keyIndex;

@@ -1,0 +1,70 @@
+package io.flipstore.client;
+
+import static io.flipstore.client.ScriptedCluster.TABLE;
+import static io.flipstore.client.ScriptedCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.protocol.routing.Routing;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class RoutingSourceTest {
+  @RegisterExtension final ScriptedCluster cluster = new ScriptedCluster();
+
+  @BeforeEach
+  void startServers() {
+    cluster.startServers("a", "a", "b", "b");
+  }
+
+  @Test
+  void startsFromFreshServerWhenBootstrapServerIsStale() {
+    cluster.servers.subList(0, 3).forEach(server -> server.routingAgeMillis = 60_000);
+    cluster.servers.get(3).publishRouting(cluster.createRouting(2, Map.of("a", 2L)));
+    FlipstoreClient client =
+        cluster.connectClient(builder -> builder.bootstrap(cluster.servers.get(0).getAddress()));
+    assertThat(client.get(TABLE, "key").version()).isEqualTo(2);
+  }
+
+  @Test
+  void startsDuringCoordinatorOutage() {
+    cluster.servers.forEach(server -> server.routingAgeMillis = 60_000);
+    assertThat(cluster.connectClient().get(TABLE, "key").version()).isEqualTo(1);
+  }
+
+  @Test
+  void startsWhenMostBootstrapServersAreSilent() {
+    cluster.servers.subList(1, 4).forEach(server -> server.isSilent = true);
+    assertThat(cluster.connectClient().get(TABLE, "key").version()).isEqualTo(1);
+  }
+
+  @Test
+  void namesUnreachableBootstrapServers() {
+    cluster.servers.forEach(ScriptedServer::simulateCrash);
+    assertThatThrownBy(
+            () -> cluster.connectClient(builder -> builder.bootstrapTimeout(Duration.ofSeconds(2))))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("127.0.0.1:");
+  }
+
+  @Test
+  void replacesSilentAndStaleSources() {
+    FlipstoreClient client = cluster.connectClient();
+    waitUntil(() -> cluster.servers.stream().filter(ScriptedServer::hasSubscriber).count() == 2);
+    List<ScriptedServer> sources =
+        cluster.servers.stream().filter(ScriptedServer::hasSubscriber).toList();
+    sources.get(0).isSilent = true;
+    sources.get(1).routingAgeMillis = 60_000;
+    Routing routing = cluster.createRouting(2, Map.of("a", 2L));
+    cluster.servers.stream()
+        .filter(server -> !sources.contains(server))
+        .forEach(server -> server.publishRouting(routing));
+    cluster.waitForRouting(client);
+    waitUntil(() -> sources.stream().noneMatch(ScriptedServer::hasSubscriber));
+    assertThat(client.getMetrics().routingRevision()).isEqualTo(routing.revision());
+  }
+}

@@ -1,0 +1,66 @@
+package io.flipstore.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SettingsParserTest {
+  @TempDir Path directory;
+
+  @Test
+  void resolvesPathsAgainstFileAndAppliesOverrides() throws IOException {
+    Path file =
+        writeFile(
+            """
+            bootstrap: ["one:1, two:2", "[::1]:3"]
+            zone: a
+            token_file: secrets/token
+            tls: {ca_file: ca.pem}
+            server: {unrelated: 1}
+            client: {timeout: 50ms, min_hedge_delay: 0.25ms, hedge_budget: 0}
+            """);
+    ClientSettings settings = SettingsParser.parseFile(file, Map.of("zone", "b"));
+    assertThat(settings.bootstrap()).containsExactly("one:1", "two:2", "[::1]:3");
+    assertThat(settings.zone()).isEqualTo("b");
+    assertThat(settings.tokenFile()).isEqualTo(directory.resolve("secrets/token"));
+    assertThat(settings.caFile()).isEqualTo(directory.resolve("ca.pem"));
+    assertThat(settings.timeout()).hasMillis(50);
+    assertThat(settings.minHedgeDelay()).hasNanos(250_000);
+    assertThat(settings.hedgeBudget()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "zone: a | bootstrap is missing",
+        "bootstrap: host | expected HOST:PORT",
+        "text | not a YAML mapping",
+        "secret_key: [hidden | invalid YAML at line",
+        "{bootstrap: 'h:1', client: {timeout: 5}} | client.timeout",
+        "{bootstrap: 'h:1', client: {timeout: 0s}} | positive duration",
+        "{bootstrap: 'h:1', client: {time_out: 5s}} | Unknown setting client.time_out",
+        "{bootstrap: 'h:1', client: {hedge_budget: NaN}} | client.hedge_budget",
+        "{bootstrap: 'h:1', client: {min_hedge_delay: 2s, max_hedge_delay: 1s}} | at most max_hedge_delay",
+        "{bootstrap: 'h:1', tls: {ca: ca.pem}} | requires tls.ca_file"
+      })
+  void namesInvalidSetting(String content, String expectedMessage) throws IOException {
+    Path file = writeFile(content);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> SettingsParser.parseFile(file, Map.of()))
+        .withMessageContaining(expectedMessage)
+        .withMessageNotContaining("hidden");
+  }
+
+  private Path writeFile(String content) throws IOException {
+    return Files.writeString(directory.resolve("client.yaml"), content);
+  }
+}

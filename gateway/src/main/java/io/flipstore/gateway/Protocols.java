@@ -1,0 +1,30 @@
+package io.flipstore.gateway;
+
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.redis.RedisDecoder;
+
+/** Adds the handlers of each protocol to a new connection. */
+record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints monitoring) {
+  /** Fits the longest key with every byte percent-encoded. */
+  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+
+  /** The reply queue limits pipelining by pausing reads, where the codec would close the connection. */
+ private static final int MAX_PIPELINE_DEPTH = Integer.MAX_VALUE;
+
+  void addRespHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
+    pipeline.addLast(
+        new RedisDecoder(/* decodeInlineCommands= */ true),
+        new RespCommandAggregator(),
+        new RespHandler(backend, queue));
+  }
+
+  void addHttpHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
+    pipeline.addLast(
+        new HttpServerCodec(
+            new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES), MAX_PIPELINE_DEPTH),
+        new HttpRequestAggregator(),
+        new HttpHandler(backend, queue, browserGuard, monitoring));
+  }
+}

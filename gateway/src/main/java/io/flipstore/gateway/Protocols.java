@@ -10,8 +10,10 @@ record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints
   /** Fits the longest key with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
 
-  /** The reply queue limits pipelining by pausing reads, where the codec would close the connection. */
- private static final int MAX_PIPELINE_DEPTH = Integer.MAX_VALUE;
+  /**
+   * The reply queue limits pipelining by pausing reads, where the codec would close the connection.
+   */
+  private static final int MAX_PIPELINE_DEPTH = Integer.MAX_VALUE;
 
   void addRespHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
     pipeline.addLast(
@@ -23,7 +25,8 @@ record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints
   void addHttpHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
     pipeline.addLast(
         new HttpServerCodec(
-            new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES), MAX_PIPELINE_DEPTH),
+            new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES),
+            MAX_PIPELINE_DEPTH),
         new HttpRequestAggregator(),
         new HttpHandler(backend, queue, browserGuard, monitoring));
   }

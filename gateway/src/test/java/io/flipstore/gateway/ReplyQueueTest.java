@@ -95,7 +95,8 @@ class ReplyQueueTest {
       await().until(() -> gateway.client.callCount.get() == 11);
       first.completeAt(1);
       String expected = "$1\r\na\r\n" + ("$1048576\r\n" + largeValue + "\r\n").repeat(10);
- assertThat(socket.getInputStream().readNBytes(expected.length())).isEqualTo(expected.getBytes(ISO_8859_1));
+      assertThat(socket.getInputStream().readNBytes(expected.length()))
+          .isEqualTo(expected.getBytes(ISO_8859_1));
       assertThat(gateway.client.callCount).hasValue(11 + 6);
     }
   }

@@ -229,7 +229,12 @@ final class Connection extends ByteToMessageDecoder {
   private void handlePong(int requestId, long nowNanos) {
     if (requestId != Frames.CONNECTION_REQUEST_ID) {
       Attempt attempt = inFlight.removeAttempt(requestId);
-      if (attempt.lookup.version == WarmUp.VERSION) { pool.listener.onAnswer(attempt, null, nowNanos); } else { pool.listener.onError(attempt, new ErrorReply(ErrorCode.PROTOCOL_ERROR, 0, 0, ""), nowNanos); }
+      if (attempt.lookup.version == WarmUp.VERSION) {
+        pool.listener.onAnswer(attempt, null, nowNanos);
+      } else {
+        pool.listener.onError(
+            attempt, new ErrorReply(ErrorCode.PROTOCOL_ERROR, 0, 0, ""), nowNanos);
+      }
     }
   }
 

@@ -29,13 +29,16 @@ public final class TestPaths {
     return file;
   }
 
+  public static Optional<Path> findProgram(String name) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> Path.of(directory, name))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+
   /** Returns a program on PATH. Without it the test is skipped, except in CI, where it fails. */
   public static Path requireProgram(String name) {
-    Optional<Path> program =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-            .map(directory -> Path.of(directory, name))
-            .filter(Files::isExecutable)
-            .findFirst();
+    Optional<Path> program = findProgram(name);
     String message = name + " is not installed";
     assumeTrue(
         program.isPresent() || System.getenv("FLIPSTORE_REQUIRE_TEST_TOOLS") != null, message);

@@ -1,0 +1,174 @@
+package io.flipstore.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.admin.CoordinatorRole;
+import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.heartbeat.ServerResources;
+import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.ServerHealth;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.SwapBlocker;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionKind;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.control.status.VersionTimings;
+import io.flipstore.control.status.ZoneCoverage;
+import io.flipstore.control.status.ZoneProgress;
+import io.flipstore.control.status.ZoneStatus;
+import io.flipstore.coordinator.console.ConsoleRoutes;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.auth.TokenSet;
+import io.flipstore.service.auth.TokenStore;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.HttpService;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.WebElement;
+
+/** Drives the console in Chromium with the status of a cluster too large to start in a test. */
+class ConsoleTest {
+  private static final String MARKUP = "<img id=injected src=x>";
+  private static final List<String> ZONES = List.of("a", "b", "c");
+
+  private volatile boolean hasLeader = true;
+
+  @Test
+  void showsSwapOnThousandServersAndKeepsTextAsText() throws IOException {
+    try (HttpService service = startConsole(false);
+        Browser browser = new Browser()) {
+      String origin = "http://127.0.0.1:" + service.getAddress().getPort();
+      browser.openPage(origin);
+      browser.waitForText("#summary", "999 of 1000", "0.40 ms");
+      browser.waitForText(
+          "#tables", "cookies", "a: v2", "b: v1", "c: 7/8 partitions", "2h 0m", "v2 pending");
+      browser.waitForText("#swaps", "flipped", "estimated finish in 1m 30s", MARKUP);
+      browser.waitForText("#warnings", "Zone c has no replica");
+      browser.waitForText("#events", MARKUP);
+      browser.waitForText("#coordinators", "coordinator-0: leader");
+      assertThat(browser.findElements(".server")).hasSize(1000);
+
+      browser.findElements("#server-filter").getFirst().sendKeys("unavailable");
+      List<WebElement> matches = browser.findElements(".server:not([hidden])");
+      assertThat(matches).hasSize(1);
+      matches.getFirst().click();
+      browser.waitForText("#server-details", "server-7", MARKUP);
+      assertThat(browser.findElements("#injected")).isEmpty();
+      assertThat(
+              (List<?>)
+                  browser.runScript(
+                      "return performance.getEntriesByType('resource').map(entry => entry.name)"))
+          .isNotEmpty()
+          .allMatch(url -> url.toString().startsWith(origin + "/"));
+
+      hasLeader = false;
+      browser.waitForText("#connection-error", "No leader", "last updated");
+      browser.waitForText("#tables", "cookies");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void asksForTokenWithTlsOrForeignHostName(boolean isTokenAlwaysRequired) throws IOException {
+    try (HttpService service = startConsole(isTokenAlwaysRequired);
+        Browser browser = new Browser()) {
+      String host = isTokenAlwaysRequired ? "127.0.0.1" : Browser.PAGE_HOST;
+      browser.openPage("http://" + host + ":" + service.getAddress().getPort());
+      browser.waitForText("#connection-error", "token is required");
+      browser.findElements("#token").getFirst().sendKeys("secret\n");
+      browser.waitForText("#tables", "cookies");
+    }
+  }
+
+  private HttpService startConsole(boolean isTokenAlwaysRequired) throws IOException {
+    TokenSet tokens =
+        TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("*"));
+    HttpService service =
+        new HttpService(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            new TokenStore(tokens));
+    CoordinatorStatus leader =
+        new CoordinatorStatus("coordinator-0", "", CoordinatorRole.LEADER, null);
+    new ConsoleRoutes(this::createStatus, () -> List.of(leader), isTokenAlwaysRequired)
+        .addTo(service);
+    service.start();
+    return service;
+  }
+
+  private ClusterStatus createStatus() {
+    if (!hasLeader) {
+      throw new HttpException(503, "unavailable", "No leader");
+    }
+    return new ClusterStatus(
+        "test",
+        1,
+        false,
+        ZONES.stream().map(zone -> new ZoneStatus(zone, true, 333, 333, 0)).toList(),
+        List.of(createTable()),
+        IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
+        List.of(),
+        List.of(new ClusterEvent(1, 0, true, MARKUP)));
+  }
+
+  private static TableStatus createTable() {
+    VersionStatus pending =
+        new VersionStatus(
+            "cookies",
+            2,
+            new BuildId(2),
+            VersionKind.PUBLISH,
+            VersionStage.ACTIVE,
+            SwapOutcome.PENDING,
+            MARKUP,
+            100,
+            5000,
+            8,
+            false,
+            new VersionTimings(0, 0, 0L, 0L, Map.of(), null, 600_000L, 90_000L),
+            null,
+            ZONES.stream().map(zone -> new ZoneProgress(zone, zone.equals("a"), 1, 2, 8)).toList(),
+            List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP)));
+    return new TableStatus(
+        "cookies",
+        false,
+        false,
+        TablePolicy.DEFAULTS,
+        Map.of("a", 2L, "b", 1L),
+        7_200_000L,
+        List.of(new ZoneCoverage("c", 1, 8, 7, 0)),
+        List.of(pending),
+        List.of());
+  }
+
+  private static ServerStatus createServer(int index) {
+    boolean isUnavailable = index == 7;
+    return new ServerStatus(
+        "server-" + index,
+        ZONES.get(index % 3),
+        index % 2,
+        "",
+        "",
+        isUnavailable ? ServerHealth.UNAVAILABLE : ServerHealth.SERVING,
+        100L,
+        1000,
+        index % 5,
+        false,
+        60_000L,
+        isUnavailable ? null : new ServerResources(0, 0, 0, 0, 0, 0, 400),
+        isUnavailable ? List.of(MARKUP) : List.of(),
+        List.of());
+  }
+}

@@ -1,0 +1,100 @@
+package io.flipstore.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.client.AccessDeniedException;
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.UnavailableException;
+import io.flipstore.integration.support.TestCluster;
+import io.flipstore.local.LocalNode;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+
+class GatewayTlsTest {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(options ->
+          options.gatewaysEnabled(true).tlsEnabled(true).addOverrides("client.timeout=30s"));
+
+  private static Configuration configuration;
+  private static LocalNode gateway;
+
+  @BeforeAll
+  static void pushTable() throws Exception {
+    CLUSTER.pushTable("people", Map.of("key", "value"));
+    configuration = CLUSTER.getLocalCluster().loadConfiguration();
+    gateway = CLUSTER.getLocalCluster().getNode("gateway-a");
+  }
+
+  @Test
+  void requiresTlsAndTokenOfJavaClient() {
+    try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
+      assertThat(client.get("people", "key").valueAsString()).isEqualTo("value");
+    }
+    String bootstrap = CLUSTER.getLocalCluster().getBootstrap();
+    assertThatThrownBy(() ->
+            FlipstoreClient.builder()
+                .bootstrap(bootstrap)
+                .caFile(configuration.getPath("tls.ca_file"))
+                .build())
+        .isInstanceOf(AccessDeniedException.class);
+    assertThatThrownBy(() ->
+            FlipstoreClient.builder()
+                .bootstrap(bootstrap)
+                .bootstrapTimeout(Duration.ofSeconds(3))
+                .build())
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("TLS");
+  }
+
+  @Test
+  void requiresTokenOverHttps() throws IOException {
+    assertThat(fetchValue(configuration)).asString(UTF_8).isEqualTo("value");
+    assertThatThrownBy(() -> fetchValue(configuration.withOverrides(List.of("token_file="))))
+        .isInstanceOfSatisfying(
+            HttpException.class, error -> assertThat(error.getStatus()).isEqualTo(401));
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // The replacement takes key stores, not an SSLContext.
+  void requiresTokenOverRedisProtocol() {
+    DefaultJedisClientConfig.Builder options =
+        DefaultJedisClientConfig.builder()
+            .timeoutMillis(60_000)
+            .ssl(true)
+            .sslSocketFactory(
+                configuration.findTls().orElseThrow().createSslContext().getSocketFactory());
+    assertThatThrownBy(() -> getValue(options)).hasMessageContaining("NOAUTH");
+    assertThat(getValue(options.password(configuration.readToken().orElseThrow())))
+        .isEqualTo("value");
+  }
+
+  private static String getValue(DefaultJedisClientConfig.Builder options) {
+    try (Jedis jedis = new Jedis(HostAndPort.from(gateway.getRespAddress()), options.build())) {
+      return jedis.get("people:key");
+    }
+  }
+
+  private static byte[] fetchValue(Configuration caller) throws IOException {
+    return new ServiceClient(caller)
+        .sendRequest(
+            "GET",
+            gateway.getHttpAddress(),
+            "/v1/tables/people/keys/key",
+            null,
+            Duration.ofSeconds(30));
+  }
+}

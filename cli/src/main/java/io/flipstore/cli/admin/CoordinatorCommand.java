@@ -11,7 +11,6 @@ import picocli.CommandLine.IParameterPreprocessor;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -26,7 +25,9 @@ final class CoordinatorCommand implements Callable<Integer> {
     public boolean preprocess(
         Stack<String> arguments, CommandSpec command, ArgSpec argument, Map<String, Object> info) {
       if (!arguments.isEmpty() && command.subcommands().containsKey(arguments.peek())) {
-        command.options().stream().filter(OptionSpec::required).toList().forEach(command::remove);
+        command.options().stream()
+            .filter(ArgSpec::required)
+            .forEach(option -> arguments.push(option.longestName() + "=unused"));
       }
       return false;
     }

@@ -11,8 +11,7 @@ import picocli.CommandLine.Option;
 final class PublishOptions {
   @Option(
       names = "--force",
-      description =
-          "Skip the checks on record count, columns and data time, never those on integrity.")
+      description = "Skip the checks on record count and columns, never those on integrity.")
   private boolean isForced;
 
   @Option(

@@ -2,11 +2,11 @@ package io.flipstore.cli.admin;
 
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.build.BuildOptions;
+import io.flipstore.cli.build.BuildSummary;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.IdempotencyKey;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.service.ByteSize;
 import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.util.Optional;
@@ -35,12 +35,7 @@ final class PushCommand extends AdminCommand {
               .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
       Manifest manifest = build.runBuild(store);
       buildId = manifest.buildId();
-      output.printProgress(
-          "Built %s: %s records, %s"
-              .formatted(
-                  buildId,
-                  Formats.formatCount(manifest.getRecordCount()),
-                  ByteSize.format(manifest.getSizeBytes())));
+      output.printProgress(BuildSummary.of(manifest).formatText());
     }
     swap.runSwap(client, output, waiter -> waiter.publish(publish.createRequest(key, buildId)));
   }

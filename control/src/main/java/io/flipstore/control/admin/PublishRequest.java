@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks for a finished build to become the next version of its table.
  *
- * @param isForced whether to skip the checks on size, columns and data time
+ * @param isForced whether to skip the checks on record count and columns
  * @param idempotencyKey requests with the same table and key make one version
  * @param dataTimeMillis the publisher's timestamp of the data, in epoch milliseconds
  */

@@ -36,7 +36,7 @@ public final class BucketCleaner {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
-  private final Set<BuildId> claimedBuilds = ConcurrentHashMap.newKeySet();
+  private final DeletionClaims claims = new DeletionClaims();
   private final Set<TableRecord> recordedDrops = ConcurrentHashMap.newKeySet();
   private final BackgroundCalls<String, List<BuildId>> purges =
       new BackgroundCalls<>(Duration.ZERO);
@@ -78,8 +78,8 @@ public final class BucketCleaner {
         .orElseGet(() -> new PurgeResult(List.of(), false));
   }
 
-  boolean isBeingDeleted(BuildId buildId) {
-    return claimedBuilds.contains(buildId);
+  DeletionClaims getClaims() {
+    return claims;
   }
 
   void recordDrops() throws IOException {
@@ -138,9 +138,14 @@ public final class BucketCleaner {
 
   /** Returns false if the cluster still needs the build. */
   private synchronized boolean deleteBuild(String table, BuildId buildId) throws IOException {
-    if (!claimBuild(buildId)) {
-      return false;
+    try {
+      return claimBuild(buildId) && deleteClaimedBuild(table, buildId);
+    } finally {
+      claims.releaseClaim(buildId);
     }
+  }
+
+  private boolean deleteClaimedBuild(String table, BuildId buildId) throws IOException {
     // A later leader knows nothing of the claim, and refuses the build only once its manifest is
     // gone. So the files are deleted only if this term is proved to have outlasted the manifest.
     String manifestKey = BucketLayout.getManifestKey(table, buildId);
@@ -165,7 +170,7 @@ public final class BucketCleaner {
     return loop.callReconciler(reconciler -> {
       boolean isUnused = !reconciler.getBuildsToKeep().contains(buildId);
       if (isUnused) {
-        claimedBuilds.add(buildId);
+        claims.addClaim(buildId);
       }
       return isUnused;
     });

@@ -23,15 +23,17 @@ public final class PublishService {
 
   private record CheckKey(String table, BuildId buildId, String idempotencyKey) {}
 
-  private final BackgroundCalls<CheckKey, BuildDescription> checks =
+  private record CheckedBuild(long claimSequence, BuildDescription description) {}
+
+  private final BackgroundCalls<CheckKey, CheckedBuild> checks =
       new BackgroundCalls<>(CHECK_LIFETIME);
   private final LeaderLoop loop;
   private final BuildChecker checker;
-  private final BucketCleaner cleaner;
+  private final DeletionClaims claims;
 
   public PublishService(LeaderLoop loop, BlobStore store, BucketCleaner cleaner) {
     this.loop = loop;
-    this.cleaner = cleaner;
+    claims = cleaner.getClaims();
     checker = new BuildChecker(store);
   }
 
@@ -69,9 +71,14 @@ public final class PublishService {
 
   private Optional<PublishResult> decideAfterCheck(
       CheckKey key, BiFunction<Reconciler, BuildDescription, PublishResult> decision) {
-    Optional<BuildDescription> build;
+    Optional<CheckedBuild> build;
     try {
-      build = checks.pollResult(key, () -> checker.checkBuild(key.table(), key.buildId()));
+      build =
+          checks.pollResult(
+              key,
+              () ->
+                  new CheckedBuild(
+                      claims.getSequence(), checker.checkBuild(key.table(), key.buildId())));
     } catch (AdminException e) {
       if (e.getCode() != AdminException.Code.REJECTED) {
         throw e;
@@ -81,15 +88,15 @@ public final class PublishService {
     if (build.isEmpty()) {
       return Optional.empty();
     }
-    PublishResult result =
+    Optional<PublishResult> result =
         loop.callReconciler(reconciler ->
-            cleaner.isBeingDeleted(key.buildId())
-                ? createResult(key, PublishResult.State.REJECTED, "the build is being deleted")
-                : decision.apply(reconciler, build.get()));
-    if (result.state() != PublishResult.State.WAITING) {
+            build
+                .filter(checked -> !claims.wasClaimedSince(key.buildId(), checked.claimSequence()))
+                .map(checked -> decision.apply(reconciler, checked.description())));
+    if (result.isEmpty() || result.get().state() != PublishResult.State.WAITING) {
       checks.discardResult(key);
     }
-    return Optional.of(result);
+    return result;
   }
 
   private static PublishResult createWaitingResult(CheckKey key) {

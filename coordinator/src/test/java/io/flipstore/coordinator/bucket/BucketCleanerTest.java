@@ -1,0 +1,150 @@
+package io.flipstore.coordinator.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.blobstore.BlobInfo;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.blobstore.StoredBuild;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.coordinator.leader.RunningLoop;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class BucketCleanerTest {
+  private static final String TABLE = "table";
+  private static final Duration RETENTION = Duration.ofDays(7);
+
+  /** A store whose clock, as read from the cluster marker, is ahead by {@link #elapsedTime}. */
+  private static final class AgingBlobStore extends InMemoryBlobStore {
+    Duration elapsedTime = Duration.ZERO;
+    Runnable afterDelete = () -> {};
+
+    @Override
+    public Optional<BlobInfo> head(String key) throws IOException {
+      return super.head(key)
+          .map(info ->
+              new BlobInfo(key, info.sizeBytes(), info.lastModified().plus(elapsedTime), ""));
+    }
+
+    @Override
+    public void delete(String key) throws IOException {
+      super.delete(key);
+      afterDelete.run();
+    }
+  }
+
+  @AutoClose private final RunningLoop running = new RunningLoop();
+  private final AgingBlobStore store = new AgingBlobStore();
+  private final BucketCleaner cleaner =
+      new BucketCleaner(running.loop, store, new BucketWitness(store, "test"));
+
+  @Test
+  void keepsRunningBuildAndDeletesAbandonedOne() throws IOException {
+    BuildId unfinished = new BuildId(1);
+    store.put(BucketLayout.getPartitionKey(TABLE, unfinished, 0), new byte[1]);
+    store.put(BucketLayout.getMarkerKey(TABLE, unfinished), new byte[1]);
+
+    assertThat(cleanAfter(Duration.ofMinutes(30))).containsExactly(unfinished);
+    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+    assertThat(listBuilds()).containsExactly(unfinished);
+    assertThat(cleanAfter(Duration.ofHours(2))).isEmpty();
+  }
+
+  @Test
+  void keepsUnpublishedBuildForTheRetentionPeriod() throws IOException {
+    BuildId buildId = writeBuild(1);
+
+    assertThat(cleanAfter(RETENTION.minusHours(1))).containsExactly(buildId);
+    assertThat(cleanAfter(RETENTION.plusHours(1))).isEmpty();
+  }
+
+  @Test
+  void keepsOldBuildWhosePublishIsWaiting() throws IOException {
+    BuildId waiting = writeBuild(1);
+    writeBuild(2);
+    assertThat(publishBuild(waiting).reason()).contains("waiting for servers");
+
+    assertThat(cleanAfter(RETENTION.plusHours(1))).containsExactly(waiting);
+  }
+
+  @Test
+  void buildIdOfDeletedBuildCanBeUsedAgain() throws IOException {
+    writeBuild(1);
+    assertThat(cleanAfter(RETENTION.plusHours(1))).isEmpty();
+
+    assertThat(publishBuild(writeBuild(1)).reason()).contains("waiting for servers");
+  }
+
+  @Test
+  void deposedLeaderLeavesTheBuildComplete() throws IOException {
+    BuildId buildId = writeBuild(1);
+    store.afterDelete =
+        () ->
+            running.commitHook =
+                () -> {
+                  throw new IOException("A later term has started");
+                };
+
+    assertThatThrownBy(() -> cleanAfter(RETENTION.plusHours(1))).isInstanceOf(AdminException.class);
+
+    assertThat(new BuildChecker(store).checkBuild(TABLE, buildId).partitionBytes()).hasSize(1);
+  }
+
+  @Test
+  void deletesNothingInBucketOfAnotherCluster() throws IOException {
+    BuildId buildId = writeBuild(1);
+    new BucketWitness(store, "other").writeMarker(1);
+
+    assertThatThrownBy(() -> cleanAfter(RETENTION.plusHours(1)))
+        .hasMessageContaining("belongs to cluster 'other'");
+    assertThat(listBuilds()).containsExactly(buildId);
+  }
+
+  private PublishResult publishBuild(BuildId buildId) {
+    PublishService service = new PublishService(running.loop, store, cleaner);
+    PublishRequest request = PublishRequest.create(TABLE, buildId);
+    return await()
+        .until(() -> service.publishBuild(request), result -> !result.reason().contains("checked"));
+  }
+
+  private List<BuildId> cleanAfter(Duration elapsedTime) throws IOException {
+    store.elapsedTime = elapsedTime;
+    cleaner.deleteUnpublishedBuilds(RETENTION);
+    return listBuilds();
+  }
+
+  private List<BuildId> listBuilds() throws IOException {
+    return new BuildRepository(store).listBuilds(TABLE).stream().map(StoredBuild::buildId).toList();
+  }
+
+  private BuildId writeBuild(long id) throws IOException {
+    BuildId buildId = new BuildId(id);
+    store.put(BucketLayout.getPartitionKey(TABLE, buildId, 0), new byte[4096]);
+    new BuildRepository(store)
+        .writeManifest(
+            new Manifest(
+                Manifest.FORMAT_VERSION,
+                TABLE,
+                buildId,
+                0,
+                Instant.now(),
+                "key",
+                List.of("value"),
+                List.of(new PartitionInfo(4096, 1, 1, 0))));
+    return buildId;
+  }
+}

@@ -1,0 +1,188 @@
+package io.flipstore.coordinator.ensemble;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.PlacementRecord;
+import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.service.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses a real ZooKeeper member that is a quorum by itself. */
+class ZooKeeperStateStoreTest {
+  private static final String CLUSTER_ID = "test";
+
+  @TempDir private Path directory;
+  private MemberDisk disk;
+  private EnsembleMember member;
+  private int port;
+
+  @BeforeEach
+  void createMember() throws IOException {
+    disk = new MemberDisk(directory, CLUSTER_ID);
+    disk.installImage(disk.createImage(ClusterState.EMPTY, 0));
+    startMember();
+  }
+
+  @AfterEach
+  void stopMember() {
+    member.close();
+  }
+
+  @Test
+  void laterTermHasHigherEpochAndFencesTheEarlierOne() throws Exception {
+    try (StateStore first = member.startTerm()) {
+      ClusterState state = createState(2, 4);
+      first.commitState(state, Routing.createRevision(first.getEpoch(), 5));
+
+      try (StateStore second = member.startTerm()) {
+        assertThat(second.getEpoch()).isEqualTo(first.getEpoch() + 1);
+        assertThat(second.getInitialState()).isEqualTo(state);
+        assertThatThrownBy(() -> first.commitState(state, 0)).hasMessageContaining("BADVERSION");
+      }
+    }
+  }
+
+  @Test
+  void storesThreeVersionsOfTwentyLargeTablesInOneCommitAndDeletesThem() throws Exception {
+    ClusterState state = createState(3 * 20, 2048);
+
+    commitInNewTerm(state);
+
+    assertThat(disk.readImage().orElseThrow().snapshot().length).isGreaterThan(1 << 20);
+    assertThat(commitInNewTerm(ClusterState.EMPTY)).isEqualTo(state);
+    assertThat(commitInNewTerm(ClusterState.EMPTY)).isEqualTo(ClusterState.EMPTY);
+  }
+
+  @Test
+  void imageOfRunningMemberStartsAnotherWithSkippedEpochs(@TempDir Path otherDirectory)
+      throws Exception {
+    ClusterState state = createState(2, 4);
+    commitInNewTerm(state);
+    DiskImage image = disk.readImage().orElseThrow();
+    member.close();
+
+    disk = new MemberDisk(otherDirectory, CLUSTER_ID);
+    assertThat(disk.readImage()).isEmpty();
+    disk.installImage(image);
+    disk.setEpochs(image.summary().currentEpoch(), 1000);
+    startMember();
+
+    try (StateStore store = member.startTerm()) {
+      assertThat(store.getInitialState()).isEqualTo(state);
+      assertThat(store.getEpoch()).isGreaterThan(1000);
+    }
+  }
+
+  @Test
+  void oldSnapshotsAreDeleted() throws Exception {
+    ClusterState state = createState(1, 4);
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      commitInNewTerm(state);
+      member.close();
+      startMember(); // A new leader takes a snapshot.
+    }
+    assertThat(countSnapshots()).isGreaterThan(3);
+
+    disk.deleteOldFiles();
+
+    assertThat(countSnapshots()).isEqualTo(3);
+    member.close();
+    startMember();
+    assertThat(commitInNewTerm(state)).isEqualTo(state);
+  }
+
+  @Test
+  void clientPortRefusesSessionWithoutCredentials() throws Exception {
+    try (ZooKeeper session = new ZooKeeper("127.0.0.1:" + (port + 1), 10_000, _ -> {})) {
+      assertThatThrownBy(() -> session.getData(StateCodec.ROOT_PATH, false, null))
+          .isInstanceOf(KeeperException.NoAuthException.class);
+      assertThatThrownBy(() ->
+              session.create(
+                  "/other", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT))
+          .isInstanceOf(KeeperException.NoAuthException.class);
+    }
+  }
+
+  @Test
+  void stateOfAnotherClusterOrFormatIsAnError() {
+    assertThatThrownBy(new MemberDisk(directory, "other")::readImage)
+        .hasMessageContaining("belongs to cluster 'test', but cluster_id is 'other'");
+    byte[] newerHeader = Json.toBytes(new StateHeader(2, CLUSTER_ID, 0));
+    assertThatThrownBy(() -> StateHeader.decode(newerHeader, CLUSTER_ID))
+        .hasMessageContaining("too new for this release: expected format version 1, actual 2");
+  }
+
+  /** Returns the state that the term started from. */
+  private ClusterState commitInNewTerm(ClusterState state) throws Exception {
+    try (StateStore store = member.startTerm()) {
+      store.commitState(state, Routing.createRevision(store.getEpoch(), 1));
+      return store.getInitialState();
+    }
+  }
+
+  private long countSnapshots() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("zookeeper/version-2"))) {
+      return files.filter(file -> file.getFileName().toString().startsWith("snapshot.")).count();
+    }
+  }
+
+  private void startMember() throws IOException {
+    port =
+        new Random()
+            .ints(20_000, 32_000)
+            .filter(first -> IntStream.rangeClosed(first + 1, first + 3).allMatch(this::isPortFree))
+            .findFirst()
+            .orElseThrow();
+    Ensemble ensemble =
+        Ensemble.create(List.of(new CoordinatorAddress("only", "127.0.0.1:" + port)), "only");
+    member = new EnsembleMember(ensemble, disk, null, false);
+    await().atMost(Duration.ofMinutes(1)).until(member::isLeader);
+  }
+
+  private boolean isPortFree(int candidate) {
+    try (ServerSocket socket = new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static ClusterState createState(int buildCount, int partitionCount) {
+    Random random = new Random(1);
+    List<PlacementRecord> placements = new ArrayList<>();
+    for (int build = 0; build < buildCount; build++) {
+      List<PlacementRecord.Group> groups =
+          IntStream.range(0, 6)
+              .mapToObj(group ->
+                  new PlacementRecord.Group(
+                      "a", group, random.ints(partitionCount, 0, 1000).boxed().toList(), List.of()))
+              .toList();
+      List<Long> sizes = random.longs(partitionCount, 1, 1 << 30).boxed().toList();
+      placements.add(new PlacementRecord("table", new BuildId(build), 1, sizes, groups));
+    }
+    return new ClusterState(List.of(), List.of(), placements);
+  }
+}

@@ -1,0 +1,97 @@
+package io.flipstore.coordinator.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.coordinator.ensemble.DiskSummary;
+import io.flipstore.service.CoordinatorAddress;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GateDecisionTest {
+  private static final DiskSummary OLD = new DiskSummary(1, 1, 100, 10, List.of());
+  private static final DiskSummary LAGGING = new DiskSummary(1, 3, 200, 20, List.of());
+  private static final DiskSummary NEWEST = new DiskSummary(2, 2, 150, 30, List.of());
+  private static final WitnessReport SAW_NEWEST = new WitnessReport(150, 30, null);
+  private static final WitnessReport INCOMPLETE = new WitnessReport(0, 0, "no server answers");
+
+  @Test
+  void joinsLeaderWithoutAskingWitnessesAndAdoptsItsEpoch() {
+    MemberReport self = createReport(new DiskSummary(9, 1009, 900, 90, List.of()), false);
+    MemberReport leader = createReport(NEWEST, true);
+
+    GateDecision decision =
+        GateDecision.decide(
+            3,
+            List.of(self, leader),
+            _ -> {
+              throw new AssertionError("Unexpected witness request");
+            });
+
+    assertJoins(decision, NEWEST, 2);
+  }
+
+  @Test
+  void fullComparisonOrdersByEpochFirstAndNeedsNoWitness() {
+    assertJoins(decide(INCOMPLETE, OLD, LAGGING, NEWEST), NEWEST, 3);
+    assertJoins(decide(INCOMPLETE, DiskSummary.EMPTY, LAGGING, NEWEST), NEWEST, 3);
+  }
+
+  @Test
+  void minorityWaits() {
+    assertWaits(decide(SAW_NEWEST, NEWEST), "only 1 of 3");
+  }
+
+  @Test
+  void twoMembersThatCoverTheWitnessesSkipTheMissingMembersEpochs() {
+    assertJoins(decide(SAW_NEWEST, OLD, NEWEST), NEWEST, 2 + GateDecision.EPOCH_SKIP);
+  }
+
+  @Test
+  void eitherWitnessExposesOldDisks() {
+    assertWaits(decide(new WitnessReport(201, 0, null), OLD, LAGGING), "missing coordinator");
+    assertWaits(decide(new WitnessReport(0, 21, null), OLD, LAGGING), "missing coordinator");
+    assertWaits(decide(SAW_NEWEST, OLD, OLD, OLD), "coordinator restore");
+  }
+
+  @Test
+  void missingMemberOrTwoEmptyDisksNeedCompleteWitnesses() {
+    assertWaits(decide(INCOMPLETE, NEWEST, NEWEST), "no server answers");
+    assertWaits(
+        decide(INCOMPLETE, DiskSummary.EMPTY, DiskSummary.EMPTY, NEWEST), "no server answers");
+  }
+
+  @Test
+  void emptyDisksStartNewClusterOnlyIfNoWitnessKnowsOne() {
+    DiskSummary[] disks = {DiskSummary.EMPTY, DiskSummary.EMPTY, DiskSummary.EMPTY};
+
+    assertJoins(decide(new WitnessReport(0, 0, null), disks), DiskSummary.EMPTY, 0);
+    assertWaits(decide(SAW_NEWEST, disks), "coordinator restore");
+    assertWaits(decide(INCOMPLETE, disks), "no server answers");
+  }
+
+  private static GateDecision decide(WitnessReport witness, DiskSummary... disks) {
+    return GateDecision.decide(
+        3, Stream.of(disks).map(disk -> createReport(disk, false)).toList(), _ -> witness);
+  }
+
+  private static MemberReport createReport(DiskSummary disk, boolean isLeader) {
+    return new MemberReport(new CoordinatorAddress("member", "127.0.0.1:1"), isLeader, disk);
+  }
+
+  private static void assertJoins(GateDecision decision, DiskSummary source, long acceptedEpoch) {
+    assertThat(decision)
+        .isInstanceOfSatisfying(
+            GateDecision.Join.class,
+            join -> {
+              assertThat(join.source().disk()).isEqualTo(source);
+              assertThat(join.acceptedEpoch()).isEqualTo(acceptedEpoch);
+            });
+  }
+
+  private static void assertWaits(GateDecision decision, String reason) {
+    assertThat(decision)
+        .isInstanceOfSatisfying(
+            GateDecision.Wait.class, wait -> assertThat(wait.reason()).contains(reason));
+  }
+}

@@ -1,0 +1,79 @@
+package io.flipstore.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.reconciler.Reconciler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class LeaderLoopTest {
+  @AutoClose private final RunningLoop running = new RunningLoop();
+  @AutoClose private final ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor();
+  private final LeaderLoop loop = running.loop;
+
+  @Test
+  void writeThatStartedBeforeRequestDoesNotConfirmIt() throws Exception {
+    CountDownLatch firstCommitStarted = new CountDownLatch(1);
+    CountDownLatch secondCallQueued = new CountDownLatch(1);
+    running.commitHook =
+        () -> {
+          running.commitHook = LeaderLoopTest::failCommit;
+          firstCommitStarted.countDown();
+          secondCallQueued.await();
+        };
+    Future<ClusterStatus> first = callers.submit(() -> loop.callReconciler(Reconciler::getStatus));
+    firstCommitStarted.await();
+    FutureTask<ClusterStatus> second =
+        new FutureTask<>(() -> loop.callReconciler(Reconciler::getStatus));
+    Thread secondCaller = Thread.startVirtualThread(second);
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> secondCaller.getState() == Thread.State.TIMED_WAITING);
+
+    secondCallQueued.countDown();
+
+    assertThat(first.get().clusterId()).isEqualTo("test");
+    assertThatThrownBy(second::get).hasMessageContaining("term as leader has ended");
+  }
+
+  @Test
+  void refusalWaitsForCommitAndKeepsTheTerm() {
+    assertThatThrownBy(() -> loop.runCommand(reconciler -> reconciler.dropTable("absent")))
+        .hasMessageContaining("absent");
+    assertThat(loop.isEnded()).isFalse();
+
+    running.commitHook = LeaderLoopTest::failCommit;
+
+    assertThatThrownBy(() -> loop.runCommand(reconciler -> reconciler.dropTable("absent")))
+        .hasMessageContaining("term as leader has ended");
+  }
+
+  @Test
+  void failedCommitEndsTheTermForGood() {
+    running.commitHook = LeaderLoopTest::failCommit;
+    assertThatThrownBy(
+            () -> loop.runCommand(reconciler -> reconciler.setPolicy("t", TablePolicy.DEFAULTS)))
+        .isInstanceOf(AdminException.class);
+    running.commitHook = () -> {};
+
+    assertThat(loop.getCommittedState().tables()).isEmpty();
+    assertThatThrownBy(() -> loop.callReconciler(Reconciler::getStatus))
+        .hasMessageContaining("term as leader has ended");
+  }
+
+  private static void failCommit() throws IOException {
+    throw new IOException("A later term has started");
+  }
+}

@@ -1,0 +1,59 @@
+package io.flipstore.coordinator.leader;
+
+import io.flipstore.coordinator.ensemble.StateStore;
+import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.state.ClusterState;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A leader loop on its own thread, over an in-memory store whose commits a test controls. */
+public final class RunningLoop implements StateStore {
+  /** Runs inside each commit, and may block or fail it. */
+  public interface CommitHook {
+    void beforeCommit() throws IOException, InterruptedException;
+  }
+
+  public final LeaderLoop loop =
+      new LeaderLoop(
+          "test", SwapSettings.DEFAULTS, this, new LoopMetrics(new PrometheusRegistry()));
+  public volatile CommitHook commitHook = () -> {};
+
+  private final AtomicLong zxid = new AtomicLong();
+  private final Thread thread;
+
+  public RunningLoop() {
+    thread = Thread.startVirtualThread(this::runLoop);
+    loop.runCommand(_ -> {});
+  }
+
+  @Override
+  public long getEpoch() {
+    return 1;
+  }
+
+  @Override
+  public ClusterState getInitialState() {
+    return ClusterState.EMPTY;
+  }
+
+  @Override
+  public long commitState(ClusterState state, long revision)
+      throws IOException, InterruptedException {
+    commitHook.beforeCommit();
+    return zxid.incrementAndGet();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void runLoop() {
+    try {
+      loop.runCycles(() -> true, (_, _) -> {});
+    } catch (IOException | InterruptedException e) {
+      // The term has ended, which callers observe.
+    }
+  }
+}

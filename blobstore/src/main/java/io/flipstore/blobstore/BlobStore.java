@@ -28,6 +28,9 @@ public interface BlobStore extends AutoCloseable {
    */
   boolean putIfAbsent(String key, byte[] content) throws IOException;
 
+  /** As {@link #putIfAbsent}, for a file of at most 5 GB. */
+  boolean putFileIfAbsent(String key, Path file) throws IOException;
+
   /** Starts a streaming upload of unknown size. */
   BlobUpload startUpload(String key) throws IOException;
 

@@ -24,6 +24,32 @@ public final class BuildRepository {
     this.store = store;
   }
 
+  /** Uploads all partition files of a build. */
+  @FunctionalInterface
+  public interface BuildTask {
+    Manifest uploadPartitions() throws IOException;
+  }
+
+  /** Runs {@code task} under a marker and writes its manifest. A failed build is deleted. */
+  public Manifest runBuild(String table, BuildId buildId, BuildTask task) throws IOException {
+    if (!store.list(BucketLayout.getBuildPrefix(table, buildId)).isEmpty()) {
+      throw new IOException("Table " + table + " already has a build with id " + buildId);
+    }
+    BuildMarker marker = startBuild(table, buildId);
+    try (marker) {
+      Manifest manifest = task.uploadPartitions();
+      writeManifest(manifest);
+      return manifest;
+    } catch (Exception e) {
+      try {
+        deleteBuild(table, buildId);
+      } catch (IOException cleanupFailure) {
+        e.addSuppressed(cleanupFailure);
+      }
+      throw e;
+    }
+  }
+
   /** Marks a build as in progress. Call it before the first upload; close it after the manifest. */
   public BuildMarker startBuild(String table, BuildId buildId) throws IOException {
     return new BuildMarker(

@@ -49,8 +49,26 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
+    return putObjectIfAbsent(key, RequestBody.fromBytes(content));
+  }
+
+  @Override
+  public boolean putFileIfAbsent(String key, Path file) throws IOException {
+    if (Files.size(file) > MAX_SINGLE_PUT_BYTES) {
+      throw new IOException(
+          "Object "
+              + key
+              + " has "
+              + Files.size(file)
+              + " bytes; the limit is "
+              + MAX_SINGLE_PUT_BYTES);
+    }
+    return putObjectIfAbsent(key, RequestBody.fromFile(file));
+  }
+
+  private boolean putObjectIfAbsent(String key, RequestBody body) throws IOException {
     try {
-      putObject(key, RequestBody.fromBytes(content), "*");
+      putObject(key, body, "*");
       return true;
     } catch (IOException e) {
       if (S3Errors.hasStatus(e.getCause(), S3Errors.PRECONDITION_FAILED)) {

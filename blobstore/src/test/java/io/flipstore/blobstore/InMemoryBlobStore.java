@@ -42,6 +42,11 @@ public class InMemoryBlobStore implements BlobStore {
   }
 
   @Override
+  public boolean putFileIfAbsent(String key, Path file) throws IOException {
+    return putIfAbsent(key, Files.readAllBytes(file));
+  }
+
+  @Override
   public BlobUpload startUpload(String key) throws IOException {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     return new BlobUpload() {

@@ -1,24 +1,44 @@
 package io.flipstore.input.row;
 
 import io.flipstore.input.InputException;
+import java.io.Serializable;
 import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Counts malformed rows and keeps the first few, in any arrival order. Thread-safe. */
-public final class MalformedRows {
+public final class MalformedRows implements Serializable {
+  private static final long serialVersionUID = 1L;
   private static final int MAX_EXAMPLE_COUNT = 5;
 
-  private record Example(String locationPrefix, long line, String problem) {}
+  private record Example(String locationPrefix, long line, String problem)
+      implements Comparable<Example>, Serializable {
+    private static final Comparator<Example> ORDER =
+        Comparator.comparing(Example::locationPrefix).thenComparingLong(Example::line);
 
-  private final TreeSet<Example> examples =
-      new TreeSet<>(Comparator.comparing(Example::locationPrefix).thenComparingLong(Example::line));
+    @Override
+    public int compareTo(Example other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private final TreeSet<Example> examples = new TreeSet<>();
   private long rowCount;
 
   /** Adds a row whose location is {@code locationPrefix} followed by {@code line}. */
   public synchronized void addRow(String locationPrefix, long line, String problem) {
     rowCount++;
-    examples.add(new Example(locationPrefix, line, problem));
+    addExample(new Example(locationPrefix, line, problem));
+  }
+
+  /** Adds the rows of {@code other}, which no thread may be changing. */
+  public synchronized void addRows(MalformedRows other) {
+    rowCount += other.rowCount;
+    other.examples.forEach(this::addExample);
+  }
+
+  private void addExample(Example example) {
+    examples.add(example);
     if (examples.size() > MAX_EXAMPLE_COUNT) {
       examples.pollLast();
     }

@@ -1,0 +1,84 @@
+package io.flipstore.spark;
+
+import io.flipstore.input.InputException;
+import io.flipstore.input.RecordSink;
+import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.MalformedRows;
+import io.flipstore.protocol.KeyHasher;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.functions;
+
+/** The rows of a DataFrame, and how to encode them as records. */
+record EncodedRows(SparkSession session, JavaRDD<InternalRow> rows, RowConverter converter) {
+  private record Validation(RecordTotals totals, MalformedRows malformedRows)
+      implements Serializable {
+    Validation() {
+      this(new RecordTotals(), new MalformedRows());
+    }
+
+    Validation addValidation(Validation other) {
+      totals.addTotals(other.totals);
+      malformedRows.addRows(other.malformedRows);
+      return this;
+    }
+  }
+
+  static EncodedRows selectRows(Dataset<?> dataset, ColumnMapping mapping) {
+    // Positional names avoid quoting, and constants let Spark skip the columns that are not used.
+    String[] names =
+        IntStream.range(0, mapping.columnNames().size())
+            .mapToObj(index -> "column" + index)
+            .toArray(String[]::new);
+    Column[] columns = new Column[names.length];
+    Arrays.fill(columns, functions.lit(0));
+    mapping.getSelectedIndexes().forEach(index -> columns[index] = functions.col(names[index]));
+    RowConverter converter = new RowConverter(mapping, dataset.schema());
+    // Internal rows keep strings as bytes, and dates independent of the JVM's time zone.
+    return new EncodedRows(
+        dataset.sparkSession(),
+        dataset.toDF(names).select(columns).queryExecution().toRdd().toJavaRDD(),
+        converter);
+  }
+
+  /** Evaluates all rows, and fails if any is malformed. */
+  RecordTotals validateRows(long hashSeed) throws InputException {
+    RowConverter rowConverter = converter;
+    Validation validation =
+        rows.mapPartitions(partition ->
+                List.of(validatePartition(partition, rowConverter, hashSeed)).iterator())
+            .fold(new Validation(), Validation::addValidation);
+    validation.malformedRows().checkEmpty();
+    return validation.totals();
+  }
+
+  private static Validation validatePartition(
+      Iterator<InternalRow> partition, RowConverter converter, long hashSeed) throws IOException {
+    Validation validation = new Validation();
+    KeyHasher hasher = new KeyHasher(hashSeed);
+    RecordSink sink =
+        (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
+            validation
+                .totals()
+                .addRecord(hasher.hashKey(key, keyOffset, keyLength), keyLength + valueLength);
+    for (long row = 1; partition.hasNext(); row++) {
+      String problem = converter.emitRow(partition.next(), sink);
+      if (problem != null) {
+        validation
+            .malformedRows()
+            .addRow("DataFrame partition " + TaskContext.getPartitionId() + ", row ", row, problem);
+      }
+    }
+    return validation;
+  }
+}

@@ -1,0 +1,102 @@
+package io.flipstore.spark;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.KeyHasher;
+import io.flipstore.storage.DuplicateReport;
+import io.flipstore.storage.PartitionInfo;
+import io.flipstore.storage.PartitionReader;
+import io.flipstore.storage.PartitionSpec;
+import io.flipstore.storage.PartitionWriter;
+import io.flipstore.storage.RecordSample;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.Serializable;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.function.Function2;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.util.Utils;
+
+/**
+ * Writes and uploads one partition file. Any number of attempts may run, at any time: only the
+ * first upload is stored, and every other attempt checks that the stored file equals its own. So
+ * the manifest describes the stored file, whichever attempt's result Spark accepts.
+ */
+record PartitionTask(BuildTarget target, int partitionCount)
+    implements Function2<Integer, Iterator<InternalRow>, Iterator<PartitionTask.Result>> {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+
+  record Result(
+      PartitionInfo partition,
+      RecordTotals totals,
+      DuplicateReport duplicates,
+      boolean differsFromStoredFile)
+      implements Serializable {}
+
+  @Override
+  public Iterator<Result> call(Integer partition, Iterator<InternalRow> records)
+      throws IOException {
+    Path file =
+        Files.createTempFile(
+            Path.of(Utils.getLocalDir(SparkEnv.get().conf())), "flipstore", ".partition");
+    try (BlobStore store = target.connector().openStore()) {
+      return List.of(producePartition(partition, records, file, store)).iterator();
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  Result producePartition(int partition, Iterator<InternalRow> records, Path file, BlobStore store)
+      throws IOException {
+    BuildId buildId = new BuildId(target.buildId());
+    KeyHasher hasher = new KeyHasher(target.hashSeed());
+    RecordTotals totals = new RecordTotals();
+    RecordSample sample = new RecordSample();
+    DuplicateReport duplicates = new DuplicateReport();
+    PartitionInfo info;
+    try (PartitionWriter writer =
+        new PartitionWriter(
+            file,
+            new PartitionSpec(buildId, target.hashSeed(), partition, partitionCount),
+            duplicates)) {
+      while (records.hasNext()) {
+        InternalRow record = records.next();
+        byte[] key = record.getBinary(HashShuffle.KEY_INDEX);
+        byte[] value = record.getBinary(HashShuffle.VALUE_INDEX);
+        long hash = hasher.hashKey(key);
+        writer.add(hash, key, value);
+        totals.addRecord(hash, key.length + value.length);
+        sample.offer(key, value);
+      }
+      info = writer.finish();
+    }
+    if (duplicates.hasConflicts()) {
+      return new Result(info, totals, duplicates, false);
+    }
+    try (PartitionReader reader = PartitionReader.open(file, buildId, partition)) {
+      sample.verify(reader);
+    }
+    String objectKey = BucketLayout.getPartitionKey(target.table(), buildId, partition);
+    boolean isStored =
+        store.putFileIfAbsent(objectKey, file) || matchesStoredFile(store, objectKey, info);
+    return new Result(info, totals, duplicates, !isStored);
+  }
+
+  private static boolean matchesStoredFile(BlobStore store, String objectKey, PartitionInfo info)
+      throws IOException {
+    try (CheckedInputStream content =
+        new CheckedInputStream(
+            store.openRange(objectKey, 0, Long.MAX_VALUE, PROGRESS_TIMEOUT), new CRC32C())) {
+      return content.transferTo(OutputStream.nullOutputStream()) == info.sizeBytes()
+          && (int) content.getChecksum().getValue() == info.crc32c();
+    }
+  }
+}

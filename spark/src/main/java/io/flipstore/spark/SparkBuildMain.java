@@ -1,0 +1,129 @@
+package io.flipstore.spark;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.flipstore.protocol.Limits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The main class for {@code spark-submit}. */
+@Command(
+    name = "spark-submit flipstore-spark.jar",
+    description = "Build a table on Spark and print its build id as JSON.")
+public final class SparkBuildMain implements Callable<Integer> {
+  // Spark's defaults would store the header, misread doubled quotes and turn bad rows into nulls.
+  private static final Map<String, Map<String, String>> DEFAULT_READER_OPTIONS =
+      Map.of(
+          "csv",
+              Map.of(
+                  "header",
+                  "true",
+                  "enforceSchema",
+                  "false",
+                  "escape",
+                  "\"",
+                  "multiLine",
+                  "true",
+                  "mode",
+                  "FAILFAST"),
+          "json", Map.of("mode", "FAILFAST"));
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  @Parameters(index = "0", paramLabel = "TABLE", description = "Table name.")
+  private String table;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "INPUT",
+      description = "Paths that Spark can read.")
+  private String[] inputs;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      defaultValue = "${env:FLIPSTORE_CONFIG}",
+      description = "Configuration file. Default: FLIPSTORE_CONFIG.")
+  private String configurationFile;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "Spark data source. Default: parquet.")
+  private String format = "parquet";
+
+  @Option(
+      names = "--option",
+      paramLabel = "NAME=VALUE",
+      description = "Option of the data source. Repeatable.")
+  private Map<String, String> readerOptions = new HashMap<>();
+
+  @Option(names = "--key", paramLabel = "COLUMN", description = "As for 'flipstore build'.")
+  private Optional<String> keyColumn;
+
+  @Option(names = "--value", paramLabel = "COLUMN", description = "As for 'flipstore build'.")
+  private List<String> valueColumns = new ArrayList<>();
+
+  @Option(names = "--partitions", paramLabel = "COUNT", description = "Default: by data size.")
+  private Optional<Integer> partitionCount;
+
+  public static void main(String[] arguments) {
+    CommandLine commandLine = new CommandLine(new SparkBuildMain()).setExpandAtFiles(false);
+    commandLine.setExecutionExceptionHandler((error, command, parseResult) -> {
+      if (!(error instanceof IOException || error instanceof IllegalArgumentException)) {
+        throw error;
+      }
+      command.getErr().println("error: " + error.getMessage());
+      return CommandLine.ExitCode.SOFTWARE;
+    });
+    int exitCode = commandLine.execute(arguments);
+    // In YARN's cluster mode, even exit code 0 would mark the application as failed.
+    if (exitCode != CommandLine.ExitCode.OK) {
+      System.exit(exitCode);
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Limits.checkTableName(table);
+    SparkTableBuilder builder = new SparkTableBuilder(configurationFile);
+    keyColumn.ifPresent(builder::keyColumn);
+    valueColumns.forEach(builder::valueColumn);
+    partitionCount.ifPresent(builder::partitionCount);
+    try (SparkSession session =
+        SparkSession.builder().appName("flipstore build " + table).getOrCreate()) {
+      Dataset<Row> rows =
+          session
+              .read()
+              .format(format)
+              .options(
+                  DEFAULT_READER_OPTIONS.getOrDefault(format.toLowerCase(Locale.ROOT), Map.of()))
+              .options(readerOptions)
+              .load(inputs);
+      System.out.println(
+          new ObjectMapper()
+              .createObjectNode()
+              .put("table", table)
+              .put("build_id", builder.build(table, rows)));
+    }
+    return CommandLine.ExitCode.OK;
+  }
+}

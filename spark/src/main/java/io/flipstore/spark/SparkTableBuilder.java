@@ -1,0 +1,137 @@
+package io.flipstore.spark;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.input.InputException;
+import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.Header;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.storage.DuplicateReport;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionCounts;
+import io.flipstore.storage.PartitionInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.spark.sql.Dataset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a table from a DataFrame and stores it in the blob store. Not thread-safe.
+ *
+ * <pre>{@code
+ * String buildId = new SparkTableBuilder("client.yaml").keyColumn("id").build("cookies", rows);
+ * }</pre>
+ *
+ * All parameters are strings and numbers, so that Scala and PySpark can pass them unconverted.
+ */
+public final class SparkTableBuilder {
+  private final StoreConnector connector;
+  private final List<String> valueColumns = new ArrayList<>();
+  private @Nullable String keyColumn;
+  private @Nullable Integer partitionCount;
+  private @Nullable Long hashSeed;
+  private @Nullable BuildId buildId;
+
+  /** Reads the {@code blob_store} section of a configuration file on the driver. */
+  public SparkTableBuilder(String configurationFile) throws IOException {
+    connector = StoreConnector.load(Path.of(configurationFile));
+  }
+
+  /** Default: the column named "key", else the first. */
+  public SparkTableBuilder keyColumn(String name) {
+    keyColumn = name;
+    return this;
+  }
+
+  /** Adds a value column. Default: the column named "value", else all the others. */
+  public SparkTableBuilder valueColumn(String name) {
+    valueColumns.add(name);
+    return this;
+  }
+
+  /** Default: chosen from the size of the data. */
+  public SparkTableBuilder partitionCount(int count) {
+    PartitionCounts.checkCount(count);
+    partitionCount = count;
+    return this;
+  }
+
+  /** Default: derived from the build id. */
+  public SparkTableBuilder hashSeed(long seed) {
+    hashSeed = seed;
+    return this;
+  }
+
+  /** Sets an unused build id of 16 hexadecimal digits. Default: random. */
+  public SparkTableBuilder buildId(String id) {
+    buildId = BuildId.parse(id);
+    return this;
+  }
+
+  /**
+   * Uploads every partition file and then the manifest. A failed build deletes its objects.
+   *
+   * @param rows evaluated twice; it must have the same keys each time
+   * @return the build id for {@code flipstore publish}
+   * @throws InputException if a column is missing, rows are malformed or a key has different values
+   */
+  public String build(String table, Dataset<?> rows) throws IOException {
+    Header header = new Header("DataFrame", List.of(rows.columns()), "");
+    ColumnSelection selection = ColumnSelection.selectColumns(header, keyColumn, valueColumns);
+    EncodedRows encodedRows = EncodedRows.selectRows(rows, selection.mapColumns(header));
+    BuildId id = Objects.requireNonNullElseGet(buildId, BuildId::createRandom);
+    long seed = Objects.requireNonNullElse(hashSeed, id.value());
+    Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    BuildTarget target = new BuildTarget(connector, table, id.value(), seed);
+    try (BlobStore store = connector.openStore()) {
+      new BuildRepository(store)
+          .runBuild(
+              table,
+              id,
+              () ->
+                  new Manifest(
+                      Manifest.FORMAT_VERSION,
+                      table,
+                      id,
+                      seed,
+                      startTime,
+                      selection.keyColumn(),
+                      selection.valueColumns(),
+                      uploadPartitions(encodedRows, target)));
+    }
+    return id.toString();
+  }
+
+  private List<PartitionInfo> uploadPartitions(EncodedRows rows, BuildTarget target)
+      throws IOException {
+    RecordTotals expectedTotals = rows.validateRows(target.hashSeed());
+    int count =
+        Objects.requireNonNullElse(
+            partitionCount, PartitionCounts.chooseCount(expectedTotals.getRawBytes()));
+    List<PartitionTask.Result> results =
+        HashShuffle.sortRecords(rows, target.hashSeed(), count)
+            .mapPartitionsWithIndex(new PartitionTask(target, count), false)
+            .collect();
+
+    RecordTotals actualTotals = new RecordTotals();
+    DuplicateReport duplicates = new DuplicateReport();
+    for (PartitionTask.Result result : results) {
+      actualTotals.addTotals(result.totals());
+      duplicates.merge(result.duplicates());
+    }
+    if (!actualTotals.hasSameKeys(expectedTotals)
+        || results.stream().anyMatch(PartitionTask.Result::differsFromStoredFile)) {
+      throw new InputException(
+          "The DataFrame changed during the build. Its source was modified, or it is not deterministic; checkpoint it first");
+    }
+    if (duplicates.hasConflicts()) {
+      throw new InputException(duplicates.describeConflicts());
+    }
+    return results.stream().map(PartitionTask.Result::partition).toList();
+  }
+}

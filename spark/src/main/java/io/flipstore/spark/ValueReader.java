@@ -1,0 +1,112 @@
+package io.flipstore.spark;
+
+import io.flipstore.input.row.Field;
+import io.flipstore.input.row.Utf8Text;
+import java.io.Serializable;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
+import org.apache.spark.sql.catalyst.util.ArrayData;
+import org.apache.spark.sql.catalyst.util.MapData;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the values of one Spark type to the types of {@link Field#setObject}. */
+@FunctionalInterface
+interface ValueReader extends Serializable {
+  Object readValue(SpecializedGetters source, int index);
+
+  default @Nullable Object readNullable(SpecializedGetters source, int index) {
+    return source.isNullAt(index) ? null : readValue(source, index);
+  }
+
+  static ValueReader create(DataType type) {
+    if (type instanceof StringType) {
+      return (source, index) -> new Utf8Text(source.getUTF8String(index).getBytes());
+    }
+    if (type instanceof DecimalType decimal) {
+      return (source, index) ->
+          source.getDecimal(index, decimal.precision(), decimal.scale()).toJavaBigDecimal();
+    }
+    if (type instanceof ArrayType array) {
+      return createArrayReader(create(array.elementType()));
+    }
+    if (type instanceof MapType map) {
+      return createMapReader(create(map.keyType()), create(map.valueType()));
+    }
+    if (type instanceof StructType struct) {
+      return createStructReader(struct);
+    }
+    return switch (type.typeName()) {
+      case "binary" -> SpecializedGetters::getBinary;
+      case "boolean" -> SpecializedGetters::getBoolean;
+      case "byte" -> SpecializedGetters::getByte;
+      case "short" -> SpecializedGetters::getShort;
+      case "integer" -> SpecializedGetters::getInt;
+      case "long" -> SpecializedGetters::getLong;
+      case "float" -> SpecializedGetters::getFloat;
+      case "double" -> SpecializedGetters::getDouble;
+      case "date" -> (source, index) -> LocalDate.ofEpochDay(source.getInt(index));
+      case "timestamp" -> ValueReader::readInstant;
+      case "timestamp_ntz" ->
+          (source, index) -> LocalDateTime.ofInstant(readInstant(source, index), ZoneOffset.UTC);
+      default ->
+          throw new IllegalArgumentException(
+              "Unsupported column type " + type.simpleString() + "; cast it to a string");
+    };
+  }
+
+  private static Instant readInstant(SpecializedGetters source, int index) {
+    return Instant.EPOCH.plus(source.getLong(index), ChronoUnit.MICROS);
+  }
+
+  private static ValueReader createArrayReader(ValueReader elementReader) {
+    return (source, index) -> {
+      ArrayData array = source.getArray(index);
+      return IntStream.range(0, array.numElements())
+          .mapToObj(element -> elementReader.readNullable(array, element))
+          .toList();
+    };
+  }
+
+  private static ValueReader createMapReader(ValueReader keyReader, ValueReader valueReader) {
+    return (source, index) -> {
+      MapData map = source.getMap(index);
+      Map<String, @Nullable Object> entries = new TreeMap<>();
+      for (int entry = 0; entry < map.numElements(); entry++) {
+        entries.put(
+            Field.formatMapKey(keyReader.readValue(map.keyArray(), entry)),
+            valueReader.readNullable(map.valueArray(), entry));
+      }
+      return entries;
+    };
+  }
+
+  private static ValueReader createStructReader(StructType type) {
+    String[] names = type.fieldNames();
+    ValueReader[] readers =
+        Stream.of(type.fields()).map(field -> create(field.dataType())).toArray(ValueReader[]::new);
+    return (source, index) -> {
+      InternalRow struct = source.getStruct(index, names.length);
+      Map<String, @Nullable Object> members = new LinkedHashMap<>();
+      for (int member = 0; member < names.length; member++) {
+        members.put(names[member], readers[member].readNullable(struct, member));
+      }
+      return members;
+    };
+  }
+}

@@ -1,0 +1,50 @@
+package io.flipstore.spark;
+
+import java.io.File;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.SparkPlugin;
+
+/** Injects one fault after a task has uploaded partition 0 and before it reports its result. */
+public final class FaultPlugin implements SparkPlugin, ExecutorPlugin {
+  /**
+   * The job property that names a file "kill" or "stall". The task that deletes it has the fault.
+   */
+  static final String FAULT_FILE_PROPERTY = "flipstore.test.fault.file";
+
+  private static final ThreadLocal<TaskContext> CONTEXT = new ThreadLocal<>();
+
+  @Override
+  public DriverPlugin driverPlugin() {
+    return null;
+  }
+
+  @Override
+  public ExecutorPlugin executorPlugin() {
+    return this;
+  }
+
+  @Override
+  public void onTaskStart() {
+    CONTEXT.set(TaskContext.get());
+  }
+
+  @Override
+  public void onTaskSucceeded() {
+    TaskContext context = CONTEXT.get();
+    String faultFile = context.getLocalProperty(FAULT_FILE_PROPERTY);
+    boolean hasUploaded =
+        context.partitionId() == 0 && context.taskMetrics().shuffleReadMetrics().recordsRead() > 0;
+    if (faultFile == null || !hasUploaded || !new File(faultFile).delete()) {
+      return;
+    }
+    if (faultFile.endsWith("kill")) {
+      Runtime.getRuntime().halt(1);
+    }
+    while (!Thread.interrupted()) {
+      LockSupport.park();
+    }
+  }
+}

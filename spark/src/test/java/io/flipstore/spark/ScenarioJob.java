@@ -1,0 +1,107 @@
+package io.flipstore.spark;
+
+import io.flipstore.input.InputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** A user's Spark job. It builds one table per scenario and writes TABLE.result for each. */
+public final class ScenarioJob {
+  static final int ROW_COUNT = 20_000;
+  static final int PARTITION_COUNT = 7;
+
+  private final Path configurationFile;
+
+  private ScenarioJob(Path configurationFile) {
+    this.configurationFile = configurationFile;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    try (SparkSession session =
+        SparkSession.builder()
+            .config("spark.plugins", FaultPlugin.class.getName())
+            .config("spark.speculation", "true")
+            .config("spark.speculation.quantile", "0.5")
+            .config("spark.speculation.efficiency.enabled", "false")
+            .config("spark.shuffle.io.maxRetries", "0")
+            .config("spark.locality.wait", "0")
+            .config(
+                "spark.executor.extraJavaOptions",
+                "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Duser.timezone=Asia/Tokyo")
+            .config("spark.sql.session.timeZone", "UTC")
+            .getOrCreate()) {
+      new ScenarioJob(Path.of(arguments[0])).runScenarios(session);
+    }
+  }
+
+  private void runScenarios(SparkSession session) throws IOException {
+    String inputDirectory = configurationFile.resolveSibling("input").toString();
+    createRows(session).write().option("parquet.block.size", 64 * 1024).parquet(inputDirectory);
+    Dataset<Row> rows = session.read().parquet(inputDirectory);
+
+    buildTable("repeated", rows.union(rows));
+    buildTable("retry", rows.filter((FilterFunction<Row>) ScenarioJob::failFirstAttempt));
+    for (String fault : List.of("stall", "kill")) {
+      session
+          .sparkContext()
+          .setLocalProperty(
+              FaultPlugin.FAULT_FILE_PROPERTY,
+              Files.createFile(configurationFile.resolveSibling(fault)).toString());
+      buildTable(fault, rows);
+    }
+    buildTable("empty", rows.where("length(text) > 99"));
+    buildTable("conflict", rows.selectExpr("id % 3", "text"));
+    buildTable("null", rows.selectExpr("optional", "text"));
+    buildTable("changing", rows.filter((FilterFunction<Row>) row -> new Random().nextBoolean()));
+  }
+
+  private static boolean failFirstAttempt(Row row) {
+    if (row.getLong(0) == Long.MAX_VALUE - 100 && TaskContext.get().attemptNumber() == 0) {
+      throw new IllegalStateException("Injected task failure");
+    }
+    return true;
+  }
+
+  private static Dataset<Row> createRows(SparkSession session) {
+    return session
+        .range(0, ROW_COUNT, 1, 4)
+        .toDF("n")
+        .selectExpr(
+            "9223372036854775807 - n AS id",
+            "concat('é\"', n) AS text",
+            "unhex('ff00') AS bytes",
+            "if(n % 2 = 0, null, int(n)) AS optional",
+            "n % 2 = 0 AS flag",
+            "tinyint(-1) AS `dotted.name`",
+            "2e23 AS large",
+            "float(n / 10) AS fraction",
+            "cast(n / 4 AS decimal(9, 2)) AS price",
+            "cast(n AS decimal(30, 1)) AS total",
+            "date_from_unix_date(int(n)) AS day",
+            "timestamp_micros(n) AS instant",
+            "cast(timestamp_seconds(60 * n) AS timestamp_ntz) AS local_time",
+            "if(n % 5 = 0, null, array(array(n, null), array(), null)) AS lists",
+            "map(2, named_struct('day', date_from_unix_date(1)), 1, null) AS map",
+            "named_struct('b', array(named_struct('c', 'x')), 'a', map('k', array(1.5))) AS struct");
+  }
+
+  private void buildTable(String table, Dataset<Row> rows) throws IOException {
+    String result;
+    try {
+      result =
+          new SparkTableBuilder(configurationFile.toString())
+              .partitionCount(PARTITION_COUNT)
+              .build(table, rows);
+    } catch (InputException e) {
+      result = e.getMessage();
+    }
+    Files.writeString(configurationFile.resolveSibling(table + ".result"), result);
+  }
+}

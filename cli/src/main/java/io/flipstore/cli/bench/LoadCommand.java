@@ -1,13 +1,16 @@
 package io.flipstore.cli.bench;
 
 import io.flipstore.bench.data.Dataset;
+import io.flipstore.bench.gateway.GatewayTarget;
 import io.flipstore.bench.history.HistoryEvent.TargetKind;
 import io.flipstore.bench.load.ClientTarget;
 import io.flipstore.bench.load.LoadTarget;
 import io.flipstore.cli.ConfigOptions;
 import java.io.IOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +29,13 @@ final class LoadCommand extends AbstractLoadCommand {
       description = "Zones of the clients. Default: the configuration's zone, if it has one.")
   private List<String> zones = new ArrayList<>();
 
+  @Option(
+      names = "--gateway",
+      paramLabel = "URL",
+      description =
+          "Go through the plaintext gateway at http://HOST:PORT or redis://HOST:PORT, with one connection per client.")
+  private @Nullable URI gatewayUrl;
+
   @Override
   TargetKind getKind() {
     return TargetKind.LOOKUP;
@@ -38,6 +48,9 @@ final class LoadCommand extends AbstractLoadCommand {
 
   @Override
   List<LoadTarget> connectTargets(int clientsPerZone) throws IOException {
+    if (gatewayUrl != null) {
+      return GatewayTarget.connectClients(gatewayUrl, clientsPerZone);
+    }
     return ClientTarget.connectClients(configOptions.loadConfiguration(), zones, clientsPerZone);
   }
 }

@@ -12,6 +12,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /** The ZooKeeper settings that exist only as system properties. */
 final class ZooKeeperProperties {
@@ -68,6 +69,7 @@ final class ZooKeeperProperties {
       System.setProperty(prefix + "protocol", "TLSv1.3");
       System.setProperty(prefix + "enabledProtocols", "TLSv1.3");
     }
+    System.setProperty("zookeeper.authProvider.x509", X509AuthenticationProvider.class.getName());
     // The client port is on loopback, which the certificate need not name.
     System.setProperty("zookeeper.ssl.hostnameVerification", "false");
   }

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class GatewayTarget implements LoadTarget {
         new ChannelInitializer<>() {
           @Override
           protected void initChannel(Channel created) {
+            created.pipeline().addLast(new FlushConsolidationHandler(256, true));
             protocol.addDecoders(created.pipeline());
             created.pipeline().addLast(new ReplyHandler());
           }

@@ -18,9 +18,9 @@
     <module>protocol</module>
     <module>storage</module>
     <module>blobstore</module>
+    <module>service</module>
     <module>blob-service</module>
     <module>client</module>
-    <module>service</module>
     <module>control</module>
     <module>input</module>
     <module>builder</module>

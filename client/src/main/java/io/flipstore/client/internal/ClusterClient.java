@@ -29,6 +29,10 @@ public final class ClusterClient implements FlipstoreClient {
   /** How long past its timeout a blocking call waits for an event loop that is itself blocked. */
   private static final long EVENT_LOOP_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final Function<LookupResult[], LookupResult> SINGLE_RESULT =
+      ClusterClient::getFirstResult;
+  private static final Function<LookupResult[], List<LookupResult>> RESULT_LIST = List::of;
+
   private final ClientState state;
   private final IoWorker[] workers;
   private final Runnable eventLoopReleaser;
@@ -77,6 +81,7 @@ public final class ClusterClient implements FlipstoreClient {
       awaitResult(worker.getStartupResult(), state.settings.bootstrapTimeout());
     }
     if (state.settings.isWarmUpEnabled()) {
+      checkArguments("warm-up", ANY_VERSION);
       WarmUp.runOnce(() ->
           awaitResult(
               submitKey(WarmUp.TABLE, new byte[16], ANY_VERSION), state.settings.timeout()));
@@ -124,7 +129,7 @@ public final class ClusterClient implements FlipstoreClient {
     for (int index = 0; index < copies.length; index++) {
       copies[index] = copyKey(elements[index]);
     }
-    return submitRequest(table, copies, minVersion, List::of);
+    return submitRequest(table, copies, minVersion, RESULT_LIST);
   }
 
   @Override
@@ -165,7 +170,7 @@ public final class ClusterClient implements FlipstoreClient {
   }
 
   private CompletableFuture<LookupResult> submitKey(String table, byte[] key, long minVersion) {
-    return submitRequest(table, new byte[][] {copyKey(key)}, minVersion, results -> results[0]);
+    return submitRequest(table, new byte[][] {copyKey(key)}, minVersion, SINGLE_RESULT);
   }
 
   private <T> CompletableFuture<T> submitRequest(
@@ -189,6 +194,10 @@ public final class ClusterClient implements FlipstoreClient {
       }
     }
     return workers[ThreadLocalRandom.current().nextInt(workers.length)];
+  }
+
+  private static LookupResult getFirstResult(LookupResult[] results) {
+    return results[0];
   }
 
   private static byte[] copyKey(Object key) {

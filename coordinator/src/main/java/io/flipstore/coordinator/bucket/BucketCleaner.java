@@ -11,16 +11,23 @@ import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.service.Errors;
 import io.flipstore.service.RepeatedErrorLog;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.UnsupportedFormatException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,7 +112,11 @@ public final class BucketCleaner {
   void deleteUnpublishedBuilds(Duration retention) throws IOException {
     Instant now = witness.writeMarker(loop.getCommittedZxid());
     for (String table : repository.listTables()) {
-      deleteBuildsBefore(table, repository.listBuilds(table), now.minus(retention), now);
+      deleteBuilds(
+          table,
+          repository.listBuilds(table),
+          build -> build.lastModified().plus(retention).isBefore(now),
+          now);
     }
   }
 
@@ -114,21 +125,39 @@ public final class BucketCleaner {
     Instant now = witness.writeMarker(loop.getCommittedZxid());
     List<StoredBuild> builds = repository.listBuilds(table);
     Set<BuildId> buildsToKeep = loop.callReconciler(Reconciler::getBuildsToKeep);
+    Map<BuildId, Instant> creationTimes = new HashMap<>();
+    for (StoredBuild build : builds) {
+      creationTimes.put(build.buildId(), readCreationTime(table, build));
+    }
     // An unpublished build that is newer than every served one is about to be published.
     Instant cutoff =
-        builds.stream()
-            .filter(build -> buildsToKeep.contains(build.buildId()))
-            .map(StoredBuild::lastModified)
+        buildsToKeep.stream()
+            .map(creationTimes::get)
+            .filter(Objects::nonNull)
             .max(Comparator.naturalOrder())
             .orElse(Instant.MAX);
-    return deleteBuildsBefore(table, builds, cutoff, now);
+    creationTimes.values().removeIf(time -> time.isAfter(cutoff));
+    return deleteBuilds(table, builds, build -> creationTimes.containsKey(build.buildId()), now);
   }
 
-  private List<BuildId> deleteBuildsBefore(
-      String table, List<StoredBuild> builds, Instant cutoff, Instant now) throws IOException {
+  private Instant readCreationTime(String table, StoredBuild build) throws IOException {
+    try {
+      return repository
+          .readManifest(table, build.buildId())
+          .map(Manifest::createdAt)
+          .orElse(build.lastModified());
+    } catch (CorruptFileException | UnsupportedFormatException e) {
+      return build.lastModified();
+    }
+  }
+
+  /** Deletes the abandoned builds and the finished ones that satisfy {@code isOld}. */
+  private List<BuildId> deleteBuilds(
+      String table, List<StoredBuild> builds, Predicate<StoredBuild> isOld, Instant now)
+      throws IOException {
     List<BuildId> deletedBuilds = new ArrayList<>();
     for (StoredBuild build : builds) {
-      boolean isObsolete = !build.hasManifest() || build.lastModified().isBefore(cutoff);
+      boolean isObsolete = !build.hasManifest() || isOld.test(build);
       if (isObsolete && !build.isInProgress(now) && deleteBuild(table, build.buildId())) {
         deletedBuilds.add(build.buildId());
       }

@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.jspecify.annotations.Nullable;
 
 /** The ZooKeeper directory of this coordinator. Thread-safe. */
 public final class MemberDisk {
@@ -45,7 +47,7 @@ public final class MemberDisk {
     }
     // The epoch is read before the logs, so that it never claims history that they lack.
     long storedEpoch = readEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME);
-    MemberDatabase database = MemberDatabase.readDirectory(directory);
+    MemberDatabase database = readDatabase();
     if (database == null) {
       return Optional.empty();
     }
@@ -99,6 +101,25 @@ public final class MemberDisk {
 
   FileTxnSnapLog openFiles() throws IOException {
     return new FileTxnSnapLog(directory.toFile(), directory.toFile());
+  }
+
+  // ZooKeeper's reader deletes an empty last log, which a running member may have just created.
+  // Reading through symbolic links means that it can delete only a link.
+  private @Nullable MemberDatabase readDatabase() throws IOException {
+    Path linkDirectory = dataDirectory.resolve("zookeeper.links");
+    FileUtils.deleteDirectory(linkDirectory.toFile());
+    Path links = Files.createDirectories(linkDirectory.resolve(FILES_DIRECTORY));
+    try (Stream<Path> files = Files.list(directory.resolve(FILES_DIRECTORY))) {
+      for (Path file : files.toList()) {
+        Files.createSymbolicLink(links.resolve(file.getFileName()), links.relativize(file));
+      }
+      return MemberDatabase.readDirectory(linkDirectory);
+    } catch (RuntimeException e) {
+      // A snapshot is parsed before its checksum is compared.
+      throw new IOException("The database in " + directory + " is corrupt: " + e, e);
+    } finally {
+      FileUtils.deleteDirectory(linkDirectory.toFile());
+    }
   }
 
   private long readEpoch(String fileName) throws IOException {

@@ -7,6 +7,7 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import java.io.IOException;
 import java.util.List;
@@ -32,9 +33,32 @@ record RestoredState(ClusterState state, long highestEpoch) {
     }
     List<TableWitness> tables = bucket.readTables(routing);
     long bucketEpoch = ZxidUtils.getEpochFromZxid(bucket.readHighestZxid());
+    ClusterState state =
+        StateRestorer.restoreState(hasRouting ? routing : null, tables, System.currentTimeMillis());
+    // Otherwise the start gate would wait for the servers that a forced restore did without.
+    List<ServerRecord> servers =
+        state.servers().stream()
+            .map(server ->
+                survey.answeredAddresses().contains(server.httpAddress())
+                    ? server
+                    : markUnavailable(server))
+            .toList();
     return new RestoredState(
-        StateRestorer.restoreState(hasRouting ? routing : null, tables, System.currentTimeMillis()),
+        new ClusterState(servers, state.tables(), state.placements()),
         Math.max(Routing.getEpoch(routing.revision()), bucketEpoch));
+  }
+
+  private static ServerRecord markUnavailable(ServerRecord server) {
+    return new ServerRecord(
+        server.number(),
+        server.id(),
+        server.zone(),
+        server.group(),
+        server.diskId(),
+        server.lookupAddress(),
+        server.httpAddress(),
+        ServerRecord.Availability.UNAVAILABLE,
+        server.membership());
   }
 
   List<String> getTableNames() {

@@ -29,15 +29,15 @@ final class ServerWitnesses {
    * The answers of one round.
    *
    * @param routing the newest routing that any server reported
-   * @param answerCount how many of the {@code serverCount} servers last known as available answered
+   * @param answeredAddresses those of the {@code serverCount} available servers that answered
    */
-  record Survey(Routing routing, int answerCount, int serverCount) {
+  record Survey(Routing routing, Set<String> answeredAddresses, int serverCount) {
     boolean hasMajority() {
-      return serverCount == 0 || answerCount * 2 > serverCount;
+      return serverCount == 0 || answeredAddresses.size() * 2 > serverCount;
     }
 
     String describeAnswers() {
-      return "only %d of %d servers answer".formatted(answerCount, serverCount);
+      return "only %d of %d servers answer".formatted(answeredAddresses.size(), serverCount);
     }
   }
 
@@ -81,7 +81,7 @@ final class ServerWitnesses {
                 .map(ServerInfo::httpAddress)
                 .toList();
     answered.retainAll(Set.copyOf(expected));
-    return new Survey(routing, answered.size(), expected.size());
+    return new Survey(routing, answered, expected.size());
   }
 
   private boolean fetchRouting(String address, RoutingLog log) {

@@ -115,7 +115,10 @@ public final class StartGate {
     disk.installImage(disk.createImage(restored.state(), epoch + GateDecision.EPOCH_SKIP));
     LOG.warn("Restored tables {} from the bucket and the servers", restored.getTableNames());
     return new RestoreResult(
-        ensemble.self().id(), survey.answerCount(), survey.serverCount(), restored.getTableNames());
+        ensemble.self().id(),
+        survey.answeredAddresses().size(),
+        survey.serverCount(),
+        restored.getTableNames());
   }
 
   private synchronized boolean runRound() {

@@ -97,6 +97,14 @@ class ZooKeeperStateStoreTest {
   }
 
   @Test
+  void readingTheDiskKeepsLogThatHasNoHeaderYet() throws IOException {
+    Path newLog = Files.createFile(directory.resolve("zookeeper/version-2/log.900000001"));
+
+    assertThat(disk.readImage()).isPresent();
+    assertThat(newLog).exists();
+  }
+
+  @Test
   void oldSnapshotsAreDeleted() throws Exception {
     ClusterState state = createState(1, 4);
     for (int restartCount = 0; restartCount < 4; restartCount++) {

@@ -57,6 +57,9 @@ public final class LocalCluster implements AutoCloseable {
     boolean shouldKeepNodes = false;
     try {
       cluster.applyOptions();
+      if (!options.isDetached) {
+        cluster.processes.startWatchdog();
+      }
       cluster.startAllNodes();
       shouldKeepNodes = true;
     } catch (NotReadyException e) {

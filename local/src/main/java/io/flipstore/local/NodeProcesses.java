@@ -18,6 +18,8 @@ final class NodeProcesses {
   private final LocalClusterOptions options;
   private final Map<Long, Process> childrenByPid = new ConcurrentHashMap<>();
 
+  private boolean isClosed;
+
   NodeProcesses(ClusterDirectory directory, LocalClusterOptions options) {
     this.directory = directory;
     this.options = options;
@@ -50,6 +52,9 @@ final class NodeProcesses {
   synchronized Map<LocalNode, ProcessHandle> startNodes(
       Topology topology, List<LocalNode> nodes, List<String> overrides)
       throws IOException, InterruptedException {
+    if (isClosed) {
+      throw new IOException("The cluster is shutting down");
+    }
     NodeSizing sizing = NodeSizing.measureMachine(topology);
     NodeLauncher launcher = new NodeLauncher(directory, options, sizing);
     try (var _ = directory.acquireLock()) {
@@ -95,8 +100,23 @@ final class NodeProcesses {
     forgetExitedProcesses(topology, nodes);
   }
 
-  /** Sends SIGKILL to every process that this instance started. */
+  /**
+   * Starts a shell that stops the cluster when its standard input ends, which is when this process
+   * exits. It covers SIGKILL, after which no shutdown hook runs.
+   */
+  void startWatchdog() throws IOException {
+    ProcessBuilder builder =
+        Installation.getCurrent()
+            .createProcessBuilder(List.of("local", "stop", "--dir", directory.path().toString()));
+    builder.command().addAll(0, List.of("sh", "-c", "read -r unused; exec \"$@\"", "watchdog"));
+    Process watchdog =
+        builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    childrenByPid.put(watchdog.pid(), watchdog);
+  }
+
+  /** Sends SIGKILL to every process that this instance started, and refuses to start more. */
   synchronized void killChildren() {
+    isClosed = true;
     childrenByPid.values().forEach(Process::destroyForcibly);
   }
 

@@ -13,6 +13,7 @@ final class CsvDecoder extends TextDecoder {
   private final CsvSyntax syntax;
   private final boolean hasHeaderRow;
   private final Header header;
+  private boolean hasTrailingDelimiter;
 
   CsvDecoder(FileContent content, InputSettings settings, CsvSyntax syntax, BufferPool buffers)
       throws IOException {
@@ -45,6 +46,9 @@ final class CsvDecoder extends TextDecoder {
     int columnCount = header.columnNames().size();
     int keyIndex = encoder.getMapping().keyIndex();
     while (tokenizer.readRecord()) {
+      if (hasTrailingDelimiter && tokenizer.getFieldCount() > columnCount) {
+        tokenizer.removeEmptyLastField();
+      }
       String problem = tokenizer.getProblem();
       if (problem != null) {
         output.rejectRow(tokenizer.getLine(), problem);
@@ -88,6 +92,8 @@ final class CsvDecoder extends TextDecoder {
                   + tokenizer.getProblem()
                   + CsvHeaderChecks.HINT);
         }
+        // With only one name before it, the empty field suggests a title above two columns.
+        hasTrailingDelimiter = tokenizer.getFieldCount() > 2 && tokenizer.removeEmptyLastField();
         List<String> names = tokenizer.getFieldStrings();
         CsvHeaderChecks.checkDialect(new Header(getFileName(), names, ""), settings.csv(), syntax);
         pushBackSplit(tokenizer.getRemainder());

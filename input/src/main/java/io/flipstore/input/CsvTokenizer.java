@@ -72,6 +72,15 @@ final class CsvTokenizer {
     return fieldLengths[index] == 0;
   }
 
+  /** Removes the last field if it is empty, and returns whether it was. */
+  boolean removeEmptyLastField() {
+    boolean isEmpty = isFieldEmpty(fieldCount - 1);
+    if (isEmpty) {
+      fieldCount--;
+    }
+    return isEmpty;
+  }
+
   void copyField(int index, Field target) {
     target.setText(text, fieldStarts[index], fieldLengths[index]);
   }

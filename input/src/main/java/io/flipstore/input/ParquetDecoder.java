@@ -1,6 +1,8 @@
 package io.flipstore.input;
 
 import dev.hardwood.HardwoodContext;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
@@ -63,8 +65,21 @@ final class ParquetDecoder implements FileDecoder {
     file = content.getFile();
     reader = ParquetFileReader.open(ParquetInput.adaptFile(file), context);
     metadata = reader.getFileMetaData();
+    checkCodecs(metadata);
     columnSchemas = reader.getFileSchema().getRootNode().children();
     header = new Header(file.name(), columnSchemas.stream().map(SchemaNode::name).toList(), "");
+  }
+
+  private static void checkCodecs(FileMetaData metadata) throws IOException {
+    for (RowGroup rowGroup : metadata.rowGroups()) {
+      for (ColumnChunk chunk : rowGroup.columns()) {
+        CompressionCodec codec = chunk.metaData().codec();
+        if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+          throw new IOException(
+              "the codec " + codec + " is not supported; use snappy, zstd, gzip or lz4");
+        }
+      }
+    }
   }
 
   static HardwoodContext createContext() {

@@ -47,6 +47,12 @@ class CsvDecoderTest {
   }
 
   @Test
+  void ignoresTrailingDelimiterButNoDataAfterIt() throws Exception {
+    assertThat(readPairs(writeCsv("id,name,\n1,a,\n2,\n"))).containsExactly("1=a", "2=");
+    assertRefused(writeCsv("id,name,\n1,a,b\n"), "expected 2 fields, found 3");
+  }
+
+  @Test
   void reportsCountAndFirstMalformedRows() throws Exception {
     assertRefused(
         writeCsv(

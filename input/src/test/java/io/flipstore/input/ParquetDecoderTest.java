@@ -1,0 +1,71 @@
+package io.flipstore.input;
+
+import static io.flipstore.input.Inputs.assertRefused;
+import static io.flipstore.input.Inputs.readPairs;
+import static io.flipstore.input.Inputs.readRows;
+import static io.flipstore.input.Inputs.selectColumns;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.input.Inputs.Row;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads small files written with pyarrow. The Spark module's tests read files written by Spark. */
+class ParquetDecoderTest {
+  private static final Path RESOURCES = Path.of("src/test/resources");
+  private static final Path TYPES_FILE = RESOURCES.resolve("types.parquet");
+
+  @Test
+  void flatAndNestedReadersAgreeOnUnsignedAndLogicalTypes() throws Exception {
+    String first =
+        """
+        18446744073709551615={"u32":4294967295,"u8":255,"n":null,\
+        "ts":"1969-12-31T23:59:59.999999999Z","ms":"1969-12-31T23:59:59.999",\
+        "t":"00:00:00.000001","f":"NaN","dec":-1.50,"fx":null,"id":null,"s":null\
+        """;
+    String second =
+        """
+        1={"u32":null,"u8":0,"n":null,"ts":"1970-01-01T00:00:00.000000001Z","ms":null,"t":null,\
+        "f":"-Infinity","dec":null,"fx":"YWI=","id":"00000000-0000-0000-0000-000000000005","s":"x"\
+        """;
+    assertThat(
+            readPairs(
+                TYPES_FILE,
+                selectColumns(
+                    "key", "u32", "u8", "n", "ts", "ms", "t", "f", "dec", "fx", "id", "s")))
+        .containsExactly(first + "}", second + "}");
+    assertThat(readPairs(TYPES_FILE))
+        .containsExactly(
+            first + ",\"l\":[18446744073709551615],\"st\":null}",
+            second + ",\"l\":null,\"st\":{\"a\":null}}");
+  }
+
+  @Test
+  void readsObjectWithoutExtensionFromBucket() throws Exception {
+    BlobStore store = new InMemoryBlobStore();
+    store.putFile("table/000000_0", TYPES_FILE);
+    InputLister lister = new InputLister(List.of("s3://bucket/table"), bucket -> store);
+    assertThat(readRows(new FileSource(lister, selectColumns("key", "fx"), Inputs.SPLIT_BYTES)))
+        .extracting(Row::value)
+        .containsExactly("", "ab");
+  }
+
+  @Test
+  void refusesInvalidKeysAndUnreadableFiles(@TempDir Path directory) throws Exception {
+    assertRefused(TYPES_FILE, selectColumns("u32"), "row 2: the key is null");
+    assertRefused(TYPES_FILE, selectColumns("f"), "2 malformed rows", "floating-point");
+    assertRefused(RESOURCES.resolve("damaged-page.parquet"), "CRC mismatch");
+    assertRefused(RESOURCES.resolve("brotli.parquet"), "BROTLI is not supported");
+    assertRefused(
+        Files.write(
+            directory.resolve("truncated.parquet"),
+            Arrays.copyOf(Files.readAllBytes(TYPES_FILE), 1000)),
+        "Not a Parquet file");
+  }
+}

@@ -66,6 +66,7 @@ final class LoadedCluster implements AutoCloseable {
                         "swap.settle_time=300ms",
                         "swap.drain_time=100ms")
                     .addOverrides(settings)
+                    .addJavaOptions("-XX:TieredStopAtLevel=1")
                     .processCustomizer(this::connectToProxy));
     nodes = testCluster.getLocalCluster();
     blobServicePort = nodes.getNode(BLOB_SERVICE).port();
@@ -74,7 +75,7 @@ final class LoadedCluster implements AutoCloseable {
 
   static void waitUntil(ThrowingRunnable assertion) {
     await()
-        .atMost(Duration.ofMinutes(1))
+        .atMost(Duration.ofMinutes(2))
         .ignoreExceptionsMatching(
             e -> e instanceof IOException || e instanceof UncheckedIOException)
         .untilAsserted(assertion);

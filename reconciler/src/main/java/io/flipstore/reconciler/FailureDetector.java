@@ -9,6 +9,25 @@ import io.flipstore.reconciler.state.ServerRecord.Availability;
  * is the likelier cause. Their timeouts then do not run, and start again once a majority is back.
  */
 final class FailureDetector {
+  /** A late server is live, but has used up half of its timeout. */
+  private record ServerCounts(int liveCount, int lateCount, int silentCount) {
+    ServerCounts addCounts(ServerCounts other) {
+      return new ServerCounts(
+          liveCount + other.liveCount,
+          lateCount + other.lateCount,
+          silentCount + other.silentCount);
+    }
+
+    boolean isMostlySilent() {
+      return silentCount > liveCount;
+    }
+
+    /** Servers that are cut off together time out one by one. This holds before the first does. */
+    boolean isMostlyLate() {
+      return silentCount + lateCount > liveCount - lateCount;
+    }
+  }
+
   private final Cluster cluster;
   private boolean isSelfSuspecting = true;
   private long lastSelfSuspicionMillis;
@@ -24,22 +43,13 @@ final class FailureDetector {
   }
 
   void detectFailures() {
-    int liveCount = 0;
-    int silentCount = 0;
+    ServerCounts total = new ServerCounts(0, 0, 0);
     for (Zone zone : cluster.fleet.getZones()) {
-      int zoneLiveCount = 0;
-      int zoneSilentCount = 0;
-      for (Server server : zone.getServers()) {
-        server.isLive &=
-            getSilenceMillis(server, Timing.DISTANT_PAST) <= cluster.timing.serverTimeoutMillis;
-        zoneLiveCount += server.isLive ? 1 : 0;
-        zoneSilentCount += !server.isLive && server.isExpected() ? 1 : 0;
-      }
-      updateZone(zone, zoneLiveCount, zoneSilentCount);
-      liveCount += zoneLiveCount;
-      silentCount += zoneSilentCount;
+      ServerCounts counts = updateLiveness(zone);
+      updateZone(zone, counts);
+      total = total.addCounts(counts);
     }
-    updateSelfSuspicion(liveCount, silentCount);
+    updateSelfSuspicion(total);
     boolean isAwaitingServer = false;
     for (Server server : cluster.fleet.getServers()) {
       if (!server.isLive) {
@@ -47,7 +57,7 @@ final class FailureDetector {
         isAwaitingServer |= server.getRecord().availability() == Availability.AVAILABLE;
       }
     }
-    if (liveCount > 0) {
+    if (total.liveCount() > 0) {
       firstLiveMillis = Math.min(firstLiveMillis, cluster.nowMillis);
       cluster.isSoftStateRebuilt |=
           !isAwaitingServer
@@ -55,34 +65,50 @@ final class FailureDetector {
     }
   }
 
-  private void updateZone(Zone zone, int liveCount, int silentCount) {
-    boolean isReachable = liveCount > 0 && liveCount >= silentCount;
+  private ServerCounts updateLiveness(Zone zone) {
+    long timeoutMillis = cluster.timing.serverTimeoutMillis;
+    int liveCount = 0;
+    int lateCount = 0;
+    int silentCount = 0;
+    for (Server server : zone.getServers()) {
+      long silenceMillis = getSilenceMillis(server, Timing.DISTANT_PAST);
+      server.isLive &= silenceMillis <= timeoutMillis;
+      server.isJoining &= !server.isLive && silenceMillis <= timeoutMillis;
+      liveCount += server.isLive ? 1 : 0;
+      lateCount += server.isLive && silenceMillis > timeoutMillis / 2 ? 1 : 0;
+      silentCount += !server.isLive && !server.isJoining && server.isExpected() ? 1 : 0;
+    }
+    return new ServerCounts(liveCount, lateCount, silentCount);
+  }
+
+  private void updateZone(Zone zone, ServerCounts counts) {
+    boolean isReachable = counts.liveCount() > 0 && !counts.isMostlySilent();
     if (zone.isReachable && !isReachable) {
       cluster.events.addWarning(
-          "Zone %s is unreachable: %d of %d servers are silent",
-          zone.name, silentCount, liveCount + silentCount);
+          "Zone %s is unreachable: %d servers are silent and %d live",
+          zone.name, counts.silentCount(), counts.liveCount());
     }
     zone.isReachable = isReachable;
-    if (!isReachable) {
+    if (!isReachable || counts.isMostlyLate()) {
       zone.lastUnreachableMillis = cluster.nowMillis;
     }
-    if (liveCount > 0) {
+    if (counts.liveCount() > 0) {
       zone.lastLiveMillis = cluster.nowMillis;
     } else {
       zone.lastSilentMillis = cluster.nowMillis;
     }
   }
 
-  private void updateSelfSuspicion(int liveCount, int silentCount) {
-    if (silentCount > liveCount) {
-      if (!isSelfSuspecting) {
-        cluster.events.addWarning(
-            "The leader hears from only %d of %d servers and suspends repair",
-            liveCount, liveCount + silentCount);
-      }
+  private void updateSelfSuspicion(ServerCounts counts) {
+    if (counts.isMostlySilent() && !isSelfSuspecting) {
+      cluster.events.addWarning(
+          "The leader suspends repair: %d servers are silent and %d live",
+          counts.silentCount(), counts.liveCount());
+    }
+    isSelfSuspecting = counts.isMostlySilent();
+    if (counts.isMostlyLate()) {
       lastSelfSuspicionMillis = cluster.nowMillis;
     }
-    isSelfSuspecting = silentCount > liveCount;
   }
 
   private void updateSilentServer(Server server) {

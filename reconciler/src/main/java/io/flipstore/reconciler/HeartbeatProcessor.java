@@ -99,6 +99,7 @@ final class HeartbeatProcessor {
       server =
           cluster.fleet.registerServer(
               identity, cluster.settings.groupsPerZone(), cluster.nowMillis);
+      server.isJoining = true;
       cluster.events.addInfo("Server %s joined %s", server.id, server.group);
     }
     return server;

@@ -46,6 +46,9 @@ final class Server {
   /** Whether messages have passed in both directions within the server timeout. */
   boolean isLive;
 
+  /** Whether it has just registered and has not yet had time to acknowledge a response. */
+  boolean isJoining;
+
   /** Whether it has timed out while its zone was reachable, which points to the server itself. */
   boolean hasFailed;
 

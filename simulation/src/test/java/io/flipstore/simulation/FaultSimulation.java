@@ -1,0 +1,128 @@
+package io.flipstore.simulation;
+
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.reconciler.SwapSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+
+/** Runs one seed: random operations under random faults, and then a check of recovery. */
+public final class FaultSimulation implements LongFunction<Optional<String>> {
+  private static final Duration DEADLINE = Duration.ofSeconds(60);
+  private static final long FAULT_PERIOD_MILLIS = 150_000;
+
+  /** Returns the first violation of an {@link Invariant} under {@code seed}, if there is one. */
+  @Override
+  public Optional<String> apply(long seed) {
+    SimulatedCluster cluster = createCluster(seed);
+    try {
+      runScenario(cluster);
+      return Optional.empty();
+    } catch (AssertionError violation) {
+      return Optional.of(
+          violation.getMessage() + " (seed " + seed + ", at " + cluster.getNowMillis() + " ms)");
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(
+          "Seed " + seed + " failed at " + cluster.getNowMillis() + " ms", e);
+    }
+  }
+
+  static SimulatedCluster createCluster(long seed) {
+    SwapSettings defaults = SwapSettings.DEFAULTS;
+    SwapSettings settings =
+        new SwapSettings(
+            DEADLINE,
+            1 + (int) (seed % 2),
+            seed % 7 != 0,
+            Duration.ofSeconds(5),
+            defaults.heartbeatInterval(),
+            defaults.serverTimeout(),
+            Duration.ofSeconds(20),
+            Duration.ofSeconds(4),
+            defaults.settleTime(),
+            defaults.drainTime());
+    return new SimulatedCluster(seed, settings, 500);
+  }
+
+  static void runScenario(SimulatedCluster cluster) {
+    InvariantChecker checker = new InvariantChecker(cluster);
+    List<String> zones =
+        List.of("a", "b", "c").subList(0, Math.min(3, cluster.random.nextInt(1, 6)));
+    List<String> tables = List.of("first", "second").subList(0, cluster.random.nextInt(1, 3));
+    cluster.addServers(zones, cluster.random.nextInt(1, 5));
+    boolean hasFaults = cluster.random.nextInt(8) != 0;
+    List<SimulatedClient> clients =
+        zones.stream()
+            .flatMap(zone ->
+                tables.stream().map(table -> new SimulatedClient(cluster, checker, zone, table)))
+            .toList();
+    for (SimulatedClient client : clients) {
+      client.expectsLocalAnswers = !hasFaults;
+      cluster.scheduler.scheduleRepeatedly(
+          () -> cluster.random.nextLong(hasFaults ? 2_000 : 500), client::sendLookup);
+    }
+    RandomOperator operator = new RandomOperator(cluster, tables, FAULT_PERIOD_MILLIS);
+    tables.forEach(table -> cluster.startSwap(table, operator.createBuild()));
+    operator.startOperations();
+    if (hasFaults) {
+      new FaultInjector(cluster, checker, FAULT_PERIOD_MILLIS).startFaults();
+    }
+    cluster.scheduler.runFor(FAULT_PERIOD_MILLIS + 15_000 - cluster.getNowMillis());
+
+    // Operators and faults together may have removed every server of a zone.
+    cluster
+        .getReconciler()
+        .getStatus()
+        .servers()
+        .forEach(server -> cluster.getReconciler().undrainServer(server.id()));
+    zones.stream()
+        .filter(zone ->
+            cluster.servers.stream()
+                .noneMatch(server -> server.zone.equals(zone) && server.acceptingLeader != null))
+        .forEach(cluster::addServer);
+    for (String table : tables) {
+      waitForRecovery(
+          cluster,
+          status ->
+              status.versions().stream()
+                  .noneMatch(version -> version.outcome() == SwapOutcome.PENDING));
+      VersionStatus version =
+          cluster.waitForOutcome(table, cluster.startSwap(table, operator.createBuild()));
+      if (version.outcome() != SwapOutcome.LIVE) {
+        throw Invariant.LIVENESS.createViolation("a publish after the faults ended as " + version);
+      }
+    }
+    waitForRecovery(
+        cluster,
+        status -> status.coverage().stream().allMatch(coverage -> coverage.minReplicaCount() > 0));
+    checkLookupsSucceed(cluster, clients);
+  }
+
+  private static void waitForRecovery(
+      SimulatedCluster cluster, Predicate<TableStatus> isRecovered) {
+    if (!cluster.scheduler.runUntil(
+        () -> cluster.getReconciler().getStatus().tables().stream().allMatch(isRecovered),
+        2 * DEADLINE.toMillis(),
+        2_000)) {
+      throw Invariant.LIVENESS.createViolation(
+          "no recovery: "
+              + cluster.getReconciler().getStatus().tables().stream()
+                  .filter(isRecovered.negate())
+                  .toList());
+    }
+  }
+
+  private static void checkLookupsSucceed(SimulatedCluster cluster, List<SimulatedClient> clients) {
+    cluster.scheduler.runFor(2_000);
+    clients.forEach(client -> client.expectsLocalAnswers = true);
+    clients.forEach(SimulatedClient::updateRouting);
+    cluster.scheduler.runFor(6_000);
+    if (clients.stream().anyMatch(client -> client.deliveredCount == 0)) {
+      throw Invariant.LIVENESS.createViolation("a client never received an answer");
+    }
+  }
+}

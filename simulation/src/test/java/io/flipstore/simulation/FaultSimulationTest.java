@@ -1,0 +1,43 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.protocol.routing.Routing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Set {@code simulation.firstSeed} and {@code simulation.seedCount} to run other seeds. */
+class FaultSimulationTest {
+  @Test
+  void keepsEveryInvariantUnderRandomFaults() {
+    long firstSeed = Long.getLong("simulation.firstSeed", 0);
+    long seedCount = Long.getLong("simulation.seedCount", 2_000);
+
+    List<String> violations =
+        LongStream.range(firstSeed, firstSeed + seedCount)
+            .parallel()
+            .mapToObj(new FaultSimulation())
+            .flatMap(Optional::stream)
+            .toList();
+
+    assertThat(violations).isEmpty();
+  }
+
+  @Test
+  void sameSeedGivesSameHistory() {
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(recordRoutings(seed)).hasSizeGreaterThan(10).isEqualTo(recordRoutings(seed));
+    }
+  }
+
+  private static List<Routing> recordRoutings(long seed) {
+    SimulatedCluster cluster = FaultSimulation.createCluster(seed);
+    List<Routing> routings = new ArrayList<>();
+    cluster.commitListeners.add(routings::add);
+    FaultSimulation.runScenario(cluster);
+    return routings;
+  }
+}

@@ -1,0 +1,166 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.control.status.ServerHealth;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionKind;
+import io.flipstore.control.status.ZoneCoverage;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.StateRestorer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FleetScenarioTest extends ScenarioFixture {
+  private SimulatedServer server;
+  private long initialDownloadedBytes;
+
+  @BeforeEach
+  void loadTable() {
+    swapTo(createLargeBuild(5));
+    server = cluster.servers.getFirst();
+    initialDownloadedBytes = cluster.getDownloadedBytes();
+  }
+
+  @Test
+  void serverThatReturnsWithinTheGracePeriodKeepsItsFiles() {
+    server.killProcess();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getHealth(server)).isEqualTo(ServerHealth.UNAVAILABLE);
+
+    server.startProcess();
+    cluster.scheduler.runFor(2_000);
+
+    assertTwoReplicasInEveryZone();
+    assertThat(getMovedBytes()).isZero();
+  }
+
+  @Test
+  void lostServerIsRepairedFromPeersWhileTheBlobStoreIsDown() {
+    cluster.blobStore.isDown = true;
+    server.killProcess();
+
+    cluster.scheduler.runFor(3 * MINUTE_MILLIS);
+
+    assertThat(getHealth(server)).isEqualTo(ServerHealth.LOST);
+    assertTwoReplicasInEveryZone();
+    assertThat(getMovedBytes()).isEqualTo(server.disk.getUsedBytes());
+  }
+
+  @Test
+  void newServerTakesItsShareAndNothingElseMoves() {
+    long fairShareBytes = initialDownloadedBytes / 6 / 3;
+    SimulatedServer added = cluster.addServer("b");
+
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(added.disk.getUsedBytes())
+        .isEqualTo(getMovedBytes())
+        .isBetween(fairShareBytes * 85 / 100, fairShareBytes * 102 / 100);
+  }
+
+  @Test
+  void newZoneGetsCopiesWithoutAPublish() {
+    cluster.addServers(List.of("d"), 4);
+
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(getTableStatus().coverage())
+        .extracting(ZoneCoverage::minReplicaCount)
+        .containsExactly(2, 2, 2, 2);
+    assertThat(getMovedBytes()).isEqualTo(initialDownloadedBytes / 3);
+  }
+
+  @Test
+  void leaderThatHearsFromFewServersDeclaresNoneDead() {
+    Routing before = cluster.committedRouting;
+    cluster.servers.stream().skip(3).forEach(silent -> silent.dropsRequests = true);
+
+    cluster.scheduler.runFor(5 * MINUTE_MILLIS);
+    assertThat(getReconciler().getStatus().isRepairSuspended()).isTrue();
+    cluster.servers.forEach(silent -> silent.dropsRequests = false);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(cluster.committedRouting).isEqualTo(before);
+  }
+
+  @Test
+  void slowRestartOfEverythingMovesNoData() {
+    cluster.servers.forEach(SimulatedServer::killProcess);
+    cluster.electLeader();
+
+    for (SimulatedServer stopped : cluster.servers) {
+      cluster.scheduler.runFor(8_000);
+      stopped.startProcess();
+    }
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertTwoReplicasInEveryZone();
+    assertThat(getMovedBytes()).isZero();
+  }
+
+  @Test
+  void secondProcessGetsAnIdentityOnlyAfterTheFirstFallsSilent() {
+    SimulatedServer duplicate = cluster.addServer(server.id, server.zone);
+    cluster.scheduler.runFor(20_000);
+    assertThat(duplicate.rejection).contains("is in use by the process at " + server.address);
+
+    server.pauseEndMillis = cluster.getNowMillis() + 20_000;
+    cluster.scheduler.runFor(30_000);
+
+    assertThat(duplicate.rejection).isNull();
+    assertThat(server.rejection).contains("is in use by the process at " + duplicate.address);
+  }
+
+  @Test
+  void drainRefusesToTakeTheLastCopyOfAZone() {
+    List<SimulatedServer> zone = getServersOfZone("a");
+    for (SimulatedServer drained : zone.subList(0, 3)) {
+      assertThatThrownBy(() -> getReconciler().decommissionServer(drained.id))
+          .hasMessageContaining("still serving");
+      getReconciler().drainServer(drained.id);
+      assertThat(
+              cluster.scheduler.runUntil(
+                  () -> getHealth(drained) == ServerHealth.DRAINED, MINUTE_MILLIS, 100))
+          .isTrue();
+      getReconciler().decommissionServer(drained.id);
+      cluster.scheduler.runFor(2_000);
+      assertThat(drained.rejection).contains("decommissioned");
+    }
+
+    assertThatThrownBy(() -> getReconciler().drainServer(zone.getLast().id))
+        .hasMessageContaining("without a replica in zone 'a'");
+  }
+
+  @Test
+  void undrainedServerGetsItsShareBack() {
+    getReconciler().drainServer(server.id);
+    cluster.scheduler.runFor(30_000);
+    assertThat(server.disk.getUsedBytes()).isZero();
+
+    getReconciler().undrainServer(server.id);
+    cluster.scheduler.runFor(30_000);
+
+    assertThat(server.disk.getUsedBytes()).isGreaterThan(initialDownloadedBytes / 12 * 85 / 100);
+  }
+
+  @Test
+  void restoreKeepsFilesAndSkipsVersionNumbers() {
+    cluster.restoreFromWitnesses();
+
+    assertThat(assertOutcome(StateRestorer.SKIPPED_VERSION_COUNT + 2, SwapOutcome.LIVE).kind())
+        .isEqualTo(VersionKind.RESTORE);
+    assertTwoReplicasInEveryZone();
+    assertThat(getMovedBytes()).isZero();
+  }
+
+  private ServerHealth getHealth(SimulatedServer subject) {
+    return getReconciler().getServerStatus(subject.id).health();
+  }
+
+  private long getMovedBytes() {
+    return cluster.getDownloadedBytes() - initialDownloadedBytes;
+  }
+}

@@ -1,0 +1,208 @@
+package io.flipstore.simulation;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Checks the safety invariants against the true state of the servers, which no leader sees. */
+final class InvariantChecker {
+  /** A leader can be unaware of a fault for a server timeout plus the longest message delay. */
+  private static final long DETECTION_MILLIS = 12_000;
+
+  private record Publish(BuildId buildId, long deadlineMillis) {}
+
+  private final SimulatedCluster cluster;
+  private final Map<String, NavigableMap<Long, Publish>> publishes = new HashMap<>();
+  private final Map<String, Long> uncertaintyEndMillisByZone = new HashMap<>();
+
+  InvariantChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    cluster.commitListeners.add(this::checkCommit);
+    cluster.scheduler.scheduleRepeatedly(() -> 1_000, this::checkIdentities);
+  }
+
+  /** Notes that the leader cannot know the state of {@code zone} until after {@code endMillis}. */
+  void recordUncertainty(String zone, long endMillis) {
+    uncertaintyEndMillisByZone.merge(zone, endMillis + DETECTION_MILLIS, Math::max);
+  }
+
+  void checkAnswer(SimulatedServer server, String table, VersionRouting version, int partition) {
+    Publish publish = publishes.get(table).get(version.version());
+    if (publish == null || !server.disk.hasFile(publish.buildId(), partition)) {
+      throw Invariant.P1_ONE_PUBLISHED_BUILD.createViolation(
+          server.id + " answered without the published file of version " + version.version());
+    }
+  }
+
+  private void checkCommit(Routing next) {
+    for (TableRouting table : next.tables().values()) {
+      TableRouting previous = cluster.committedRouting.tables().get(table.name());
+      if (table.equals(previous)) {
+        continue;
+      }
+      table.versions().forEach(version -> recordPublish(table.name(), version));
+      if (previous != null && !prefersErrors(table.name())) {
+        previous.activeVersions().keySet().stream()
+            .filter(table.activeVersions()::containsKey)
+            .forEach(zone -> checkZoneCoverage(zone, previous, table, next));
+      }
+    }
+  }
+
+  private boolean prefersErrors(String table) {
+    return cluster.committedState.tables().stream()
+        .anyMatch(
+            record -> record.name().equals(table) && record.policy().prefersErrorsToStaleData());
+  }
+
+  private void recordPublish(String table, VersionRouting version) {
+    long deadlineMillis = cluster.settings.deadline().toMillis();
+    Publish existing =
+        publishes
+            .computeIfAbsent(table, _ -> new TreeMap<>())
+            .putIfAbsent(
+                version.version(),
+                new Publish(version.buildId(), cluster.getNowMillis() + deadlineMillis));
+    if (existing == null) {
+      // A lease that is granted too late would be missed by a check at the deadline alone.
+      for (long delayMillis = 0; delayMillis <= deadlineMillis; delayMillis += deadlineMillis / 8) {
+        cluster.scheduler.scheduleOnce(
+            deadlineMillis + delayMillis, () -> checkDeadline(table, version.version()));
+      }
+    } else if (!existing.buildId().equals(version.buildId())) {
+      throw Invariant.P1_ONE_PUBLISHED_BUILD.createViolation(
+          "version " + version.version() + " of table " + table + " names two builds");
+    }
+  }
+
+  private void checkDeadline(String table, long version) {
+    for (long older : publishes.get(table).headMap(version).keySet()) {
+      for (SimulatedServer server : cluster.servers) {
+        if (server.findServedVersion(table, older) != null) {
+          throw Invariant.P3_DEADLINE.createViolation(
+              server.id
+                  + " serves version "
+                  + older
+                  + " of table "
+                  + table
+                  + " after the deadline of version "
+                  + version);
+        }
+      }
+    }
+  }
+
+  private void checkZoneCoverage(
+      String zone, TableRouting before, TableRouting after, Routing next) {
+    VersionRouting previous = before.findVersion(before.activeVersions().get(zone));
+    if (cluster.getNowMillis() < uncertaintyEndMillisByZone.getOrDefault(zone, 0L)
+        || !wasCovered(before.name(), previous, zone)) {
+      return;
+    }
+    VersionRouting current = after.findVersion(after.activeVersions().get(zone));
+    if (!isCovered(next, after.name(), current, zone)
+        && !(current.version() != previous.version() && isDeadlineNear(after.name(), previous))) {
+      throw Invariant.P4_ZONE_COVERAGE.createViolation(
+          "zone "
+              + zone
+              + " covered version "
+              + previous.version()
+              + " of table "
+              + after.name()
+              + " but does not cover "
+              + current);
+    }
+    for (VersionRouting version : after.versions()) {
+      VersionRouting earlier = before.findVersion(version.version());
+      boolean isFirstFlip =
+          version.phase() == VersionPhase.ACTIVATED
+              && earlier != null
+              && earlier.phase() == VersionPhase.STAGING;
+      if (isFirstFlip
+          && isFirstPublishOfBuild(after.name(), version)
+          && isConnected(zone)
+          && !isCovered(next, after.name(), version, zone)) {
+        throw Invariant.P4_ZONE_COVERAGE.createViolation(
+            "version "
+                + version.version()
+                + " of table "
+                + after.name()
+                + " was activated although reachable zone "
+                + zone
+                + " does not cover it");
+      }
+    }
+  }
+
+  /** P3 takes precedence over P4 in the last eighth of a deadline. */
+  private boolean isDeadlineNear(String table, VersionRouting version) {
+    return publishes.get(table).higherEntry(version.version()).getValue().deadlineMillis()
+            - cluster.getNowMillis()
+        <= cluster.settings.deadline().toMillis() / 8;
+  }
+
+  private boolean isFirstPublishOfBuild(String table, VersionRouting version) {
+    return publishes.get(table).headMap(version.version()).values().stream()
+        .noneMatch(publish -> publish.buildId().equals(version.buildId()));
+  }
+
+  private boolean isConnected(String zone) {
+    return cluster.servers.stream()
+            .filter(server -> server.zone.equals(zone))
+            .allMatch(server ->
+                server.canReachCoordinators()
+                    && !server.dropsResponses
+                    && cluster.leader.equals(server.acceptingLeader))
+        && cluster.getReconciler().getStatus().zones().stream()
+            .anyMatch(status -> status.name().equals(zone) && status.isReachable());
+  }
+
+  /** A download whose report has not reached a leader is not yet a replica in rotation. */
+  private boolean wasCovered(String table, VersionRouting version, String zone) {
+    return hasReplicas(cluster.committedRouting, table, version, zone, true);
+  }
+
+  private boolean isCovered(Routing routing, String table, VersionRouting version, String zone) {
+    return hasReplicas(routing, table, version, zone, false);
+  }
+
+  private boolean hasReplicas(
+      Routing routing,
+      String table,
+      VersionRouting version,
+      String zone,
+      boolean requiresReadyFlag) {
+    return IntStream.range(0, version.partitionCount())
+        .allMatch(partition ->
+            version.partitions().get(partition).stream()
+                .filter(replica -> replica.isReady() || !requiresReadyFlag)
+                .map(replica -> cluster.getServer(routing, replica))
+                .anyMatch(server ->
+                    server.zone.equals(zone)
+                        && server.disk.hasFile(version.buildId(), partition)
+                        && server.findServedVersion(table, version.version()) != null));
+  }
+
+  private void checkIdentities() {
+    Map<String, SimulatedServer> acceptedServers = new HashMap<>();
+    for (SimulatedServer server : cluster.servers) {
+      SimulatedServer other =
+          cluster.leader.equals(server.acceptingLeader)
+              ? acceptedServers.put(server.id, server)
+              : null;
+      if (other != null
+          && other.acceptedMillis > server.acceptedSinceMillis
+          && server.acceptedMillis > other.acceptedSinceMillis) {
+        throw Invariant.UNIQUE_IDENTITY.createViolation(
+            "the leader accepts two processes as " + server.id);
+      }
+    }
+  }
+}

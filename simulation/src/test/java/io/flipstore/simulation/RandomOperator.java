@@ -1,0 +1,138 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.ServerHealth;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import java.util.List;
+
+/** Issues random publishes, rollbacks and fleet changes, as schedulers and operators do. */
+final class RandomOperator {
+  private final SimulatedCluster cluster;
+  private final List<String> tables;
+  private final long endMillis;
+  private final List<Runnable> operations =
+      List.of(
+          this::publishBuild,
+          this::publishBuild,
+          this::publishBuild,
+          this::publishBuild,
+          this::rollBack,
+          this::addServer,
+          this::drainServer,
+          this::cleanBucket,
+          this::purgeTable);
+
+  RandomOperator(SimulatedCluster cluster, List<String> tables, long endMillis) {
+    this.cluster = cluster;
+    this.tables = tables;
+    this.endMillis = endMillis;
+  }
+
+  void startOperations() {
+    cluster.scheduler.scheduleRepeatedly(
+        () -> cluster.random.nextLong(12_000),
+        () -> {
+          if (cluster.getNowMillis() < endMillis && cluster.leader.isRunning()) {
+            runIgnoringRefusal(cluster.chooseRandomly(operations));
+            // Status must be computable in every reachable state.
+            assertThat(cluster.getReconciler().getStatus().clusterId())
+                .isEqualTo(SimulatedCluster.CLUSTER_ID);
+          }
+        });
+  }
+
+  BuildDescription createBuild() {
+    return cluster.blobStore.createBuild(
+        cluster.random,
+        cluster.random.nextInt(1, 9),
+        cluster.random.nextBoolean() ? 1_000 : cluster.random.nextLong(5_000_000, 60_000_000));
+  }
+
+  private void publishBuild() {
+    BuildDescription build = createBuild();
+    if (cluster.random.nextInt(8) == 0) {
+      cluster.blobStore.corruptBuilds.add(build.buildId());
+    }
+    repeatPublish(
+        new PublishRequest(
+            cluster.chooseRandomly(tables),
+            build.buildId(),
+            false,
+            cluster.createIdempotencyKey(),
+            null),
+        build);
+  }
+
+  private void repeatPublish(PublishRequest request, BuildDescription build) {
+    boolean isWaiting =
+        !cluster.leader.isRunning()
+            || cluster.getReconciler().publish(request, build).state()
+                == PublishResult.State.WAITING;
+    if (isWaiting && cluster.getNowMillis() + 2_000 < endMillis) {
+      cluster.scheduler.scheduleOnce(2_000, () -> repeatPublish(request, build));
+    }
+  }
+
+  private void rollBack() {
+    Long targetVersion = cluster.random.nextBoolean() ? null : cluster.random.nextLong(1, 6);
+    RollbackRequest request =
+        new RollbackRequest(
+            cluster.chooseRandomly(tables), targetVersion, cluster.createIdempotencyKey());
+    BuildId buildId = cluster.getReconciler().findRollbackBuildToLoad(request);
+    if (buildId == null || !cluster.blobStore.isDown) {
+      cluster.getReconciler().rollback(request, cluster.blobStore.builds.get(buildId));
+    }
+  }
+
+  private void addServer() {
+    cluster.addServer(cluster.chooseRandomly(cluster.servers).zone);
+  }
+
+  private void drainServer() {
+    SimulatedServer server = cluster.chooseRandomly(cluster.servers);
+    cluster.getReconciler().drainServer(server.id);
+    cluster.scheduler.scheduleOnce(
+        Math.min(cluster.random.nextLong(30_000), endMillis - cluster.getNowMillis()),
+        () ->
+            runIgnoringRefusal(() -> {
+              if (cluster.leader.isRunning()
+                  && server.isUp
+                  && cluster.getReconciler().getServerStatus(server.id).health()
+                      == ServerHealth.DRAINED) {
+                cluster.getReconciler().decommissionServer(server.id);
+                server.killProcess();
+              } else {
+                cluster.getReconciler().undrainServer(server.id);
+              }
+            }));
+  }
+
+  private void cleanBucket() {
+    cluster
+        .getReconciler()
+        .getExpiredBuilds()
+        .forEach((table, builds) -> {
+          cluster.blobStore.deletedBuilds.addAll(builds);
+          cluster.getReconciler().markBuildsDeleted(table, builds);
+        });
+  }
+
+  private void purgeTable() {
+    cluster.getReconciler().purgeTable(cluster.chooseRandomly(tables));
+  }
+
+  static void runIgnoringRefusal(Runnable operation) {
+    try {
+      operation.run();
+    } catch (AdminException refusal) {
+      assertThat(refusal.getCode())
+          .isIn(AdminException.Code.REJECTED, AdminException.Code.NOT_FOUND);
+    }
+  }
+}

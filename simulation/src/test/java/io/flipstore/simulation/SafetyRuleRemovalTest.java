@@ -1,0 +1,111 @@
+package io.flipstore.simulation;
+
+import static io.flipstore.simulation.Invariant.LIVENESS;
+import static io.flipstore.simulation.Invariant.P1_ONE_PUBLISHED_BUILD;
+import static io.flipstore.simulation.Invariant.P2_MONOTONIC_VERSIONS;
+import static io.flipstore.simulation.Invariant.P3_DEADLINE;
+import static io.flipstore.simulation.Invariant.P4_ZONE_COVERAGE;
+import static io.flipstore.simulation.Invariant.UNIQUE_IDENTITY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.classfile.CodeBuilder;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Shows that the simulation detects the loss of each safety rule. A rule is removed by replacing
+ * one method's bytecode in a separate class loader, so the product has no switch for it.
+ */
+class SafetyRuleRemovalTest {
+  enum Body {
+    DO_NOTHING,
+    RETURN_TRUE,
+    RETURN_FALSE,
+    RETURN_ONE_DAY,
+    RETURN_FIRST_ARGUMENT;
+
+    void writeCode(CodeBuilder code) {
+      switch (this) {
+        case DO_NOTHING -> code.return_();
+        case RETURN_TRUE -> code.iconst_1().ireturn();
+        case RETURN_FALSE -> code.iconst_0().ireturn();
+        case RETURN_ONE_DAY -> code.loadConstant(86_400_000L).lreturn();
+        case RETURN_FIRST_ARGUMENT -> code.lload(code.parameterSlot(0)).lreturn();
+      }
+    }
+  }
+
+  record Removal(String className, String methodName, Body body, Invariant invariant) {
+    @Override
+    public String toString() {
+      return className + "." + methodName;
+    }
+  }
+
+  static List<Removal> getRemovals() {
+    return List.of(
+        new Removal(
+            "reconciler.StateRestorer",
+            "skipUnseenVersions",
+            Body.RETURN_FIRST_ARGUMENT,
+            P1_ONE_PUBLISHED_BUILD),
+        new Removal(
+            "client.internal.VersionRule", "tryDeliver", Body.RETURN_TRUE, P2_MONOTONIC_VERSIONS),
+        new Removal("server.LeaseTable", "isValid", Body.RETURN_TRUE, P3_DEADLINE),
+        new Removal(
+            "reconciler.LeaseIssuer", "getDurationMillis", Body.RETURN_ONE_DAY, P3_DEADLINE),
+        new Removal("reconciler.Expiry", "limitTo", Body.DO_NOTHING, P3_DEADLINE),
+        new Removal("reconciler.Expiry", "markInherited", Body.DO_NOTHING, P3_DEADLINE),
+        new Removal("reconciler.Coverage", "isComplete", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal("reconciler.Staging", "isBlocking", Body.RETURN_FALSE, P4_ZONE_COVERAGE),
+        new Removal("reconciler.Rollout", "isExpiring", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.Rollbacks", "rollBackAutomatically", Body.DO_NOTHING, P4_ZONE_COVERAGE),
+        new Removal("reconciler.Repairer", "canKeepPartition", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal("reconciler.Repairer", "canRemoveReplica", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal("reconciler.Retirement", "hasDrained", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.ServerOperations", "isServedByOther", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.HeartbeatProcessor", "mayHoldIdentity", Body.RETURN_TRUE, UNIQUE_IDENTITY),
+        new Removal("reconciler.TurnScheduler", "hasWork", Body.RETURN_FALSE, LIVENESS),
+        // These rules live in code that does I/O, so they are removed from the simulation's models.
+        new Removal(
+            "simulation.SimulatedServer",
+            "holdsPartition",
+            Body.RETURN_TRUE,
+            P1_ONE_PUBLISHED_BUILD),
+        new Removal(
+            "simulation.SimulatedServer",
+            "getLeaseStartNanos",
+            Body.RETURN_FIRST_ARGUMENT,
+            P3_DEADLINE),
+        new Removal("simulation.SimulatedCluster", "acceptsWrite", Body.RETURN_TRUE, P3_DEADLINE));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getRemovals")
+  void simulationFailsWithoutRule(Removal removal) throws ReflectiveOperationException {
+    ClassLoader loader =
+        new MutatingClassLoader(
+            "io.flipstore." + removal.className(), removal.methodName(), removal.body()::writeCode);
+    LongFunction<?> simulation =
+        (LongFunction<?>)
+            loader.loadClass(FaultSimulation.class.getName()).getConstructor().newInstance();
+
+    Optional<String> violation =
+        LongStream.range(0, 2_000)
+            .mapToObj(seed -> (Optional<?>) simulation.apply(seed))
+            .flatMap(Optional::stream)
+            .map(Object::toString)
+            .filter(message -> message.startsWith(removal.invariant().name()))
+            .findFirst();
+
+    assertThat(violation).isPresent();
+    System.out.println(removal + " -> " + violation.orElseThrow());
+  }
+}

@@ -1,0 +1,96 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.control.status.ZoneCoverage;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.SwapSettings;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+
+/** A simulated cluster with default settings, for tests of one scripted behavior each. */
+abstract class ScenarioFixture {
+  static final String TABLE = "cookies";
+  static final List<String> ZONES = List.of("a", "b", "c");
+  static final long MINUTE_MILLIS = 60_000;
+
+  final SimulatedCluster cluster = new SimulatedCluster(1, SwapSettings.DEFAULTS, 100);
+  final InvariantChecker checker = new InvariantChecker(cluster);
+
+  @BeforeEach
+  void startServers() {
+    cluster.addServers(ZONES, 4);
+    cluster.scheduler.runFor(3_000);
+  }
+
+  BuildDescription createSmallBuild() {
+    return cluster.blobStore.createBuild(cluster.random, 4, 1_000);
+  }
+
+  /** Creates a build whose share takes each of the initial servers {@code seconds} to download. */
+  BuildDescription createLargeBuild(int seconds) {
+    return cluster.blobStore.createBuild(
+        cluster.random, 24, cluster.transferBytesPerSecond * seconds / 12);
+  }
+
+  BuildDescription createCorruptBuild() {
+    BuildDescription build = createSmallBuild();
+    cluster.blobStore.corruptBuilds.add(build.buildId());
+    return build;
+  }
+
+  /** Swaps to a build, asserts that it went live, and returns the simulated duration. */
+  long swapTo(BuildDescription build) {
+    long startMillis = cluster.getNowMillis();
+    assertOutcome(cluster.startSwap(TABLE, build), SwapOutcome.LIVE);
+    return cluster.getNowMillis() - startMillis;
+  }
+
+  VersionStatus assertOutcome(long version, SwapOutcome expected) {
+    VersionStatus status = cluster.waitForOutcome(TABLE, version);
+    assertThat(status.outcome()).as("%s", status).isEqualTo(expected);
+    return status;
+  }
+
+  VersionStatus rollBack(Long targetVersion) {
+    RollbackRequest request =
+        new RollbackRequest(TABLE, targetVersion, cluster.createIdempotencyKey());
+    BuildId buildId = getReconciler().findRollbackBuildToLoad(request);
+    return assertOutcome(
+        getReconciler().rollback(request, cluster.blobStore.builds.get(buildId)).version(),
+        SwapOutcome.LIVE);
+  }
+
+  PublishResult requestPublish(String table, BuildDescription build) {
+    return getReconciler()
+        .publish(
+            new PublishRequest(table, build.buildId(), false, build.buildId().toString(), null),
+            build);
+  }
+
+  Reconciler getReconciler() {
+    return cluster.getReconciler();
+  }
+
+  TableStatus getTableStatus() {
+    return getReconciler().getTableStatus(TABLE);
+  }
+
+  List<SimulatedServer> getServersOfZone(String zone) {
+    return cluster.servers.stream().filter(server -> server.zone.equals(zone)).toList();
+  }
+
+  void assertTwoReplicasInEveryZone() {
+    assertThat(getTableStatus().coverage())
+        .extracting(ZoneCoverage::minReplicaCount)
+        .containsExactly(2, 2, 2);
+  }
+}

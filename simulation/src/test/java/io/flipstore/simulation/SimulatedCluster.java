@@ -1,0 +1,221 @@
+package io.flipstore.simulation;
+
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.StateRestorer;
+import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.TableWitness;
+import io.flipstore.reconciler.state.ClusterState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A real reconciler between models of the quorum, the network, the servers and the bucket. */
+final class SimulatedCluster {
+  static final String CLUSTER_ID = "simulation";
+
+  final Scheduler scheduler = new Scheduler();
+  final SimulatedBlobStore blobStore = new SimulatedBlobStore();
+  final List<SimulatedServer> servers = new ArrayList<>();
+  final Map<String, SimulatedServer> serversByAddress = new HashMap<>();
+  final Set<String> isolatedZones = new HashSet<>();
+  final List<Consumer<Routing>> commitListeners = new ArrayList<>();
+  final SplittableRandom random;
+  final SwapSettings settings;
+
+  /** The time between two rounds of a leader, each of which ends in one write. */
+  final long roundMillis;
+
+  long transferBytesPerSecond = 100_000_000;
+  long wallClockOffsetMillis = 1_800_000_000_000L;
+
+  /** The fraction of messages that are delayed by up to several seconds. */
+  double delayedMessageFraction;
+
+  ClusterState committedState = ClusterState.EMPTY;
+  Routing committedRouting = Routing.EMPTY;
+  long epoch;
+  SimulatedLeader leader;
+
+  private record AssignmentIndex(
+      List<List<Replica>> partitions, Map<Integer, List<Integer>> byServer) {}
+
+  private final Map<BuildId, AssignmentIndex> assignmentIndexes = new HashMap<>();
+
+  SimulatedCluster(long seed, SwapSettings settings, long roundMillis) {
+    this.settings = settings;
+    this.roundMillis = roundMillis;
+    random = new SplittableRandom(seed);
+    electLeader();
+  }
+
+  long getNowMillis() {
+    return scheduler.getNowMillis();
+  }
+
+  Reconciler getReconciler() {
+    return leader.reconciler;
+  }
+
+  /** Starts a new term. The previous leader runs on until one of its writes fails. */
+  void electLeader() {
+    leader = new SimulatedLeader(this, ++epoch);
+  }
+
+  void addServers(List<String> zones, int countPerZone) {
+    for (String zone : zones) {
+      for (int index = 0; index < countPerZone; index++) {
+        addServer(zone);
+      }
+    }
+  }
+
+  SimulatedServer addServer(String zone) {
+    return addServer("server-" + servers.size(), zone);
+  }
+
+  SimulatedServer addServer(String id, String zone) {
+    SimulatedServer server = new SimulatedServer(this, id, zone, "host-" + servers.size());
+    servers.add(server);
+    serversByAddress.put(server.address, server);
+    server.startProcess();
+    return server;
+  }
+
+  SimulatedServer getServer(Routing routing, Replica replica) {
+    return serversByAddress.get(routing.servers().get(replica.serverNumber()).lookupAddress());
+  }
+
+  /** Models the version check of a quorum write. */
+  boolean acceptsWrite(long writerEpoch) {
+    return writerEpoch == epoch;
+  }
+
+  void commitState(ClusterState state, Routing routing) {
+    committedState = state;
+    if (routing.revision() > committedRouting.revision()) {
+      commitListeners.forEach(listener -> listener.accept(routing));
+      committedRouting = routing;
+    }
+  }
+
+  /** Discards the quorum's state and rebuilds it from the bucket and the reachable servers. */
+  void restoreFromWitnesses() {
+    Routing routing =
+        servers.stream()
+            .filter(SimulatedServer::canReachCoordinators)
+            .map(server -> server.routing)
+            .max(Comparator.comparingLong(Routing::revision))
+            .orElse(Routing.EMPTY);
+    List<TableWitness> witnesses = new ArrayList<>();
+    blobStore.publishRecords.forEach((table, records) -> {
+      Map<Long, BuildDescription> builds = new TreeMap<>();
+      builds.put(records.lastKey(), blobStore.builds.get(records.lastEntry().getValue()));
+      if (routing.tables().containsKey(table)) {
+        routing
+            .tables()
+            .get(table)
+            .versions()
+            .forEach(
+                version -> builds.put(version.version(), blobStore.builds.get(version.buildId())));
+      }
+      witnesses.add(new TableWitness(table, records.lastKey(), builds));
+    });
+    committedState =
+        StateRestorer.restoreState(routing, witnesses, wallClockOffsetMillis + getNowMillis());
+    committedRouting = Routing.EMPTY;
+    electLeader();
+  }
+
+  long getMessageDelayMillis() {
+    return random.nextDouble() < delayedMessageFraction
+        ? random.nextLong(6_000)
+        : random.nextLong(1, 5);
+  }
+
+  /** Returns one server's partitions. The index is shared, since most servers hold one routing. */
+  List<Integer> getAssignedPartitions(VersionRouting version, int serverNumber) {
+    AssignmentIndex index = assignmentIndexes.get(version.buildId());
+    if (index == null || !index.partitions().equals(version.partitions())) {
+      index = new AssignmentIndex(version.partitions(), new HashMap<>());
+      for (int partition = 0; partition < version.partitionCount(); partition++) {
+        for (Replica replica : version.partitions().get(partition)) {
+          index
+              .byServer()
+              .computeIfAbsent(replica.serverNumber(), _ -> new ArrayList<>())
+              .add(partition);
+        }
+      }
+      assignmentIndexes.put(version.buildId(), index);
+    }
+    return index.byServer().getOrDefault(serverNumber, List.of());
+  }
+
+  <T> T chooseRandomly(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** Repeats a publish request, as the command line does, and returns the final answer. */
+  PublishResult publishBuild(PublishRequest request) {
+    long endMillis = getNowMillis() + 2 * settings.deadline().toMillis();
+    while (true) {
+      PublishResult result =
+          getReconciler().publish(request, blobStore.builds.get(request.buildId()));
+      if (result.state() == PublishResult.State.PUBLISHED
+          || result.state() == PublishResult.State.REJECTED
+          || getNowMillis() > endMillis) {
+        return result;
+      }
+      scheduler.runFor(roundMillis);
+    }
+  }
+
+  /** Publishes a build and returns its version number. */
+  long startSwap(String table, BuildDescription build) {
+    PublishResult result =
+        publishBuild(
+            new PublishRequest(table, build.buildId(), false, createIdempotencyKey(), null));
+    if (result.state() != PublishResult.State.PUBLISHED) {
+      throw Invariant.LIVENESS.createViolation("expected a publish, got " + result);
+    }
+    return result.version();
+  }
+
+  String createIdempotencyKey() {
+    return Long.toHexString(random.nextLong());
+  }
+
+  /** Runs until a version's outcome is decided or twice the deadline has passed. */
+  VersionStatus waitForOutcome(String table, long version) {
+    scheduler.runUntil(
+        () ->
+            committedState.tables().stream()
+                .filter(record -> record.name().equals(table))
+                .flatMap(record -> record.versions().stream())
+                .anyMatch(record ->
+                    record.publication().version() == version
+                        && record.outcome() != SwapOutcome.PENDING),
+        2 * settings.deadline().toMillis(),
+        roundMillis);
+    return getReconciler().getVersionStatus(table, version);
+  }
+
+  long getDownloadedBytes() {
+    return servers.stream().mapToLong(server -> server.disk.downloadedBytes).sum();
+  }
+}

@@ -1,0 +1,184 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.control.status.VersionKind;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.control.status.ZoneCoverage;
+import io.flipstore.reconciler.BuildDescription;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SwapScenarioTest extends ScenarioFixture {
+  @Test
+  void smallTableFlipsZoneByZoneWithinSeconds() {
+    swapTo(createSmallBuild());
+    Set<List<Long>> stages = new LinkedHashSet<>();
+    cluster.commitListeners.add(
+        routing -> stages.add(List.copyOf(routing.tables().get(TABLE).activeVersions().values())));
+
+    assertThat(swapTo(createSmallBuild())).isLessThan(2_500);
+
+    assertThat(stages)
+        .containsExactly(
+            List.of(1L, 1L, 1L), List.of(2L, 1L, 1L), List.of(2L, 2L, 1L), List.of(2L, 2L, 2L));
+    assertThat(getTableStatus().versions())
+        .extracting(VersionStatus::stage)
+        .containsExactly(VersionStage.RETAINED, VersionStage.ACTIVE);
+    assertThat(getReconciler().getStatus().events()).noneMatch(ClusterEvent::isWarning);
+  }
+
+  @Test
+  void groupsAlternateWithGapsAndTheEstimateHolds() {
+    List<Integer> turns = new ArrayList<>(List.of(-1));
+    cluster.commitListeners.add(routing -> {
+      Integer group = routing.transferGroups().getOrDefault("a", -1);
+      if (!group.equals(turns.getLast())) {
+        turns.add(group);
+      }
+    });
+    BuildDescription build = createLargeBuild(50);
+    PublishResult dryRun =
+        getReconciler().dryRunPublish(PublishRequest.create(TABLE, build.buildId()), build);
+    assertThat(getReconciler().getState().tables()).isEmpty();
+
+    assertThat(swapTo(build))
+        .isBetween(dryRun.estimatedMillis() - 3_000, dryRun.estimatedMillis() + 3_000);
+
+    assertThat(turns).containsExactly(-1, 0, -1, 1, -1, 0, -1, 1, -1);
+    assertThat(cluster.getDownloadedBytes()).isEqualTo(dryRun.requiredBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stalled", "slow", "paused", "full"})
+  void faultyServerAddsLessThanAMinutePlusItsShare(String fault) {
+    long healthyMillis = swapTo(createLargeBuild(40));
+    long startMillis = cluster.getNowMillis();
+    long version = cluster.startSwap(TABLE, createLargeBuild(40));
+    SimulatedServer server = cluster.servers.getFirst();
+    switch (fault) {
+      case "stalled" -> server.downloadRateFactor = 0;
+      case "slow" -> server.downloadRateFactor = 0.05;
+      case "paused" -> server.pauseEndMillis = 60 * MINUTE_MILLIS;
+      default -> server.disk.capacityBytes = server.disk.getUsedBytes();
+    }
+    assertThat(
+            cluster.scheduler.runUntil(
+                () ->
+                    getReconciler().getVersionStatus(TABLE, version).blockers().stream()
+                        .anyMatch(
+                            blocker -> blocker.isFaulty() && blocker.serverId().equals(server.id)),
+                MINUTE_MILLIS,
+                500))
+        .isTrue();
+
+    assertOutcome(version, SwapOutcome.LIVE);
+
+    assertThat(cluster.getNowMillis() - startMillis)
+        .isLessThan(healthyMillis + MINUTE_MILLIS + 40_000);
+    assertTwoReplicasInEveryZone();
+  }
+
+  @Test
+  void versionThatCannotBeStagedIsRolledBackAtItsOriginalDeadlineAcrossFailovers() {
+    BuildDescription live = createSmallBuild();
+    swapTo(live);
+    BuildDescription corrupt = createCorruptBuild();
+    cluster.startSwap(TABLE, corrupt);
+    long startMillis = cluster.getNowMillis();
+    for (int failover = 0; failover < 3; failover++) {
+      cluster.scheduler.runFor(5 * MINUTE_MILLIS);
+      cluster.wallClockOffsetMillis -= 600 * MINUTE_MILLIS;
+      cluster.electLeader();
+    }
+
+    assertThat(assertOutcome(2, SwapOutcome.ROLLED_BACK).reason())
+        .contains("not staged before its deadline");
+
+    assertThat(assertOutcome(3, SwapOutcome.LIVE).buildId()).isEqualTo(live.buildId());
+    assertThat(cluster.getNowMillis() - startMillis)
+        .isBetween(28 * MINUTE_MILLIS, 29 * MINUTE_MILLIS);
+    assertThat(getReconciler().getBuildsToKeep()).contains(corrupt.buildId());
+  }
+
+  @Test
+  void tableThatPrefersErrorsActivatesAnIncompleteVersionAtTheDeadline() {
+    swapTo(createSmallBuild());
+    getReconciler().setPolicy(TABLE, new TablePolicy(0.5, 0, 200, 1, 0, true, 5, MINUTE_MILLIS));
+
+    swapTo(createCorruptBuild());
+
+    assertThat(getTableStatus().coverage())
+        .extracting(ZoneCoverage::coveredPartitionCount)
+        .containsOnly(3);
+  }
+
+  @Test
+  void isolatedZoneKeepsItsVersionUntilItCoversTheNewOne() {
+    swapTo(createSmallBuild());
+    cluster.isolatedZones.add("c");
+    cluster.startSwap(TABLE, createLargeBuild(5));
+    cluster.scheduler.runFor(3 * MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions()).isEqualTo(Map.of("a", 2L, "b", 2L, "c", 1L));
+    assertThat(getReconciler().getVersionStatus(TABLE, 2).reason())
+        .contains("zone c is unreachable");
+
+    cluster.isolatedZones.clear();
+
+    assertOutcome(2, SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 95, 0, hit rate fell", "60, 30, 10, error rate rose"})
+  void badCanaryIsRolledBackBeforeTheSecondZoneFlips(
+      int hitCount, int missCount, int errorCount, String expectedReason) {
+    swapTo(createSmallBuild());
+    startTraffic(new SimulatedServer.LookupCounts(hitCount, missCount, errorCount));
+
+    VersionStatus version =
+        assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.ROLLED_BACK);
+
+    assertThat(version.reason()).contains(expectedReason);
+    assertThat(assertOutcome(3, SwapOutcome.LIVE).kind()).isEqualTo(VersionKind.AUTOMATIC_ROLLBACK);
+    assertThat(getReconciler().getVersionStatus(TABLE, 2).timings().activatedAtMillis())
+        .containsOnlyKeys("a");
+  }
+
+  @Test
+  void healthyCanarySoaksOnce() {
+    swapTo(createSmallBuild());
+    startTraffic(new SimulatedServer.LookupCounts(60, 40, 0));
+
+    assertThat(swapTo(createSmallBuild()))
+        .isBetween(TablePolicy.DEFAULTS.soakMillis(), 2 * TablePolicy.DEFAULTS.soakMillis());
+  }
+
+  /** Version 2 gets {@code canaryCounts} per server every 100 ms, and the others hit 70%. */
+  private void startTraffic(SimulatedServer.LookupCounts canaryCounts) {
+    cluster.scheduler.scheduleRepeatedly(
+        () -> 100,
+        () -> {
+          for (SimulatedServer server : cluster.servers) {
+            long version = server.routing.tables().get(TABLE).activeVersions().get(server.zone);
+            server.lookupCounts.merge(
+                version,
+                version == 2 ? canaryCounts : new SimulatedServer.LookupCounts(70, 30, 0),
+                SimulatedServer.LookupCounts::addCounts);
+          }
+        });
+    cluster.scheduler.runFor(5_000);
+  }
+}

@@ -1,0 +1,210 @@
+package io.flipstore.cli.plan;
+
+import io.flipstore.cli.OutputOptions;
+import io.flipstore.cli.UsageException;
+import io.flipstore.reconciler.FleetSizing;
+import io.flipstore.reconciler.SizingInput;
+import io.flipstore.service.ByteSize;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "plan",
+    description = "Estimate the servers, disk, memory, bandwidth and swap time for a workload.",
+    showDefaultValues = true,
+    sortOptions = false)
+final class PlanCommand implements Callable<Integer> {
+  @Option(
+      names = "--keys",
+      paramLabel = "COUNT",
+      converter = CountConverter.class,
+      description = "Keys in all tables, such as 400B.")
+  private @Nullable Long keyCount;
+
+  @Option(
+      names = "--record-bytes",
+      paramLabel = "SIZE",
+      defaultValue = "50",
+      description = "Mean length of a key and its value.")
+  private ByteSize recordSize;
+
+  @Option(
+      names = "--bytes",
+      paramLabel = "SIZE",
+      description = "Size of all tables before replication, in place of keys times record bytes.")
+  private @Nullable ByteSize totalSize;
+
+  @Option(
+      names = "--swap-bytes",
+      paramLabel = "SIZE",
+      description = "Size of the tables that swap at the same time. By default, all of them.")
+  private @Nullable ByteSize swapSize;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "COUNT",
+      required = true,
+      converter = CountConverter.class,
+      description = "Peak lookups per second, such as 500k.")
+  private Long lookupRate;
+
+  @Option(names = "--zones", paramLabel = "COUNT", defaultValue = "3", description = "Zones.")
+  private int zoneCount;
+
+  @Option(
+      names = "--groups-per-zone",
+      paramLabel = "COUNT",
+      defaultValue = "2",
+      description = "Copies in each zone.")
+  private int groupsPerZone;
+
+  @Option(
+      names = "--server-disk",
+      paramLabel = "SIZE",
+      defaultValue = "1.9TB",
+      description = "Disk capacity of one server.")
+  private ByteSize serverDisk;
+
+  @Option(
+      names = "--server-rate",
+      paramLabel = "COUNT",
+      defaultValue = "20k",
+      converter = CountConverter.class,
+      description = "Most lookups per second for one server.")
+  private Long serverRate;
+
+  @Option(
+      names = "--transfer-rate",
+      paramLabel = "SIZE",
+      defaultValue = "100MB",
+      description = "Sustained download rate of one server, per second.")
+  private ByteSize transferRate;
+
+  @Option(
+      names = "--swap-deadline",
+      paramLabel = "DURATION",
+      defaultValue = "30m",
+      description = "The swap deadline.")
+  private Duration deadline;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "COUNT",
+      description = "Evaluate this fleet size, and exit with 1 if it is too small.")
+  private @Nullable Integer serverCount;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() {
+    FleetSizing sizing;
+    try {
+      sizing = FleetSizing.computeSizing(createInput());
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(e);
+    }
+    output.printResult(sizing, () -> formatSizing(sizing));
+    long minServerCount = Collections.max(sizing.minServerCounts().values());
+    if (sizing.serverCount() < minServerCount) {
+      output.printProgress(
+          "error: --servers is "
+              + sizing.serverCount()
+              + ", but the workload needs "
+              + minServerCount);
+      return 1;
+    }
+    return 0;
+  }
+
+  private SizingInput createInput() {
+    long rawBytes = getRawBytes();
+    long swapBytes = swapSize == null ? rawBytes : checkPositive("--swap-bytes", swapSize.bytes());
+    if (swapBytes > rawBytes) {
+      throw new UsageException(
+          "--swap-bytes is "
+              + ByteSize.format(swapBytes)
+              + ", more than all tables ("
+              + ByteSize.format(rawBytes)
+              + ")");
+    }
+    checkPositive("--zones", zoneCount);
+    checkPositive("--groups-per-zone", groupsPerZone);
+    if (serverCount != null) {
+      checkPositive("--servers", serverCount);
+    }
+    return new SizingInput(
+        rawBytes,
+        swapBytes,
+        lookupRate,
+        zoneCount,
+        groupsPerZone,
+        checkPositive("--server-disk", serverDisk.bytes()),
+        checkPositive("--server-rate", serverRate),
+        checkPositive("--transfer-rate", transferRate.bytes()),
+        deadline,
+        serverCount);
+  }
+
+  private long getRawBytes() {
+    if (totalSize != null) {
+      return checkPositive("--bytes", totalSize.bytes());
+    }
+    if (keyCount == null) {
+      throw new UsageException("Expected --keys or --bytes");
+    }
+    if (checkPositive("--keys", keyCount)
+        > Long.MAX_VALUE / checkPositive("--record-bytes", recordSize.bytes())) {
+      throw new UsageException("--keys times --record-bytes exceeds " + Long.MAX_VALUE + " bytes");
+    }
+    return keyCount * recordSize.bytes();
+  }
+
+  private static long checkPositive(String option, long value) {
+    if (value < 1) {
+      throw new UsageException(option + " must be positive, but is " + value);
+    }
+    return value;
+  }
+
+  private static String formatSizing(FleetSizing sizing) {
+    String minimums =
+        sizing.minServerCounts().entrySet().stream()
+            .map(entry ->
+                entry.getKey().name().toLowerCase(Locale.ROOT).replace('_', ' ')
+                    + " "
+                    + entry.getValue())
+            .collect(Collectors.joining(", "));
+    return """
+    Servers            %d (minimum for %s)
+    Per server
+      Live data        %s
+      Disk             %s recommended, %s without rollback files
+      Index memory     %s
+      Lookups/s        %d at peak, %d during a swap with one zone down
+      Swap download    %s
+    Swap time          %d min %d s
+    Blob store output  %s/s
+    All figures are extrapolated from the given sizes and rates.\
+    """
+        .formatted(
+            sizing.serverCount(),
+            minimums,
+            ByteSize.format(sizing.liveBytesPerServer()),
+            ByteSize.format(sizing.recommendedDiskBytesPerServer()),
+            ByteSize.format(sizing.minDiskBytesPerServer()),
+            ByteSize.format(sizing.indexMemoryBytesPerServer()),
+            sizing.lookupsPerSecondPerServer(),
+            sizing.worstLookupsPerSecondPerServer(),
+            ByteSize.format(sizing.swapBytesPerServer()),
+            sizing.swapSeconds() / 60,
+            sizing.swapSeconds() % 60,
+            ByteSize.format(sizing.blobStoreBytesPerSecond()));
+  }
+}

@@ -1,0 +1,64 @@
+package io.flipstore.cli.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.flipstore.cli.Main;
+import io.flipstore.service.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlanCommandTest {
+  private static final String WORKLOAD = "--keys 400B --rate 500k --swap-bytes 3.5TB";
+
+  private final StringWriter output = new StringWriter();
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void choosesTheSmallestFleetThatEveryResourceAllows() throws IOException {
+    assertThat(runPlan(WORKLOAD + " --json")).isZero();
+
+    JsonNode sizing = Json.MAPPER.readTree(output.toString());
+    assertThat(sizing.get("server_count").asLong()).isEqualTo(360);
+    assertThat(sizing.get("swap_seconds").asLong()).isBetween(24 * 60L, 25 * 60L);
+    assertThat(sizing.get("recommended_disk_bytes_per_server").asLong())
+        .isLessThan(1_900_000_000_000L);
+    assertThat(sizing.get("worst_lookups_per_second_per_server").asLong()).isEqualTo(4_167);
+  }
+
+  @Test
+  void reportsAFleetThatIsTooSmall() {
+    assertThat(runPlan(WORKLOAD + " --servers 120")).isEqualTo(1);
+
+    assertThat(output.toString()).contains("extrapolated");
+    assertThat(errors.toString()).contains("needs 360");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--rate 1",
+        "--keys many --rate 1",
+        "--keys 0 --rate 1",
+        "--keys 1k --rate 1 --zones 0",
+        "--keys 9000000T --rate 1",
+        "--keys 1k --rate 1 --swap-bytes 1TB",
+        "--keys 1k --rate 1 --swap-deadline 1s"
+      })
+  void rejectsInvalidArguments(String arguments) {
+    assertThat(runPlan(arguments)).isEqualTo(2);
+    assertThat(output.toString()).isEmpty();
+  }
+
+  private int runPlan(String options) {
+    String[] arguments = ("plan " + options).split(" ");
+    return Main.createCommandLine(arguments)
+        .setOut(new PrintWriter(output, true))
+        .setErr(new PrintWriter(errors, true))
+        .execute(arguments);
+  }
+}

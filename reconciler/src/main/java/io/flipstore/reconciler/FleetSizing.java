@@ -1,0 +1,111 @@
+package io.flipstore.reconciler;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The fleet that a {@link SizingInput} needs. An extrapolation from sizes and rates.
+ *
+ * @param minServerCounts the smallest fleet that each resource allows
+ * @param minDiskBytesPerServer room for the live versions and the swap
+ * @param recommendedDiskBytesPerServer room for each table's rollback version too, with headroom
+ * @param worstLookupsPerSecondPerServer with one zone down and one group of each other transferring
+ * @param blobStoreBytesPerSecond the blob store's output while every zone transfers at full rate
+ */
+public record FleetSizing(
+    long serverCount,
+    Map<Resource, Long> minServerCounts,
+    long liveBytesPerServer,
+    long minDiskBytesPerServer,
+    long recommendedDiskBytesPerServer,
+    long indexMemoryBytesPerServer,
+    long lookupsPerSecondPerServer,
+    long worstLookupsPerSecondPerServer,
+    long swapBytesPerServer,
+    long swapSeconds,
+    long blobStoreBytesPerSecond) {
+  /** What can limit a fleet. */
+  public enum Resource {
+    DISK,
+    LOOKUPS,
+    SWAP_DEADLINE
+  }
+
+  private static final double FILE_BYTES_PER_RAW_BYTE = 1.06;
+
+  /** 0.25 bit for a 50-byte record. The index has one entry per block, so it follows the bytes. */
+  private static final double INDEX_BYTES_PER_RAW_BYTE = 0.25 / 8 / 50;
+
+  private static final double MAX_DISK_UTILIZATION = 0.85;
+
+  /** The load of the fullest server over the mean. */
+  private static final double IMBALANCE = 1.10;
+
+  public static FleetSizing computeSizing(SizingInput input) {
+    SwapSettings defaults = SwapSettings.DEFAULTS;
+    Timing timing =
+        new Timing(
+            new SwapSettings(
+                input.deadline(),
+                input.groupsPerZone(),
+                true,
+                defaults.turnDuration(),
+                defaults.heartbeatInterval(),
+                defaults.serverTimeout(),
+                defaults.repairGracePeriod(),
+                defaults.stragglerTimeout(),
+                defaults.settleTime(),
+                defaults.drainTime()));
+    long copyCount = (long) input.zoneCount() * input.groupsPerZone();
+    double liveBytes = input.rawBytes() * FILE_BYTES_PER_RAW_BYTE * copyCount * IMBALANCE;
+    double swapBytes = input.swapRawBytes() * FILE_BYTES_PER_RAW_BYTE * copyCount * IMBALANCE;
+    double diskBytes = (2 * liveBytes + swapBytes) / MAX_DISK_UTILIZATION;
+    double servingFraction =
+        Math.max(1.0, input.zoneCount() - 1) * Math.max(1, input.groupsPerZone() - 1) / copyCount;
+    double worstLookupsPerSecond = input.peakLookupsPerSecond() / servingFraction;
+    double turnOverhead =
+        input.groupsPerZone() == 1
+            ? 0
+            : (double) Timing.getTurnOverheadMillis(2 * defaults.heartbeatInterval().toMillis())
+                / timing.turnMillis;
+    double swapServerSeconds =
+        swapBytes / input.transferBytesPerSecond() * input.groupsPerZone() * (1 + turnOverhead);
+
+    Map<Resource, Long> minCounts =
+        new TreeMap<>(
+            Map.of(
+                Resource.DISK, roundUpToMultiple(diskBytes / input.serverDiskBytes(), copyCount),
+                Resource.LOOKUPS,
+                    roundUpToMultiple(
+                        worstLookupsPerSecond / input.serverLookupsPerSecond(), copyCount),
+                Resource.SWAP_DEADLINE,
+                    roundUpToMultiple(
+                        swapServerSeconds
+                            * 1000
+                            / timing.getTransferBudgetMillis(timing.leaseMillis),
+                        copyCount)));
+    long count =
+        input.serverCount() != null
+            ? input.serverCount().longValue()
+            : Collections.max(minCounts.values());
+    double indexBytes =
+        (2 * liveBytes + swapBytes) / FILE_BYTES_PER_RAW_BYTE * INDEX_BYTES_PER_RAW_BYTE;
+    return new FleetSizing(
+        count,
+        minCounts,
+        Math.round(liveBytes / count),
+        Math.round((liveBytes + swapBytes) / count),
+        Math.round(diskBytes / count),
+        Math.round(indexBytes / count),
+        Math.ceilDiv(input.peakLookupsPerSecond(), count),
+        Math.round(worstLookupsPerSecond / count),
+        Math.round(swapBytes / count),
+        (long) Math.ceil(swapServerSeconds / count),
+        Math.round((double) count / input.groupsPerZone() * input.transferBytesPerSecond()));
+  }
+
+  private static long roundUpToMultiple(double count, long multiple) {
+    return (long) (Math.max(1, Math.ceil(count / multiple)) * multiple);
+  }
+}

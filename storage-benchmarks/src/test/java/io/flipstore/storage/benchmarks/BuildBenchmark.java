@@ -1,8 +1,5 @@
 package io.flipstore.storage.benchmarks;
 
-import io.flipstore.bench.data.GeneratedRecordSource;
-import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.bench.data.RecordShape;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.builder.BuildProgress;
@@ -13,15 +10,13 @@ import java.nio.file.Path;
 
 /**
  * Times generating, sorting, writing and reading back, on all available cores. Finished files are
- * not uploaded. Arguments: RECORD_COUNT SHAPE.
+ * not uploaded. Arguments: RECORD_COUNT.
  */
 public final class BuildBenchmark {
   private BuildBenchmark() {}
 
   public static void main(String[] arguments) throws Exception {
-    GeneratedTable table =
-        new GeneratedTable(
-            1, "benchmark", RecordShape.valueOf(arguments[1]), Long.parseLong(arguments[0]));
+    RandomRecordSource source = new RandomRecordSource(Long.parseLong(arguments[0]));
     BlobStore store =
         new InMemoryBlobStore() {
           @Override
@@ -29,16 +24,16 @@ public final class BuildBenchmark {
         };
     TableBuilder builder = new TableBuilder(store, BuildSettings.DEFAULTS, BuildProgress.NONE);
     BuildTimer.timeBuild(
-        arguments[1] + " x" + BuildSettings.DEFAULTS.threadCount(),
-        table,
+        "Flipstore, threads " + BuildSettings.DEFAULTS.threadCount(),
+        source,
         () -> {
-          Manifest manifest = builder.build(table.getName(), new GeneratedRecordSource(table, 1));
-          if (manifest.getRecordCount() != table.getRecordCount()) {
+          Manifest manifest = builder.build("benchmark", source);
+          if (manifest.getRecordCount() != source.recordCount()) {
             throw new AssertionError(
                 "Record count is "
                     + manifest.getRecordCount()
                     + ", expected "
-                    + table.getRecordCount());
+                    + source.recordCount());
           }
           return manifest.getSizeBytes();
         });

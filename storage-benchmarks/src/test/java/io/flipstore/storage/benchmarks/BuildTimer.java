@@ -1,6 +1,5 @@
 package io.flipstore.storage.benchmarks;
 
-import io.flipstore.bench.data.GeneratedTable;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 
@@ -9,13 +8,14 @@ final class BuildTimer {
   private BuildTimer() {}
 
   /** Runs {@code build}, which returns the size of its output. */
-  static void timeBuild(String label, GeneratedTable table, Callable<Long> build) throws Exception {
+  static void timeBuild(String label, RandomRecordSource source, Callable<Long> build)
+      throws Exception {
     Duration startCpuTime = getCpuTime();
     long startNanos = System.nanoTime();
     long sizeBytes = build.call();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double cpuSeconds = getCpuTime().minus(startCpuTime).toNanos() / 1e9;
-    double recordCount = (double) table.getRecordCount();
+    double recordCount = (double) source.recordCount();
     System.out.printf(
         "%s: %.1f s, %.2f M records/s, %.2f M/CPU-s, %.2f B/record%n",
         label,

@@ -24,12 +24,6 @@ public final class FormatBenchmark {
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 20);
   private final RecordSearcher searcher = new RecordSearcher();
 
-  @FunctionalInterface
-  interface Lookup {
-    /** Returns null for an absent key. */
-    byte[] getValue(byte[] key) throws IOException;
-  }
-
   private FormatBenchmark(SamplePartition partition) throws IOException {
     this.partition = partition;
     file = Files.readAllBytes(partition.path());
@@ -43,27 +37,21 @@ public final class FormatBenchmark {
             shape,
             (double) partition.info().sizeBytes() / partition.info().rawBytes(),
             partition.index().getMemoryBytes() * 8.0 / partition.info().recordCount(),
-            timeLookups(
-                partition,
-                new FormatBenchmark(partition)::getValue,
-                LOOKUP_COUNT,
-                PRESENT_FRACTION));
+            new FormatBenchmark(partition).timeLookups());
       }
     }
   }
 
-  /** Runs {@code count} lookups to warm up, and describes the latency of as many more. */
-  static String timeLookups(
-      SamplePartition partition, Lookup lookup, int count, double presentFraction)
-      throws IOException {
+  /** Runs {@link #LOOKUP_COUNT} lookups to warm up, and describes the latency of as many more. */
+  private String timeLookups() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     Histogram latencyNanos = new Histogram(3);
     int recordCount = partition.records().size();
-    for (int iteration = -count; iteration < count; iteration++) {
-      int keyIndex = random.nextInt((int) (recordCount / presentFraction));
+    for (int iteration = -LOOKUP_COUNT; iteration < LOOKUP_COUNT; iteration++) {
+      int keyIndex = random.nextInt((int) (recordCount / PRESENT_FRACTION));
       byte[] key = partition.table().getKey(keyIndex);
       long startNanos = System.nanoTime();
-      byte[] value = lookup.getValue(key);
+      byte[] value = getValue(key);
       long elapsedNanos = System.nanoTime() - startNanos;
       latencyNanos.recordValueWithCount(elapsedNanos, iteration < 0 ? 0 : 1);
       if (!Arrays.equals(

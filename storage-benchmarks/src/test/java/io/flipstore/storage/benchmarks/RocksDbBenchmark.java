@@ -1,7 +1,8 @@
 package io.flipstore.storage.benchmarks;
 
-import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.bench.data.RecordShape;
+import io.flipstore.input.RecordSink;
+import io.flipstore.input.SplitReader;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +17,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /**
- * The peer of {@link BuildBenchmark}: sorts the same BINARY records in memory, on one thread, and
- * writes them with SstFileWriter, uncompressed. Arguments: RECORD_COUNT FILTER_BITS_PER_KEY.
+ * The peer of {@link BuildBenchmark}: sorts the same records in memory, on one thread, and writes
+ * them with SstFileWriter, uncompressed. Arguments: RECORD_COUNT FILTER_BITS_PER_KEY.
  */
 public final class RocksDbBenchmark {
   private static final int KEY_BYTES = 16;
@@ -29,29 +30,32 @@ public final class RocksDbBenchmark {
   /** A key prefix above a record index, so that a primitive sort does nearly all the work. */
   private final long[] entries;
 
-  private RocksDbBenchmark(GeneratedTable table) {
-    records = ByteBuffer.allocate(Math.toIntExact(table.getRecordCount() * RECORD_BYTES));
-    entries = new long[(int) table.getRecordCount()];
+  private RocksDbBenchmark(RandomRecordSource source) throws IOException {
+    records = ByteBuffer.allocate(Math.toIntExact(source.recordCount() * RECORD_BYTES));
+    entries = new long[(int) source.recordCount()];
+    RecordSink sink =
+        (key, keyOffset, keyLength, value, valueOffset, valueLength, _) ->
+            records.put(key, keyOffset, keyLength).put(value, valueOffset, valueLength);
+    try (SplitReader reader = source.openReader()) {
+      while (reader.readNextSplit(sink)) {}
+    }
     for (int index = 0; index < entries.length; index++) {
-      long keyIndex = table.getKeyIndex(index, 1);
-      records.put(table.getKey(keyIndex)).put(table.getValue(keyIndex, 1));
       entries[index] =
           ((records.getLong(index * RECORD_BYTES) ^ Long.MIN_VALUE) & ~INDEX_MASK) | index;
     }
   }
 
   public static void main(String[] arguments) throws Exception {
-    GeneratedTable table =
-        new GeneratedTable(1, "benchmark", RecordShape.BINARY, Long.parseLong(arguments[0]));
+    RandomRecordSource source = new RandomRecordSource(Long.parseLong(arguments[0]));
     int filterBits = Integer.parseInt(arguments[1]);
     RocksDB.loadLibrary();
     Path path = Files.createTempFile("benchmark", ".sst");
     try {
       BuildTimer.timeBuild(
           "RocksDB, filter " + filterBits,
-          table,
+          source,
           () -> {
-            RocksDbBenchmark benchmark = new RocksDbBenchmark(table);
+            RocksDbBenchmark benchmark = new RocksDbBenchmark(source);
             benchmark.sortEntries();
             return benchmark.writeFile(path, filterBits);
           });

@@ -47,6 +47,11 @@ final class BlockWriter {
   void addRecord(long hash, byte[] source, int offset, int keyLength, int valueLength)
       throws IOException {
     int end = recordOffsets[pendingCount];
+    if (encoding.isRaw()) {
+      System.arraycopy(source, offset, records, end, keyLength + valueLength);
+      commitRecord(hash, 0, keyLength, valueLength, end + keyLength + valueLength);
+      return;
+    }
     boolean isKeyPacked =
         encoding.keyAlphabet().storeField(source, offset, keyLength, records, end);
     end += encoding.keyAlphabet().getStoredLength(keyLength, isKeyPacked);

@@ -56,6 +56,10 @@ record Encoding(Alphabet keyAlphabet, Alphabet valueAlphabet, int bucketWidth) {
     destination.putInt(bucketWidth);
   }
 
+  boolean isRaw() {
+    return keyAlphabet.getSize() == 0 && valueAlphabet.getSize() == 0;
+  }
+
   int getBucket(int position) {
     return position / bucketWidth;
   }

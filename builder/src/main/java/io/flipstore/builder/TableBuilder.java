@@ -1,7 +1,6 @@
 package io.flipstore.builder;
 
 import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.input.InputException;
 import io.flipstore.input.RecordSource;
@@ -25,7 +24,6 @@ public final class TableBuilder {
   private static final int MIN_UPLOAD_COUNT = 8;
 
   private final BlobStore store;
-  private final BuildRepository repository;
   private final BuildSettings settings;
   private final BuildProgress progress;
 
@@ -33,7 +31,6 @@ public final class TableBuilder {
     this.store = store;
     this.settings = settings;
     this.progress = progress;
-    repository = new BuildRepository(store);
   }
 
   /**
@@ -43,41 +40,27 @@ public final class TableBuilder {
    * @throws InputException if rows are malformed or a key has different values
    */
   public Manifest build(String table, RecordSource source) throws IOException {
-    BuildId buildId = chooseBuildId(table);
+    BuildId buildId = Objects.requireNonNullElseGet(settings.buildId(), BuildId::createRandom);
     long hashSeed = Objects.requireNonNullElse(settings.hashSeed(), buildId.value());
-    try (TemporaryDirectory directory = new TemporaryDirectory(settings.temporaryDirectory());
-        var _ = repository.startBuild(table, buildId)) {
-      try {
-        Manifest manifest =
-            new Manifest(
-                Manifest.FORMAT_VERSION,
-                table,
-                buildId,
-                hashSeed,
-                Instant.now().truncatedTo(ChronoUnit.MILLIS),
-                source.getKeyColumn(),
-                source.getValueColumns(),
-                uploadPartitions(
-                    new BuildContext(table, buildId, hashSeed, settings, directory, progress),
-                    source));
-        repository.writeManifest(manifest);
-        return manifest;
-      } catch (IOException | RuntimeException e) {
-        deleteFailedBuild(table, buildId, e);
-        throw e;
-      }
+    try (TemporaryDirectory directory = new TemporaryDirectory(settings.temporaryDirectory())) {
+      BuildContext context =
+          new BuildContext(table, buildId, hashSeed, settings, directory, progress);
+      return new BuildRepository(store).runBuild(table, buildId, () -> runBuild(context, source));
     }
   }
 
-  private BuildId chooseBuildId(String table) throws IOException {
-    BuildId buildId = settings.buildId();
-    if (buildId == null) {
-      return BuildId.createRandom();
-    }
-    if (!store.list(BucketLayout.getBuildPrefix(table, buildId)).isEmpty()) {
-      throw new IOException("Table " + table + " already has a build with id " + buildId);
-    }
-    return buildId;
+  private Manifest runBuild(BuildContext context, RecordSource source) throws IOException {
+    Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    List<PartitionInfo> partitions = uploadPartitions(context, source);
+    return new Manifest(
+        Manifest.FORMAT_VERSION,
+        context.table(),
+        context.buildId(),
+        context.hashSeed(),
+        startTime,
+        source.getKeyColumn(),
+        source.getValueColumns(),
+        partitions);
   }
 
   private List<PartitionInfo> uploadPartitions(BuildContext context, RecordSource source)
@@ -92,14 +75,6 @@ public final class TableBuilder {
         throw new InputException(DuplicateLocator.describeConflicts(context, source, duplicates));
       }
       return producer.getPartitions();
-    }
-  }
-
-  private void deleteFailedBuild(String table, BuildId buildId, Exception failure) {
-    try {
-      repository.deleteBuild(table, buildId);
-    } catch (IOException e) {
-      failure.addSuppressed(e);
     }
   }
 }

@@ -115,7 +115,7 @@ final class HeartbeatProcessor {
     }
   }
 
-  private static void applyBuildReports(Server server, Heartbeat heartbeat) {
+  private void applyBuildReports(Server server, Heartbeat heartbeat) {
     Map<BuildId, BuildReport> reports = HashMap.newHashMap(heartbeat.builds().size());
     long partialBytes = 0;
     for (BuildReport report : heartbeat.builds()) {
@@ -127,6 +127,10 @@ final class HeartbeatProcessor {
       completedBytes += share.applyReport(reports.get(share.placement.buildId));
     }
     server.progress.recordReport(completedBytes, partialBytes);
+    long keptBytes =
+        server.shares.getAssignedBytes() - server.shares.getAdmittedBytes() + partialBytes;
+    server.deletion.recordReport(
+        heartbeat.resources().diskUsedBytes() - keptBytes, cluster.nowMillis);
   }
 
   private void applyVersionReports(Server server, Heartbeat heartbeat, boolean isFirstReport) {

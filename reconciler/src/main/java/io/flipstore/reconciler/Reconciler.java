@@ -111,7 +111,9 @@ public final class Reconciler {
         !cluster.isSoftStateRebuilt
             || cluster.tables.values().stream().anyMatch(Table::hasPendingVersion)
             || cluster.fleet.getServers().stream()
-                .anyMatch(server -> server.isLive && server.shares.getPendingBytes() > 0);
+                .anyMatch(server ->
+                    server.isLive
+                        && (server.shares.getPendingBytes() > 0 || server.deletion.needsTurn()));
   }
 
   /**

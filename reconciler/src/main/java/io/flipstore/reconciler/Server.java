@@ -22,6 +22,7 @@ final class Server {
   final ReplicaGroup group;
   final ServerShares shares = new ServerShares();
   final TransferProgress progress = new TransferProgress();
+  final DeletionProgress deletion = new DeletionProgress();
 
   /** The newest heartbeat that this leader has accepted. */
   @Nullable Heartbeat heartbeat;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One server's shares of all builds, with totals that are recomputed only after a change. */
 final class ServerShares {
   /** A server downloads without a turn if it lacks less than this of a build. */
-  private static final long MIN_TURN_BYTES = 4L << 20;
+  static final long MIN_TURN_BYTES = 4L << 20;
 
   private final Map<BuildId, Share> shares = new LinkedHashMap<>();
   private boolean areTotalsValid;

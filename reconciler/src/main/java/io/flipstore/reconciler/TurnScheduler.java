@@ -70,7 +70,7 @@ final class TurnScheduler {
   }
 
   private static boolean hasWork(Server server) {
-    return server.isServing() && server.shares.needsTurn();
+    return server.isServing() && (server.shares.needsTurn() || server.deletion.needsTurn());
   }
 
   private static List<ReplicaGroup> findGroups(Zone zone, Predicate<Server> filter) {

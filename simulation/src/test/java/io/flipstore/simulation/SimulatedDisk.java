@@ -16,6 +16,9 @@ final class SimulatedDisk {
   long capacityBytes = 1L << 44;
   long downloadedBytes;
 
+  /** The size of unassigned files that a test has left on the disk. */
+  long undeletedBytes;
+
   private final SimulatedBlobStore blobStore;
   private final Map<BuildId, BuildReport> builds = new LinkedHashMap<>();
   private long usedBytes;
@@ -27,7 +30,7 @@ final class SimulatedDisk {
   }
 
   long getUsedBytes() {
-    return usedBytes;
+    return usedBytes + undeletedBytes;
   }
 
   long getFreeBytes() {

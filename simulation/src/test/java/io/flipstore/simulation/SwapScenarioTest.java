@@ -62,6 +62,17 @@ class SwapScenarioTest extends ScenarioFixture {
     assertThat(cluster.getDownloadedBytes()).isEqualTo(dryRun.requiredBytes());
   }
 
+  @Test
+  void deletionGetsATurnUnlessItMakesNoProgress() {
+    cluster.servers.getFirst().disk.undeletedBytes = 1L << 30;
+
+    cluster.scheduler.runFor(2_000);
+    assertThat(cluster.committedRouting.transferGroups()).containsOnlyKeys("a");
+
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+    assertThat(cluster.committedRouting.transferGroups()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"stalled", "slow", "paused", "full"})
   void faultyServerAddsLessThanAMinutePlusItsShare(String fault) {

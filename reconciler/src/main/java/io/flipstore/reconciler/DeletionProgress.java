@@ -1,0 +1,27 @@
+package io.flipstore.reconciler;
+
+/**
+ * Tracks the unassigned files on one server's disk. Deleting them slows reads, so it takes turns.
+ */
+final class DeletionProgress {
+  /** Files that cannot be deleted must not keep clients away from a group for longer than this. */
+  private static final long PROGRESS_TIMEOUT_MILLIS = 90_000;
+
+  private long surplusBytes;
+  private long lastChangeMillis = Timing.DISTANT_PAST;
+  private boolean needsTurn;
+
+  void recordReport(long newSurplusBytes, long nowMillis) {
+    if (Math.abs(newSurplusBytes - surplusBytes) > ServerShares.MIN_TURN_BYTES) {
+      surplusBytes = newSurplusBytes;
+      lastChangeMillis = nowMillis;
+    }
+    needsTurn =
+        newSurplusBytes > ServerShares.MIN_TURN_BYTES
+            && nowMillis - lastChangeMillis < PROGRESS_TIMEOUT_MILLIS;
+  }
+
+  boolean needsTurn() {
+    return needsTurn;
+  }
+}

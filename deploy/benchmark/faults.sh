@@ -1,5 +1,6 @@
 # shellcheck shell=bash disable=SC2154 # Variables are set by host.sh.
-# The fault schedule of the fleet run. Start it on all hosts, and publish 5 seconds later.
+# The fault schedule of the fleet run. Start it once all tables are published: a publish itself
+# waits for the stalled blob host, and would then miss every fault.
 #
 #    0 s  The first blob host serves corrupt files, and the second stalls.
 #   15 s  Of every 200 servers, one is killed and one is paused. The coordinator leader is killed.
@@ -44,7 +45,9 @@ inject_blob_fault() {
   esac
 }
 
+# Usage: inject_faults START
 inject_faults() {
+  sleep $(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))
   inject_blob_fault &
   sleep 15
   if has_role coordinator && is_leader; then

@@ -18,7 +18,7 @@ OUTPUT_DIRECTORY/NAME.log. OPTIONs go to the flipstore command.
   wait NAME                            wait for a process to end, and print the end of its log
   signal NAME SIGNAL                   send a signal to a process
   stop [NAME...]                       stop the named processes, or all, and wait for them
-  inject-faults                        run this host's part of the fault schedule in faults.sh
+  inject-faults START                  run this host's part of the fault schedule in faults.sh
   report                               print the CPU time, memory and data size of each service
 USAGE
 }
@@ -105,7 +105,7 @@ case $action in
     (($# > 0)) || set -- load echo build publish echo-server server coordinator blob
     stop_processes "$@"
     ;;
-  inject-faults) inject_faults </dev/null >>"$output_directory/faults.log" 2>&1 & ;;
+  inject-faults) inject_faults "${1:?START is missing}" </dev/null >>"$output_directory/faults.log" 2>&1 & ;;
   report) for name in coordinator blob server load; do report_process "$name"; done ;;
   *)
     print_usage >&2

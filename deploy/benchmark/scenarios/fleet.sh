@@ -5,5 +5,5 @@ dataset_options=(--keys 2000000000 --tables 20)
 build_options=()
 settings=()
 server_java_options="-Xms512m -Xmx512m"
-load_java_options="-Xms3g -Xmx3g -XX:+AlwaysPreTouch"
+load_java_options="-Xms1g -Xmx1g -XX:+AlwaysPreTouch"
 clients_per_host=1

@@ -50,6 +50,7 @@ public final class BenchDriver implements AutoCloseable {
   private static final Duration SWAP_TIMEOUT = Duration.ofHours(2);
 
   private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration COVERAGE_INTERVAL = Duration.ofSeconds(1);
 
   private final Configuration configuration;
   private final Dataset dataset;
@@ -59,6 +60,7 @@ public final class BenchDriver implements AutoCloseable {
   private final HistoryWriter history;
   private final Map<Integer, List<Build>> buildsByGeneration = new HashMap<>();
   private final List<LoadGenerator> loads = new ArrayList<>();
+  private long nextCoverageNanos = System.nanoTime();
 
   public BenchDriver(Configuration configuration, Dataset dataset, Path historyDirectory)
       throws IOException {
@@ -121,7 +123,8 @@ public final class BenchDriver implements AutoCloseable {
     SwapWaiter waiter = createWaiter();
     return publishes.stream()
         .map(publish ->
-            waiter.waitForOutcome(publish.table(), requireNonNull(publish.version()), _ -> {}))
+            waiter.waitForOutcome(
+                publish.table(), requireNonNull(publish.version()), _ -> sampleCoverage()))
         .toList();
   }
 
@@ -210,6 +213,13 @@ public final class BenchDriver implements AutoCloseable {
     Map<String, Integer> counts = new TreeMap<>();
     coordinator.getStatus().zones().forEach(zone -> counts.put(zone.name(), zone.serverCount()));
     return counts;
+  }
+
+  private void sampleCoverage() {
+    if (System.nanoTime() - nextCoverageNanos >= 0) {
+      history.writeEvents(List.of(ClusterRecorder.readCoverage(coordinator)));
+      nextCoverageNanos = System.nanoTime() + COVERAGE_INTERVAL.toNanos();
+    }
   }
 
   private void stopLoads() throws IOException {

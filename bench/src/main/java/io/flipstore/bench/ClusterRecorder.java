@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.bench.data.GeneratedTable;
 import io.flipstore.bench.history.HistoryEvent;
+import io.flipstore.bench.history.HistoryEvent.Coverage;
 import io.flipstore.bench.history.HistoryEvent.Publish;
 import io.flipstore.bench.history.HistoryEvent.Transfer;
 import io.flipstore.control.CoordinatorClient;
@@ -43,6 +44,16 @@ final class ClusterRecorder {
       }
     }
     return events;
+  }
+
+  static Coverage readCoverage(CoordinatorClient coordinator) {
+    List<String> gaps = new ArrayList<>();
+    for (TableStatus table : coordinator.getStatus().tables()) {
+      table.coverage().stream()
+          .filter(zone -> zone.coveredPartitionCount() < zone.partitionCount())
+          .forEach(zone -> gaps.add(table.name() + " in zone " + zone.zone()));
+    }
+    return new Coverage(System.currentTimeMillis(), gaps);
   }
 
   private static Publish toPublish(VersionStatus version) {

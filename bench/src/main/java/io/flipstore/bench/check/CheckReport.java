@@ -2,6 +2,7 @@ package io.flipstore.bench.check;
 
 import io.flipstore.bench.history.Counts;
 import io.flipstore.bench.history.History;
+import io.flipstore.bench.history.HistoryEvent.Coverage;
 import io.flipstore.bench.history.HistoryEvent.Publish;
 import io.flipstore.bench.history.HistoryEvent.TargetKind;
 import io.flipstore.bench.history.HistoryEvent.Transfer;
@@ -26,6 +27,7 @@ public record CheckReport(
     int unverifiedVersionCount,
     List<SwapSummary> swaps,
     TransferSummary transfer,
+    CoverageSummary coverage,
     LoadSummary lookups,
     LoadSummary echo) {
   public static final int DEFAULT_WINDOW_SECONDS = 10;
@@ -55,7 +57,9 @@ public record CheckReport(
             .filter(publish -> overlapsAnyWindow(publish, lookups.windows()))
             .map(publish -> SwapSummary.summarizeSwap(publish, observations))
             .toList(),
-        TransferSummary.summarizeSamples(history.getEvents(Transfer.class)),
+        TransferSummary.summarizeSamples(
+            history.getEvents(Transfer.class), lookups.getStartSecond() * 1000),
+        CoverageSummary.summarizeSamples(history.getEvents(Coverage.class)),
         lookups,
         LoadSummary.summarizeLoad(history, TargetKind.ECHO, windowSeconds, publishes));
   }

@@ -38,7 +38,7 @@ public final class LatencyPlot {
 
   private LatencyPlot(CheckReport report) {
     this.report = report;
-    startSecond = report.lookups().windows().getFirst().startSecond();
+    startSecond = report.lookups().getStartSecond();
     durationSeconds = report.lookups().durationSeconds();
     DoubleSummaryStatistics range =
         Stream.concat(report.lookups().windows().stream(), report.echo().windows().stream())
@@ -72,11 +72,14 @@ public final class LatencyPlot {
     drawSeries("p99", "#003f88", SOLID, getWorstByWindow(windows, Latency::p99));
     drawSeries("p99.9", "#cc79a7", SOLID, getWorstByWindow(windows, Latency::p999));
     if (!report.echo().windows().isEmpty()) {
+      boolean isConcurrent = report.echo().windows().getLast().startSecond() >= startSecond;
       drawSeries(
           "echo p99",
           "#666666",
           DASHED,
-          Map.of(startSecond, report.echo().totals().latencyMillis().p99()));
+          isConcurrent
+              ? getWorstByWindow(report.echo().windows(), Latency::p99)
+              : Map.of(startSecond, report.echo().totals().latencyMillis().p99()));
     }
     drawSeries("p99 limit", "#d55e00", DASHED, Map.of(startSecond, P99_LIMIT_MILLIS));
     svg.format(

@@ -48,6 +48,11 @@ public record LoadSummary(
         windows);
   }
 
+  /** Returns the epoch second at which warm-up ended, or 0 if there was no load. */
+  long getStartSecond() {
+    return windows.isEmpty() ? 0 : windows.getFirst().startSecond();
+  }
+
   private static @Nullable Latency findWorstLatency(Stream<Window> windows) {
     return windows
         .map(window -> window.totals().latencyMillis())

@@ -21,6 +21,7 @@ final class ReportFormatter {
     formatter.appendWindows("Lookups", report.lookups().windows());
     report.swaps().forEach(formatter::appendSwap);
     formatter.appendTransfer(report.transfer());
+    formatter.appendCoverage(report.coverage());
     formatter.appendLoad("echo", report.echo());
     formatter.appendLoad("lookup", report.lookups());
     if (report.answerCount() + report.errorCount() > 0) {
@@ -87,6 +88,14 @@ final class ReportFormatter {
           transfer.medianRate(),
           transfer.minRate(),
           transfer.maxRate());
+    }
+  }
+
+  private void appendCoverage(CoverageSummary coverage) {
+    if (coverage.sampleCount() > 0) {
+      output.format(
+          "zone coverage: a partition lacked a serving replica in %d of %d samples%n",
+          coverage.samplesWithGaps().size(), coverage.sampleCount());
     }
   }
 

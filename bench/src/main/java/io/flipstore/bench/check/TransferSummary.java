@@ -12,8 +12,8 @@ import java.util.List;
 public record TransferSummary(
     int serverCount, long totalBytes, double minRate, double medianRate, double maxRate) {
 
-  /** Summarizes what each server downloaded between its first and its last sample. */
-  static TransferSummary summarizeSamples(List<Transfer> samples) {
+  /** Summarizes what each server downloaded since its last sample before {@code startMillis}. */
+  static TransferSummary summarizeSamples(List<Transfer> samples, long startMillis) {
     List<Double> rates = new ArrayList<>();
     long totalBytes = 0;
     for (List<Transfer> series :
@@ -26,6 +26,9 @@ public record TransferSummary(
       for (int index = 1; index < series.size(); index++) {
         Transfer previous = series.get(index - 1);
         Transfer current = series.get(index);
+        if (current.epochMillis() < startMillis) {
+          continue;
+        }
         boolean wasRestarted =
             current.downloadedBytes() < previous.downloadedBytes()
                 || current.transferMillis() < previous.transferMillis();

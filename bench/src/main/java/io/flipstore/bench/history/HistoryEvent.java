@@ -15,7 +15,8 @@ import java.util.Map;
   @JsonSubTypes.Type(value = HistoryEvent.CpuUsage.class, name = "cpu"),
   @JsonSubTypes.Type(value = HistoryEvent.Build.class, name = "build"),
   @JsonSubTypes.Type(value = HistoryEvent.Publish.class, name = "publish"),
-  @JsonSubTypes.Type(value = HistoryEvent.Transfer.class, name = "transfer")
+  @JsonSubTypes.Type(value = HistoryEvent.Transfer.class, name = "transfer"),
+  @JsonSubTypes.Type(value = HistoryEvent.Coverage.class, name = "coverage")
 })
 public sealed interface HistoryEvent {
   /** What a load generator sends its requests to. */
@@ -88,6 +89,9 @@ public sealed interface HistoryEvent {
       Map<String, Long> activatedMillisByZone,
       long finishedMillis)
       implements HistoryEvent {}
+
+  /** A sample of the tables and zones in which a partition has no serving replica. */
+  record Coverage(long epochMillis, List<String> gaps) implements HistoryEvent {}
 
   /** A sample of one server's cumulative download counters. */
   record Transfer(String server, long epochMillis, long downloadedBytes, long transferMillis)

@@ -72,7 +72,11 @@ public final class TableBuilder {
       PartitionProducer producer = new PartitionProducer(context, buckets, samples, uploader);
       DuplicateReport duplicates = producer.producePartitions();
       if (duplicates.hasConflicts()) {
-        throw new InputException(DuplicateLocator.describeConflicts(context, source, duplicates));
+        throw new InputException(
+            DuplicateLocator.describeConflicts(context, source, duplicates)
+                + "\nThe key column is '"
+                + source.getKeyColumn()
+                + "'; --key selects another.");
       }
       return producer.getPartitions();
     }

@@ -136,8 +136,8 @@ class TableBuilderTest {
     assertThatThrownBy(() -> buildTable(new ListSource(records)))
         .isInstanceOf(InputException.class)
         .message()
-        .contains("15000 keys have")
-        .hasLineCount(6);
+        .contains("15000 keys have", "The key column is 'id'")
+        .hasLineCount(7);
   }
 
   @Test

@@ -1,12 +1,10 @@
 package io.flipstore.storage.benchmarks;
 
 import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.builder.BuildProgress;
 import io.flipstore.builder.BuildSettings;
 import io.flipstore.builder.TableBuilder;
 import io.flipstore.storage.Manifest;
-import java.nio.file.Path;
 
 /**
  * Times generating, sorting, writing and reading back, on all available cores. Finished files are
@@ -17,11 +15,7 @@ public final class BuildBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     RandomRecordSource source = new RandomRecordSource(Long.parseLong(arguments[0]));
-    BlobStore store =
-        new InMemoryBlobStore() {
-          @Override
-          public void putFile(String key, Path file) {}
-        };
+    BlobStore store = new DiscardingBlobStore();
     TableBuilder builder = new TableBuilder(store, BuildSettings.DEFAULTS, BuildProgress.NONE);
     BuildTimer.timeBuild(
         "Flipstore, threads " + BuildSettings.DEFAULTS.threadCount(),

@@ -146,6 +146,7 @@ public final class LocalCluster implements AutoCloseable {
     members.removeAll(gateways);
     members.sort(Comparator.comparing(LocalNode::role));
 
+    Optional<ClassArchive> missingArchive = ClassArchive.findMissingArchive(directory);
     Map<LocalNode, ProcessHandle> started = new HashMap<>();
     for (List<LocalNode> batch :
         members.stream().gather(Gatherers.windowFixed(START_BATCH_SIZE)).toList()) {
@@ -158,10 +159,18 @@ public final class LocalCluster implements AutoCloseable {
           processes.startNodes(topology, batch, List.of());
       waiter.waitForNodes(batchProcesses, HealthWaiter.LIVE);
       started.putAll(batchProcesses);
-      new ClassArchive(directory).createArchiveIfMissing();
+      if (missingArchive.isPresent() && NodeSizing.measureMachine(topology).isLarge()) {
+        missingArchive.get().startCreation().waitFor();
+        missingArchive = Optional.empty();
+      }
     }
     waiter.waitForNodes(started, HealthWaiter.READY);
     waiter.waitForNodes(processes.startNodes(topology, gateways, List.of()), HealthWaiter.READY);
+    // A cluster that is not detached may belong to a benchmark, which background work would
+    // disturb.
+    if (missingArchive.isPresent() && options.isDetached) {
+      missingArchive.get().startCreation();
+    }
   }
 
   /**
@@ -272,7 +281,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       directory.writeDefinition(requested);
       directory.writeConfigFiles(requested);
-      new ClassArchive(directory).deleteArchive();
+
       definition = requested;
     }
   }

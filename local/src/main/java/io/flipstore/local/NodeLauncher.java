@@ -59,9 +59,8 @@ record NodeLauncher(ClusterDirectory directory, LocalClusterOptions options, Nod
 
   private List<String> createJavaOptions(LocalNode node) {
     List<String> javaOptions = new ArrayList<>(sizing.getJavaOptions(node.role()));
-    if (sizing.isLarge() && node.role() == NodeRole.SERVER) {
-      javaOptions.addAll(new ClassArchive(directory).getJavaOptions(node));
-    }
+    ClassArchive.findMissingArchive(directory)
+        .ifPresent(archive -> javaOptions.addAll(archive.getRecordingOptions(node)));
     javaOptions.add(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
     javaOptions.addAll(options.javaOptions);
     if (node.role() == NodeRole.SERVER) {

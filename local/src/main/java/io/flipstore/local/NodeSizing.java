@@ -36,9 +36,11 @@ record NodeSizing(int coreCount, long memoryBytes, int serverCount) {
   }
 
   List<String> getSettingOverrides() {
-    return isLarge()
-        ? List.of("lookup.cache_size=2MiB", "lookup.warm_up_lookups=0", "server.download_threads=1")
-        : List.of();
+    if (isLarge()) {
+      return List.of(
+          "lookup.cache_size=2MiB", "lookup.warm_up_lookups=0", "server.download_threads=1");
+    }
+    return isOversubscribed() ? List.of("lookup.warm_up_lookups=1000") : List.of();
   }
 
   /** With this many servers, start-up cost and memory matter more than peak speed. */
@@ -54,6 +56,10 @@ record NodeSizing(int coreCount, long memoryBytes, int serverCount) {
     options.add("-XX:ActiveProcessorCount=" + getProcessorCount(role));
     if (isOversubscribed() && (role == NodeRole.SERVER || coreCount <= 2)) {
       options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms16m"));
+    }
+    if (isLarge()) {
+      // Relocation to a random address gives each process a private copy of the class archive.
+      options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
     }
     return options;
   }

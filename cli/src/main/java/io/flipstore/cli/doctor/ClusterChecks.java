@@ -61,10 +61,11 @@ final class ClusterChecks {
       String state =
           "%s (%s) is %s"
               .formatted(coordinator.id(), coordinator.address(), toLowerCase(coordinator.role()));
-      if (coordinator.reason() == null) {
-        findings.addOk(state);
-      } else {
-        findings.addWarning(state + ": " + coordinator.reason());
+      switch (coordinator.role()) {
+        case LEADER, FOLLOWER -> findings.addOk(state);
+        default ->
+            findings.addWarning(
+                coordinator.reason() == null ? state : state + ": " + coordinator.reason());
       }
     }
     if (hasLeader) {

@@ -39,12 +39,16 @@ final class DataDirectory {
   /** Left free for the routing file, manifests and logs. */
   private static final long RESERVED_BYTES = 64L << 20;
 
+  /** For file systems that report a size of 0, such as ramfs and some FUSE mounts. */
+  private static final long ASSUMED_CAPACITY_BYTES = 1L << 40;
+
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
   record StoredIdentity(int formatVersion, String clusterId, String serverId, long diskId) {}
 
   private final Path root;
   private final FileStore fileStore;
+  private final boolean reportsCapacity;
   private final long maxUsedBytes;
   private final long diskId;
 
@@ -53,6 +57,7 @@ final class DataDirectory {
       throws IOException {
     this.root = root;
     fileStore = Files.getFileStore(root);
+    reportsCapacity = fileStore.getTotalSpace() > 0;
     maxUsedBytes = maxDiskUsage == null ? Long.MAX_VALUE : maxDiskUsage.bytes();
     if (Files.notExists(getIdentityFile())) {
       AtomicFiles.write(
@@ -95,8 +100,9 @@ final class DataDirectory {
   /** Returns the space for more partition files, given the size of the present ones. */
   long getFreeBytes(long usedBytes) {
     try {
-      return Math.max(
-          0, Math.min(fileStore.getUsableSpace() - RESERVED_BYTES, maxUsedBytes - usedBytes));
+      long usableBytes =
+          reportsCapacity ? fileStore.getUsableSpace() : ASSUMED_CAPACITY_BYTES - usedBytes;
+      return Math.max(0, Math.min(usableBytes - RESERVED_BYTES, maxUsedBytes - usedBytes));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read the free space of " + root, e);
     }

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * one pass after each event. Transfers run on a {@link TransferPool}. Thread-safe.
  */
 final class FileReconciler implements AutoCloseable {
-  private static final long BUSY_INTERVAL_MILLIS = 125;
-  private static final long IDLE_INTERVAL_MILLIS = 5_000;
+  private static final long BUSY_INTERVAL_MILLIS = 250;
+  private static final long IDLE_INTERVAL_MILLIS = 2_000;
   private static final Logger LOG = LoggerFactory.getLogger(FileReconciler.class);
 
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
@@ -99,10 +99,8 @@ final class FileReconciler implements AutoCloseable {
   private void runLoop() {
     while (!isClosed) {
       try {
-        runEvents(
-            events.poll(
-                pendingBuilds.isEmpty() ? IDLE_INTERVAL_MILLIS : BUSY_INTERVAL_MILLIS,
-                MILLISECONDS));
+        boolean isIdle = pendingBuilds.isEmpty() && !deletions.hasPendingDeletions();
+        runEvents(events.poll(isIdle ? IDLE_INTERVAL_MILLIS : BUSY_INTERVAL_MILLIS, MILLISECONDS));
         runPass(state.getView(), BootClock.readNanos());
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
@@ -128,16 +126,15 @@ final class FileReconciler implements AutoCloseable {
     if (files.publishInventory()) {
       reportListener.run();
     }
-    updateRate(view, nowNanos);
 
     TransferTurns.Permission permission = turns.updatePermission(view, nowNanos);
+    boolean hasTurn = permission == TransferTurns.Permission.ALL;
+    updateRate(view, hasTurn, nowNanos);
     downloads.scheduleDownloads(
-        permission == TransferTurns.Permission.ALL
-            ? pendingBuilds
-            : pendingBuilds.stream().filter(PendingBuild::isSmall).toList(),
+        hasTurn ? pendingBuilds : pendingBuilds.stream().filter(PendingBuild::isSmall).toList(),
         view.assignment(),
         nowNanos);
-    deletions.scheduleDeletion(permission != TransferTurns.Permission.NONE, nowNanos);
+    deletions.scheduleDeletion(hasTurn, nowNanos);
     scrubs.scheduleScrub(permission != TransferTurns.Permission.NONE, nowNanos);
   }
 
@@ -156,18 +153,14 @@ final class FileReconciler implements AutoCloseable {
                 next, context.settings().transferRate().bytes() / view.countTransferGroups());
   }
 
-  private void updateRate(ClusterView view, long nowNanos) {
+  private void updateRate(ClusterView view, boolean hasTurn, long nowNanos) {
     if (nowNanos - pacedAtNanos >= ResourceMonitor.SAMPLE_INTERVAL_NANOS) {
       pacedAtNanos = nowNanos;
-      long requiredRate =
-          pendingBuilds.isEmpty()
-              ? 0
-              : DownloadOrder.computeRequiredRate(pendingBuilds) * view.countTransferGroups();
-      boolean isOutOfTurn = view.usesTransferTurns() && !view.isCurrent(nowNanos);
-      context
-          .budget()
-          .setBytesPerSecond(
-              pacer.updateRate(resources.getReadLatency(), requiredRate, isOutOfTurn));
+      pacer.adaptToLatency(resources.getReadLatency());
     }
+    long requiredRate =
+        hasTurn ? DownloadOrder.computeRequiredRate(pendingBuilds) * view.countTransferGroups() : 0;
+    boolean isOutOfTurn = view.usesTransferTurns() && !(hasTurn && view.isCurrent(nowNanos));
+    context.budget().setBytesPerSecond(pacer.getRate(requiredRate, isOutOfTurn));
   }
 }

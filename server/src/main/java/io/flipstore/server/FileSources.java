@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.service.Errors;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,12 +21,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Chooses between the blob store and peers, and avoids sources that failed. Thread-safe. */
 final class FileSources {
   private static final String BLOB_STORE_NAME = "the blob store";
   private static final long MIN_PENALTY_NANOS = SECONDS.toNanos(5);
   private static final long MAX_PENALTY_NANOS = SECONDS.toNanos(60);
+  private static final Logger LOG = LoggerFactory.getLogger(FileSources.class);
 
   /** Consumes a stream. It throws {@link SourceException} for a fault of the source. */
   @FunctionalInterface
@@ -52,6 +57,26 @@ final class FileSources {
     this.peerClient = peerClient;
     this.context = context;
     this.view = view;
+  }
+
+  /**
+   * Requests the manifest of {@code build} in the background. The first request loads about 1,000
+   * classes, which after a restart would otherwise happen during the next swap, while the server
+   * answers lookups.
+   */
+  void startWarmUp(BuildKey build) {
+    String key = new FileKey(build, FileKey.MANIFEST).getObjectKey();
+    Thread.ofPlatform()
+        .name("blob-store-warm-up")
+        .daemon()
+        .start(() -> {
+          try (InputStream input =
+              blobStore.openRange(key, 0, 1, context.settings().progressTimeout())) {
+            input.transferTo(OutputStream.nullOutputStream());
+          } catch (IOException e) {
+            LOG.info("The warm-up request to the blob store failed: {}", Errors.describe(e));
+          }
+        });
   }
 
   RemoteFile locateFile(FileKey file) {

@@ -36,17 +36,17 @@ final class HeartbeatLoop implements AutoCloseable {
   private final Sender sender;
   private final HeartbeatFactory factory;
   private final ServingState state;
-  private final Runnable responseListener;
+  private final Runnable changeListener;
   private volatile boolean isStopping;
   private volatile boolean isClosed;
   private boolean isAccepted;
 
   HeartbeatLoop(
-      Sender sender, HeartbeatFactory factory, ServingState state, Runnable responseListener) {
+      Sender sender, HeartbeatFactory factory, ServingState state, Runnable changeListener) {
     this.sender = sender;
     this.factory = factory;
     this.state = state;
-    this.responseListener = responseListener;
+    this.changeListener = changeListener;
   }
 
   void start() {
@@ -107,7 +107,9 @@ final class HeartbeatLoop implements AutoCloseable {
         return 0;
       }
       state.applyResponse(response, sentNanos);
-      responseListener.run();
+      if (!wasAccepted || response.rejection() != null || !response.routingUpdates().isEmpty()) {
+        changeListener.run();
+      }
       isAccepted = response.rejection() == null;
       if (!isAccepted) {
         errorLog.warn(

@@ -107,14 +107,19 @@ final class LocalBuild {
   }
 
   long getUsedBytes() {
-    long usedBytes = readyBytes;
+    long usedBytes = readyBytes + getDeletionBytes();
     for (PartitionDownload download : downloads.values()) {
       usedBytes += download.getSizeBytes();
     }
-    for (FileDeletion deletion : deletions) {
-      usedBytes += deletion.getRemainingBytes();
-    }
     return usedBytes;
+  }
+
+  long getDeletionBytes() {
+    long deletionBytes = 0;
+    for (FileDeletion deletion : deletions) {
+      deletionBytes += deletion.getRemainingBytes();
+    }
+    return deletionBytes;
   }
 
   long getPartialBytes() {

@@ -97,6 +97,7 @@ public final class Server implements AutoCloseable {
 
       startHttpService(node, addresses, transfers, routingStore, resources);
       reconciler.start(heartbeats::requestHeartbeat);
+      state.getInventory().builds().keySet().stream().findAny().ifPresent(sources::startWarmUp);
       lookupServer.listen();
       heartbeats.start();
       LOG.info(

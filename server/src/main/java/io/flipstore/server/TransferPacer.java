@@ -22,22 +22,26 @@ final class TransferPacer {
     this.settings = settings;
   }
 
-  /**
-   * Returns the bytes per second for the next interval.
-   *
-   * @param requiredRate the bytes per second that the deadlines need while transfers run
-   * @param isOutOfTurn whether the server transfers without a turn for lack of coordinators
-   */
-  long updateRate(LookupStatistics.ReadLatency latency, long requiredRate, boolean isOutOfTurn) {
-    if (settings.pacing() == ServerSettings.Pacing.NONE) {
-      return RateLimiter.UNLIMITED;
-    }
+  /** Takes one step, from the latency of the last sampling interval. */
+  void adaptToLatency(LookupStatistics.ReadLatency latency) {
     if (settings.pacing() == ServerSettings.Pacing.ADAPTIVE) {
       fraction =
           Math.clamp(
               isAboveTarget(latency) ? fraction * DECREASE_FACTOR : fraction + INCREASE_STEP,
               MIN_FRACTION,
               1);
+    }
+  }
+
+  /**
+   * Returns the present rate in bytes per second.
+   *
+   * @param requiredRate the bytes per second that the deadlines need while transfers run
+   * @param isOutOfTurn whether clients expect this server to be idle, which halves the rate
+   */
+  long getRate(long requiredRate, boolean isOutOfTurn) {
+    if (settings.pacing() == ServerSettings.Pacing.NONE) {
+      return RateLimiter.UNLIMITED;
     }
     long maxRate = settings.transferRate().bytes();
     long preferredRate = (long) (maxRate * Math.min(fraction, isOutOfTurn ? 0.5 : 1));

@@ -18,8 +18,8 @@ final class TransferTurns {
   enum Permission {
     /** This server takes the lookups of another group, or is about to hand over its own. */
     NONE,
-    /** No group of the zone has the turn, so deletion and scrub may run. */
-    MAINTENANCE,
+    /** No group of the zone has the turn, and the scrub is too slow to need one. */
+    SCRUB_ONLY,
     ALL
   }
 
@@ -34,7 +34,7 @@ final class TransferTurns {
       turnSeenAtNanos = nowNanos;
     }
     if (self == null || !view.isMember()) {
-      return Permission.MAINTENANCE;
+      return Permission.SCRUB_ONLY;
     }
     // Without coordinators no turn ever ends, but deadlines still pass. TransferPacer slows down.
     if (!view.usesTransferTurns() || !view.isCurrent(nowNanos)) {
@@ -45,6 +45,6 @@ final class TransferTurns {
     }
     return routing.transferGroups().containsKey(self.zone())
         ? Permission.NONE
-        : Permission.MAINTENANCE;
+        : Permission.SCRUB_ONLY;
   }
 }

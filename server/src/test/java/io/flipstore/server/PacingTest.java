@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.lookup.LookupStatistics.ReadLatency;
 import io.flipstore.service.Configuration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PacingTest {
@@ -17,9 +16,10 @@ class PacingTest {
   private final TransferPacer pacer = new TransferPacer(ServerSettings.DEFAULTS);
 
   private long getConvergedRate(ReadLatency latency, long requiredRate) {
-    return IntStream.range(0, 20)
-        .mapToLong(_ -> pacer.updateRate(latency, requiredRate, false))
-        .reduce(0, (_, rate) -> rate);
+    for (int step = 0; step < 20; step++) {
+      pacer.adaptToLatency(latency);
+    }
+    return pacer.getRate(requiredRate, false);
   }
 
   @Test
@@ -55,7 +55,9 @@ class PacingTest {
                 .withOverrides(List.of("server.pacing=fixed"))
                 .getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS));
 
-    assertThat(fixed.updateRate(SLOW_READS, 0, false)).isEqualTo(160_000_000);
-    assertThat(fixed.updateRate(SLOW_READS, 0, true)).isEqualTo(80_000_000);
+    fixed.adaptToLatency(SLOW_READS);
+
+    assertThat(fixed.getRate(0, false)).isEqualTo(160_000_000);
+    assertThat(fixed.getRate(0, true)).isEqualTo(80_000_000);
   }
 }

@@ -31,8 +31,8 @@ class TransferTurnsTest {
   }
 
   @Test
-  void onlyMaintenanceRunsWhileNoGroupOfTheZoneHasTheTurn() {
-    assertThat(getPermission(Map.of("b", 0), 0)).isEqualTo(Permission.MAINTENANCE);
+  void onlyScrubRunsWhileNoGroupOfTheZoneHasTheTurn() {
+    assertThat(getPermission(Map.of("b", 0), 0)).isEqualTo(Permission.SCRUB_ONLY);
   }
 
   @Test

@@ -82,6 +82,22 @@ class VersionLifecycleTest extends ServerFixture {
   }
 
   @Test
+  void largeDeletionWaitsForItsTurn() throws IOException {
+    TestServer server = startServer();
+    Manifest build = activateBuild(uploadBuild(1, 10_000_000));
+    coordinator.setTransferGroup(1);
+
+    coordinator.removeVersion(1);
+    waitUntil(() -> assertThat(server.getFile(build, "00000.partition")).doesNotExist());
+    server.waitForHeartbeats(10);
+    assertThat(server.getLastHeartbeat().resources().diskUsedBytes())
+        .isEqualTo(build.getSizeBytes());
+
+    coordinator.setTransferGroup(0);
+    waitUntil(() -> assertThat(server.getFile(build, "")).doesNotExist());
+  }
+
+  @Test
   void reportsFullDiskAndContinuesOnceSpaceIsFree() throws IOException {
     TestServer server = startServer("server.max_disk_usage=15MB");
     Manifest first = activateBuild(uploadBuild(1, 10_000_000));

@@ -171,7 +171,11 @@ public final class CoordinatorClient {
   private CoordinatorStatus probeCoordinator(CoordinatorAddress coordinator) {
     String path = CoordinatorApi.addVersion(CoordinatorApi.COORDINATOR_PATH);
     try {
-      return client.getJson(coordinator.address(), path, CoordinatorStatus.class, PROBE_TIMEOUT);
+      CoordinatorStatus status =
+          client.getJson(coordinator.address(), path, CoordinatorStatus.class, PROBE_TIMEOUT);
+      // The coordinator may know itself by an address that this process cannot reach.
+      return new CoordinatorStatus(
+          status.id(), coordinator.address(), status.role(), status.reason());
     } catch (IOException | HttpException e) {
       return new CoordinatorStatus(
           coordinator.id(), coordinator.address(), CoordinatorRole.UNREACHABLE, Errors.describe(e));

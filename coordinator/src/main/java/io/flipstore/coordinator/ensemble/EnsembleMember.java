@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class EnsembleMember implements AutoCloseable {
   private static final int TICK_MILLIS = 200;
   private static final int SYNC_LIMIT_TICKS = 10;
-  private static final int INIT_LIMIT_TICKS = 25;
+  // Also the time lost when a member that can send but not receive wins an election.
+  private static final int INIT_LIMIT_TICKS = 15;
+  private static final int CONNECT_LIMIT_TICKS = 10;
   private static final int SESSION_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_CLIENT_CONNECTIONS = 60;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
@@ -69,6 +71,7 @@ public final class EnsembleMember implements AutoCloseable {
     peer.setTickTime(TICK_MILLIS);
     peer.setSyncLimit(SYNC_LIMIT_TICKS);
     peer.setInitLimit(INIT_LIMIT_TICKS);
+    peer.setConnectToLearnerMasterLimit(CONNECT_LIMIT_TICKS);
     peer.setMaxSessionTimeout(SESSION_TIMEOUT_MILLIS);
     peer.setQuorumVerifier(createQuorum(ensemble), false);
     peer.initConfigInZKDatabase();

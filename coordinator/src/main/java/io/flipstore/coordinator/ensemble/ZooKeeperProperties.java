@@ -31,6 +31,8 @@ final class ZooKeeperProperties {
   static void applyDefaults() {
     // The coordinator logs role changes itself; ZooKeeper warns at each attempt to reach a peer.
     setDefault("org.slf4j.simpleLogger.log.org.apache.zookeeper", "error");
+    setDefault(
+        "org.slf4j.simpleLogger.log.org.apache.zookeeper.server.quorum.LearnerHandler", "off");
     setDefault("jute.maxbuffer", MAX_TRANSACTION_BYTES);
     setDefault("zookeeper.admin.enableServer", false);
     setDefault("zookeeper.sasl.client", false);

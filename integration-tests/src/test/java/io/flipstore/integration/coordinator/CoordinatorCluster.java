@@ -1,0 +1,178 @@
+package io.flipstore.integration.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.bench.BenchDriver;
+import io.flipstore.bench.check.CheckReport;
+import io.flipstore.bench.data.Dataset;
+import io.flipstore.bench.load.LoadGenerator;
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.PublishRecord;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.CoordinatorRole;
+import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.integration.support.TestCluster;
+import io.flipstore.local.LocalCluster;
+import io.flipstore.service.CoordinatorAddress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.awaitility.core.ConditionFactory;
+
+/**
+ * Three coordinators and two zones of one server. Each test loads and checks a table of its own.
+ */
+final class CoordinatorCluster implements AutoCloseable {
+  static final String BLOB_SERVICE = "blob-service";
+  static final List<String> COORDINATOR_IDS =
+      List.of("coordinator-0", "coordinator-1", "coordinator-2");
+
+  private static final int KEY_COUNT = 5_000;
+  private static final int LOOKUPS_PER_SECOND = 400;
+
+  final ProxyNetwork network = new ProxyNetwork();
+  final TestCluster testCluster;
+  final LocalCluster nodes;
+  final CoordinatorClient client;
+
+  private int tableCount;
+  private BenchDriver driver;
+  private LoadGenerator load;
+
+  CoordinatorCluster(String name) throws IOException, InterruptedException {
+    testCluster =
+        TestCluster.start(
+            name,
+            options ->
+                options
+                    .coordinatorCount(COORDINATOR_IDS.size())
+                    .zoneCount(2)
+                    .groupsPerZone(1)
+                    .serversPerZone(1)
+                    .addOverrides("swap.settle_time=300ms", "swap.drain_time=1s")
+                    .processCustomizer(network::connectNode));
+    nodes = testCluster.getLocalCluster();
+    client = CoordinatorClient.create(nodes.loadConfiguration(), Duration.ofMinutes(2));
+  }
+
+  /** Returns a condition factory whose timeout is long enough for a busy machine. */
+  static ConditionFactory prepareWait() {
+    return await().atMost(Duration.ofMinutes(2)).pollInterval(Duration.ofMillis(30));
+  }
+
+  /** Pushes generation 1 of a new table, and starts checked lookups of it in every zone. */
+  BenchDriver startTable() throws IOException {
+    tableCount++;
+    driver =
+        new BenchDriver(
+            nodes.loadConfiguration().withOverrides(List.of("client.timeout=10s")),
+            Dataset.ofTable(getTable(), KEY_COUNT),
+            Files.createTempDirectory(nodes.getDirectory(), "history"));
+    setSoakTime(Duration.ZERO);
+    driver.pushGeneration(1);
+    load = driver.startLoad(nodes.getZones(), LOOKUPS_PER_SECOND);
+    waitForAnswers();
+    return driver;
+  }
+
+  /** Stops the lookups, and asserts that all were answered correctly. */
+  void finishTable() throws IOException {
+    try (BenchDriver finished = driver) {
+      CheckReport report = finished.stopAndCheck();
+      assertThat(report.isCorrect()).as("%s", report).isTrue();
+      assertThat(report.errorCount()).as("%s", report).isZero();
+    }
+    assertBucketAgreesOnVersions();
+  }
+
+  String getTable() {
+    return "table-" + tableCount;
+  }
+
+  void setSoakTime(Duration soakTime) {
+    client.updatePolicy(getTable(), Map.of("soak_millis", soakTime.toMillis()));
+  }
+
+  void waitForAnswers() {
+    long answerCount = load.getAnswerCount();
+    prepareWait().until(load::getAnswerCount, count -> count > answerCount);
+  }
+
+  /** Waits until one of {@code candidateIds} leads, and returns it. */
+  String waitForLeader(List<String> candidateIds) {
+    return prepareWait()
+        .until(
+            () ->
+                candidateIds.stream()
+                    .filter(id -> getStatus(id).role() == CoordinatorRole.LEADER)
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Waits until all three are in the quorum, and returns the leader. */
+  String waitForFullQuorum() {
+    prepareWait()
+        .untilAsserted(() ->
+            assertThat(client.getCoordinators())
+                .extracting(CoordinatorStatus::role)
+                .containsExactlyInAnyOrder(
+                    CoordinatorRole.LEADER, CoordinatorRole.FOLLOWER, CoordinatorRole.FOLLOWER));
+    return waitForLeader(COORDINATOR_IDS);
+  }
+
+  CoordinatorStatus getStatus(String id) {
+    return createClient(id).getCoordinators().getFirst();
+  }
+
+  /** Creates a client that knows only one coordinator, and does not retry. */
+  CoordinatorClient createClient(String id) {
+    CoordinatorAddress address = new CoordinatorAddress(id, nodes.getNode(id).getAddress());
+    return CoordinatorClient.create(
+        nodes.loadConfiguration().withSetting("coordinators", List.of(address)), Duration.ZERO);
+  }
+
+  static List<String> getOtherIds(String id) {
+    return COORDINATOR_IDS.stream().filter(other -> !other.equals(id)).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (network;
+        testCluster) {
+      if (driver != null) {
+        driver.close();
+      }
+    }
+  }
+
+  /** Asserts that no version number names one build in the state and another in the bucket. */
+  private void assertBucketAgreesOnVersions() throws IOException {
+    try (BlobStore store = openBlobStore(nodes)) {
+      BuildRepository repository = new BuildRepository(store);
+      for (VersionStatus version : client.getTableStatus(getTable()).versions()) {
+        PublishRecord record =
+            prepareWait()
+                .until(
+                    () -> repository.readPublishRecord(getTable(), version.version()),
+                    Optional::isPresent)
+                .orElseThrow();
+        assertThat(record.buildId()).isEqualTo(version.buildId());
+      }
+    }
+  }
+
+  static BlobStore openBlobStore(LocalCluster nodes) throws IOException {
+    return BlobStore.open(
+        nodes
+            .loadConfiguration()
+            .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
+  }
+}

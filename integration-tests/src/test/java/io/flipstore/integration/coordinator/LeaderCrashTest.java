@@ -1,0 +1,36 @@
+package io.flipstore.integration.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.status.TableStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class LeaderCrashTest extends SwapStepTestBase {
+  @Test
+  void swapSurvivesKilledLeaderAtEveryStep() throws Exception {
+    injectAtEveryStep(cluster.nodes::killNode, cluster.nodes::launchNode);
+  }
+
+  @Test
+  void swapSurvivesPausedLeaderAtEveryStep() throws Exception {
+    injectAtEveryStep(cluster.nodes::pauseNode, this::resumeAndCheckFreshness);
+  }
+
+  private void resumeAndCheckFreshness(String oldLeaderId) throws Exception {
+    Map<String, Long> expected = cluster.client.getTableStatus(cluster.getTable()).activeVersions();
+    CoordinatorClient oldLeader = cluster.createClient(oldLeaderId);
+    cluster.nodes.resumeNode(oldLeaderId);
+
+    TableStatus firstAnswer =
+        CoordinatorCluster.prepareWait()
+            .pollDelay(Duration.ZERO)
+            .ignoreException(AdminException.class)
+            .until(() -> oldLeader.getTableStatus(cluster.getTable()), Objects::nonNull);
+    assertThat(firstAnswer.activeVersions()).isEqualTo(expected);
+  }
+}

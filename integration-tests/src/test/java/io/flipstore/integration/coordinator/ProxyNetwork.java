@@ -1,0 +1,166 @@
+package io.flipstore.integration.coordinator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.local.LocalCluster;
+import io.flipstore.local.LocalClusterOptions;
+import io.flipstore.local.LocalNode;
+import io.flipstore.local.NodeRole;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Routes all traffic to the coordinators and the blob service through loopback proxies that can
+ * hold it back, in each direction separately.
+ *
+ * <p>Each sender has a loopback address of its own, with a proxy on each destination port, and a
+ * hosts file that resolves the other coordinators to it. Host names are needed because a ZooKeeper
+ * member connects back to the address that its peer announces.
+ */
+final class ProxyNetwork implements AutoCloseable {
+  /** The name of all servers together, as one side of a link. */
+  static final String SERVERS = "servers";
+
+  private static final int FIRST_HOST_NUMBER = 10;
+
+  private record Link(String sender, String receiver) {
+    Link reverse() {
+      return new Link(/* sender= */ receiver, /* receiver= */ sender);
+    }
+  }
+
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> proxyHostsBySender = new HashMap<>();
+  private volatile boolean holdsPutRequests;
+
+  /** A process customizer for {@link LocalClusterOptions}. */
+  synchronized void connectNode(LocalNode node, ProcessBuilder process) {
+    if (node.role() == NodeRole.BLOB_SERVICE) {
+      return;
+    }
+    String sender = node.role() == NodeRole.SERVER ? SERVERS : node.id();
+    try {
+      Path configFile = Path.of(process.command().get(process.command().indexOf("--config") + 1));
+      LocalCluster cluster = LocalCluster.open(configFile.getParent());
+      List<LocalNode> coordinators = cluster.getNodes(NodeRole.COORDINATOR);
+      LocalNode blobService = cluster.getNode(CoordinatorCluster.BLOB_SERVICE);
+      Path hostsFile = cluster.getDirectory().resolve(sender + ".hosts");
+      if (!proxyHostsBySender.containsKey(sender)) {
+        String host = "127.0.0." + (FIRST_HOST_NUMBER + proxyHostsBySender.size());
+        proxyHostsBySender.put(sender, host);
+        startProxy(host, blobService.port(), new Link(sender, blobService.id()));
+        List<String> hosts = new ArrayList<>(List.of("127.0.0.1 localhost " + sender + ".test"));
+        for (LocalNode peer : coordinators) {
+          if (!peer.equals(node)) {
+            hosts.add(host + " " + peer.id() + ".test");
+            for (int portOffset : List.of(0, 2, 3)) {
+              startProxy(host, peer.port() + portOffset, new Link(sender, peer.id()));
+            }
+          }
+        }
+        Files.write(hostsFile, hosts);
+      }
+      List<String> entries =
+          coordinators.stream()
+              .map(peer ->
+                  "{id: %s, address: '%s.test:%d'}".formatted(peer.id(), peer.id(), peer.port()))
+              .toList();
+      String endpoint = "http://" + proxyHostsBySender.get(sender) + ":" + blobService.port();
+      Collections.addAll(
+          process.command(),
+          "--set",
+          "coordinators=" + entries,
+          "--set",
+          "blob_store.endpoints=" + endpoint);
+      process
+          .environment()
+          .merge(
+              "FLIPSTORE_JAVA_OPTIONS",
+              " -Djdk.net.hosts.file=" + hostsFile.getFileName(),
+              String::concat);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Holds back the bytes from {@code sender} to {@code receiver}, whichever of them connected. */
+  void blockLink(String sender, String receiver) {
+    blockedLinks.add(new Link(sender, receiver));
+  }
+
+  void unblockLink(String sender, String receiver) {
+    blockedLinks.remove(new Link(sender, receiver));
+  }
+
+  void unblockAllLinks() {
+    blockedLinks.clear();
+  }
+
+  void setHoldsPutRequests(boolean holdsPutRequests) {
+    this.holdsPutRequests = holdsPutRequests;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow(); // Interrupting a virtual thread closes the socket that it waits on.
+  }
+
+  private void startProxy(String host, int port, Link link) throws IOException {
+    ServerSocket listener = new ServerSocket(port, 100, InetAddress.ofLiteral(host));
+    threads.execute(() -> {
+      try (listener) {
+        while (true) {
+          Socket client = listener.accept();
+          threads.execute(() -> forwardConnection(client, port, link));
+        }
+      } catch (IOException e) {
+        // The network was closed.
+      }
+    });
+  }
+
+  private void forwardConnection(Socket client, int port, Link link) {
+    try (client;
+        Socket target = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
+      threads.execute(() -> copyBytes(target, client, link.reverse()));
+      copyBytes(client, target, link);
+    } catch (IOException e) {
+      // The destination is down, which the client sees as a closed connection.
+    }
+  }
+
+  private void copyBytes(Socket source, Socket destination, Link link) {
+    byte[] buffer = new byte[16 * 1024];
+    try (destination) {
+      destination.setTcpNoDelay(true);
+      while (true) {
+        int byteCount = source.getInputStream().read(buffer);
+        boolean isPut = byteCount > 4 && new String(buffer, 0, 4, UTF_8).equals("PUT ");
+        while (blockedLinks.contains(link) || (isPut && holdsPutRequests)) {
+          Thread.sleep(20);
+        }
+        if (byteCount < 0) {
+          return;
+        }
+        destination.getOutputStream().write(buffer, 0, byteCount);
+      }
+    } catch (IOException | InterruptedException e) {
+      // Closing the destination passes the failure on.
+    }
+  }
+}

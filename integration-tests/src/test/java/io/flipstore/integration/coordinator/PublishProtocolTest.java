@@ -1,0 +1,114 @@
+package io.flipstore.integration.coordinator;
+
+import static io.flipstore.integration.coordinator.CoordinatorCluster.BLOB_SERVICE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.PublishRecord;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.integration.support.CommandResult;
+import io.flipstore.protocol.BuildId;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PublishProtocolTest extends LoadedCoordinatorTestBase {
+  @Test
+  void concurrentAndRepeatedPublishesGetOneNumberPerRequest() throws Exception {
+    List<PublishRequest> requests = List.of(createRequest(2), createRequest(3), createRequest(4));
+
+    Map<BuildId, Set<Long>> versionsByBuild =
+        requests.stream()
+            .flatMap(request -> Stream.of(request, request, request))
+            .gather(Gatherers.mapConcurrent(9, request -> createWaiter().publish(request)))
+            .collect(
+                Collectors.groupingBy(
+                    PublishResult::buildId,
+                    Collectors.mapping(PublishResult::version, Collectors.toSet())));
+
+    assertThat(versionsByBuild.values())
+        .containsExactlyInAnyOrder(Set.of(2L), Set.of(3L), Set.of(4L));
+    assertThat(waitForOutcome(4)).isEqualTo(SwapOutcome.LIVE);
+  }
+
+  @Test
+  void newerPublishSupersedesOneThatIsStaging() throws Exception {
+    cluster.network.blockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);
+    driver.publishGeneration(2);
+    CommandResult pending = runWait("2", "--timeout", "300ms");
+    assertThat(pending.parseJson().get("outcome").asText()).isEqualTo("pending");
+    assertThat(pending.stderr()).contains("zone a 0%", "deadline in", "server-");
+    assertThat(cluster.testCluster.runCommand("status").stdout()).contains("version 2: zone a 0%");
+    assertThat(
+            cluster.testCluster.fetchMetric(
+                cluster.waitForFullQuorum(), "flipstore_coordinator_deadline_slack_seconds"))
+        .isLessThan(1800);
+
+    driver.publishGeneration(3);
+    cluster.network.unblockAllLinks();
+
+    assertThat(runWait("2").parseJson().get("outcome").asText()).isEqualTo("superseded");
+    assertThat(waitForOutcome(3)).isEqualTo(SwapOutcome.LIVE);
+  }
+
+  @Test
+  void numberThatNamesAnotherBuildInTheBucketIsSkipped() throws Exception {
+    String table = "conflict";
+    Path input = cluster.testCluster.writeCsv(Map.of("key", "value"));
+    try (BlobStore store = CoordinatorCluster.openBlobStore(cluster.nodes)) {
+      new BuildRepository(store)
+          .createPublishRecord(
+              new PublishRecord(table, 1, new BuildId(1), Instant.now(), Map.of()));
+    }
+
+    assertThat(cluster.testCluster.runCommand("push", table, input).assertExitCode(1).stderr())
+        .contains("already has a publish record for version 1");
+    assertThat(cluster.testCluster.pushTable(table, Map.of("key", "value"))).isEqualTo(2);
+  }
+
+  @Test
+  void rollbackNeedsNoBlobStoreAndItsRecordFollows() throws Exception {
+    driver.pushGeneration(2);
+    PublishRequest request = createRequest(3);
+    cluster.nodes.killNode(BLOB_SERVICE);
+
+    assertThat(driver.rollBackTables().getFirst().version()).isEqualTo(3);
+    assertThat(waitForOutcome(3)).isEqualTo(SwapOutcome.LIVE);
+    assertThatThrownBy(() -> createWaiter().publish(request))
+        .isInstanceOfSatisfying(
+            AdminException.class,
+            error -> assertThat(error.getCode()).isEqualTo(AdminException.Code.BLOB_STORE_ERROR));
+    cluster.nodes.restartNode(BLOB_SERVICE);
+  }
+
+  @Test
+  void everyCoordinatorAnswersStatus() {
+    for (String id : CoordinatorCluster.COORDINATOR_IDS) {
+      CoordinatorCluster.prepareWait()
+          .ignoreException(AdminException.class)
+          .untilAsserted(() ->
+              assertThat(cluster.createClient(id).getStatus().tables())
+                  .extracting(TableStatus::name)
+                  .contains(cluster.getTable()));
+    }
+  }
+
+  private CommandResult runWait(String... arguments) throws Exception {
+    Object[] command =
+        Stream.concat(Stream.of("wait", "--json", cluster.getTable()), Stream.of(arguments))
+            .toArray();
+    return cluster.testCluster.runCommand(command).assertExitCode(1);
+  }
+}

@@ -1,0 +1,86 @@
+package io.flipstore.integration.coordinator;
+
+import static io.flipstore.integration.coordinator.CoordinatorCluster.BLOB_SERVICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.SwapWaiter;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionStatus;
+import java.time.Duration;
+
+/** Takes the leader away at each step of a swap, and expects the next leader to finish it. */
+abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
+  private enum Step {
+    /** The number is reserved, and the publish record is on its way to the bucket. */
+    RESERVED,
+    /** The publish is acknowledged, and no server has the files. */
+    STAGING,
+    /** One zone has flipped. */
+    FLIPPING,
+    /** Both zones have flipped, and the old version drains. */
+    RETIRING
+  }
+
+  interface NodeAction {
+    void applyTo(String coordinatorId) throws Exception;
+  }
+
+  final void injectAtEveryStep(NodeAction fault, NodeAction repair) throws Exception {
+    int version = 1;
+    for (Step step : Step.values()) {
+      version++;
+      String leaderId = cluster.waitForFullQuorum();
+      PublishRequest request = createRequest(version);
+      setHold(step, true);
+      advanceToStep(step, request, version);
+
+      fault.applyTo(leaderId);
+      cluster.waitForLeader(CoordinatorCluster.getOtherIds(leaderId));
+      setHold(step, false);
+
+      assertThat(createWaiter().publish(request).version()).as("%s", step).isEqualTo(version);
+      assertThat(waitForOutcome(version)).as("%s", step).isEqualTo(SwapOutcome.LIVE);
+      repair.applyTo(leaderId);
+    }
+  }
+
+  private void setHold(Step step, boolean isHeld) {
+    switch (step) {
+      case RESERVED -> cluster.network.setHoldsPutRequests(isHeld);
+      case STAGING -> {
+        if (isHeld) {
+          cluster.network.blockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);
+        } else {
+          cluster.network.unblockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);
+        }
+      }
+      case FLIPPING -> cluster.setSoakTime(Duration.ofMinutes(isHeld ? 5 : 0));
+      case RETIRING -> {} // swap.drain_time holds it.
+    }
+  }
+
+  private void advanceToStep(Step step, PublishRequest request, long version) {
+    SwapWaiter waiter = createWaiter();
+    if (step == Step.RESERVED) {
+      PublishResult result =
+          waiter.pollUntil(
+              () -> cluster.client.requestPublish(request), answer -> answer.version() != null);
+      assertThat(result.state()).isEqualTo(PublishResult.State.RESERVED);
+      return;
+    }
+    assertThat(waiter.publish(request).state()).isEqualTo(PublishResult.State.PUBLISHED);
+    int flippedZoneCount =
+        switch (step) {
+          case RESERVED, STAGING -> 0;
+          case FLIPPING -> 1;
+          case RETIRING -> 2;
+        };
+    VersionStatus status =
+        waiter.pollUntil(
+            () -> cluster.client.getVersionStatus(cluster.getTable(), version),
+            answer -> answer.timings().activatedAtMillis().size() >= flippedZoneCount);
+    assertThat(status.timings().activatedAtMillis()).as("%s", step).hasSize(flippedZoneCount);
+  }
+}

@@ -5,5 +5,5 @@ dataset_options=(--keys 200000000)
 build_options=()
 settings=()
 server_java_options="-Xms192m -Xmx192m"
-load_java_options="-Xms2g -Xmx2g -XX:+AlwaysPreTouch"
+load_java_options="-Xms1g -Xmx1g -XX:+AlwaysPreTouch"
 clients_per_host=1

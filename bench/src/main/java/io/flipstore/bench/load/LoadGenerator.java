@@ -69,7 +69,8 @@ public final class LoadGenerator implements AutoCloseable {
     }
     checkers = dataset.getTables().stream().map(table -> new TableChecker(table, clients)).toList();
     long warmUpEndMillis = LoadClock.toEpochMillis(System.nanoTime() + warmUp.toNanos());
-    firstMeasuredSecond = warmUp.isZero() ? currentSecond : Math.round(warmUpEndMillis / 1000.0);
+    firstMeasuredSecond =
+        warmUp.isPositive() ? Math.round(warmUpEndMillis / 1000.0) : currentSecond;
     history = new HistoryWriter(historyDirectory, kind.name().toLowerCase(Locale.ROOT));
     Thread.Builder threads =
         Thread.ofPlatform().daemon().uncaughtExceptionHandler((_, error) -> failure = error);

@@ -33,7 +33,8 @@ abstract class AbstractLoadCommand implements Callable<Integer> {
   @Option(
       names = "--start-at",
       paramLabel = "EPOCH_SECOND",
-      description = "Warm up until this time, so that several machines measure the same period.")
+      description =
+          "Warm up until this time, so that several machines measure the same period. A time that has passed means no warm-up.")
   private @Nullable Long startSecond;
 
   @Option(

@@ -18,7 +18,6 @@ import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /** Implements {@link BlobStore} with the S3 API. */
 final class S3BlobStore implements BlobStore {
@@ -32,13 +31,13 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void put(String key, byte[] content) throws IOException {
-    putObject(key, RequestBody.fromBytes(content), null);
+    bucket.locateObject(key).putObject(RequestBody.fromBytes(content), /* isConditional= */ false);
   }
 
   @Override
   public void putFile(String key, Path file) throws IOException {
     if (Files.size(file) <= MAX_SINGLE_PUT_BYTES) {
-      putObject(key, RequestBody.fromFile(file), null);
+      bucket.locateObject(key).putObject(RequestBody.fromFile(file), /* isConditional= */ false);
       return;
     }
     try (BlobUpload upload = startUpload(key)) {
@@ -68,7 +67,7 @@ final class S3BlobStore implements BlobStore {
 
   private boolean putObjectIfAbsent(String key, RequestBody body) throws IOException {
     try {
-      putObject(key, body, "*");
+      bucket.locateObject(key).putObject(body, /* isConditional= */ true);
       return true;
     } catch (IOException e) {
       if (S3Errors.hasStatus(e.getCause(), S3Errors.PRECONDITION_FAILED)) {
@@ -76,17 +75,6 @@ final class S3BlobStore implements BlobStore {
       }
       throw e;
     }
-  }
-
-  private void putObject(String key, RequestBody body, @Nullable String ifNoneMatch)
-      throws IOException {
-    S3Location location = bucket.locateObject(key);
-    PutObjectRequest request =
-        location
-            .createPutRequest(body.optionalContentLength().orElseThrow())
-            .ifNoneMatch(ifNoneMatch)
-            .build();
-    location.sendRequest("write", client -> client.putObject(request, body));
   }
 
   @Override

@@ -19,6 +19,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
@@ -50,14 +51,8 @@ final class S3ClientFactory {
             // Partition files carry their own CRC32C, and many S3 servers reject checksum trailers.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(overrides ->
-                overrides.retryStrategy(
-                    AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                        .maxAttempts(MAX_ATTEMPTS)
-                        // One failed endpoint must not disable retries for the others.
-                        .circuitBreakerEnabled(false)
-                        .retryOnException(S3Errors::isConditionalConflict)
-                        .build()));
+            .overrideConfiguration(
+                overrides -> overrides.retryStrategy(createRetryStrategy(MAX_ATTEMPTS)));
     if (settings.region() != null) {
       builder.region(Region.of(settings.region()));
     } else if (!settings.endpoints().isEmpty()) {
@@ -73,6 +68,15 @@ final class S3ClientFactory {
     } catch (SdkException e) {
       throw new IOException("Invalid blob_store configuration: " + e.getMessage(), e);
     }
+  }
+
+  static RetryStrategy createRetryStrategy(int maxAttempts) {
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(maxAttempts)
+        // One failed endpoint must not disable retries for the others.
+        .circuitBreakerEnabled(false)
+        .retryOnException(S3Errors::isConditionalConflict)
+        .build();
   }
 
   private static TrustManager[] loadTrustManagers(Path caFile) throws IOException {

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -19,6 +20,9 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 record S3Location(S3Client client, @Nullable String endpoint, String bucket, String key) {
   private static final Duration BASE_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024;
+  // A large upload belongs to a long build, which should outlast a restart of the server.
+  static final int LARGE_UPLOAD_BYTES = 1024 * 1024;
+  private static final int MAX_LARGE_UPLOAD_ATTEMPTS = 12;
   private static final S3EndpointProvider DEFAULT_PROVIDER = S3EndpointProvider.defaultProvider();
 
   /** Runs {@code request} and converts its failure to an exception that names this location. */
@@ -40,6 +44,12 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
         AwsRequestOverrideConfiguration.builder()
             .apiCallAttemptTimeout(
                 BASE_ATTEMPT_TIMEOUT.plusSeconds(uploadBytes / MIN_UPLOAD_BYTES_PER_SECOND));
+    if (uploadBytes >= LARGE_UPLOAD_BYTES) {
+      overrides.addPlugin(service ->
+          service.overrideConfiguration(configuration ->
+              configuration.retryStrategy(
+                  S3ClientFactory.createRetryStrategy(MAX_LARGE_UPLOAD_ATTEMPTS))));
+    }
     if (endpoint != null) {
       S3EndpointProvider provider =
           parameters ->
@@ -49,11 +59,18 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
     return overrides.build();
   }
 
-  PutObjectRequest.Builder createPutRequest(long sizeBytes) {
-    return PutObjectRequest.builder()
-        .bucket(bucket)
-        .key(key)
-        .overrideConfiguration(createOverrides(sizeBytes));
+  void putObject(RequestBody body, boolean isConditional) throws IOException {
+    AwsRequestOverrideConfiguration.Builder overrides =
+        createOverrides(body.optionalContentLength().orElseThrow()).toBuilder();
+    PutObjectRequest.Builder request = PutObjectRequest.builder().bucket(bucket).key(key);
+    if (isConditional) {
+      request.ifNoneMatch("*");
+      // MinIO drops the connection after status 412, so it must not return to the pool.
+      overrides.putHeader("Connection", "close");
+    }
+    sendRequest(
+        "write",
+        s3 -> s3.putObject(request.overrideConfiguration(overrides.build()).build(), body));
   }
 
   S3Location withKey(String fullKey) {

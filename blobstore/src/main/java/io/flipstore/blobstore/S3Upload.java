@@ -61,10 +61,7 @@ final class S3Upload extends BlobUpload {
   public void complete() throws IOException {
     checkOpen();
     if (uploadId == null) {
-      location.sendRequest(
-          "write",
-          client ->
-              client.putObject(location.createPutRequest(bufferedBytes).build(), createBody()));
+      location.putObject(createBody(), /* isConditional= */ false);
     } else {
       uploadPart();
       CompleteMultipartUploadRequest request =

@@ -85,6 +85,16 @@ class S3FaultTest {
     assertThat(store.putIfAbsent("key", new byte[1])).isFalse();
     assertThatThrownBy(() -> store.get("key")).hasMessageContainingAll("s3://bucket/key", "403");
     assertThat(requests).hasSize(2);
+    assertThat(connections).as("no reuse after a conditional write").hasSize(2);
+  }
+
+  @Test
+  void largeUploadGetsMoreAttempts() throws IOException {
+    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
+        .forEach(attempt -> addError(500, "InternalError"));
+    addReply(200, "");
+    store.put("key", new byte[S3Location.LARGE_UPLOAD_BYTES]);
+    assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.gaul.s3proxy.AccessGrant;
 import org.gaul.s3proxy.S3Proxy;
 import org.gaul.s3proxy.auth.AuthenticationType;
 
@@ -48,15 +49,20 @@ final class BlobService implements Closeable {
         .help("Free space on the data directory's disk")
         .callback(callback -> callback.call((double) rootDirectory.toFile().getUsableSpace()))
         .register(context.getMetricsRegistry());
+    DurableBackend backend =
+        new DurableBackend(rootDirectory, syncer, context.getMetricsRegistry());
     proxy =
         configureEndpoint(address, context.getConfiguration().findTls())
-            .blobStore(new DurableBackend(rootDirectory, syncer, context.getMetricsRegistry()))
+            .blobStore(backend)
             .awsAuthentication(
                 AuthenticationType.AWS_V4, settings.accessKey(), settings.secretKey())
             .jettyMaxThreads(MAX_THREAD_COUNT)
             .jettyIdleTimeout(IDLE_TIMEOUT_MILLIS)
             .stopTimeout(STOP_TIMEOUT_MILLIS)
             .build();
+    proxy.setBlobStoreLocator(
+        new PrivateAccessLocator(
+            settings.accessKey(), new AccessGrant(settings.secretKey(), backend)));
     try {
       proxy.start();
     } catch (Exception e) {

@@ -1,6 +1,5 @@
 package io.flipstore.spark;
 
-import io.flipstore.input.InputException;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.MalformedRows;
@@ -27,10 +26,9 @@ record EncodedRows(SparkSession session, JavaRDD<InternalRow> rows, RowConverter
       this(new RecordTotals(), new MalformedRows());
     }
 
-    Validation addValidation(Validation other) {
+    void addValidation(Validation other) {
       totals.addTotals(other.totals);
       malformedRows.addRows(other.malformedRows);
-      return this;
     }
   }
 
@@ -52,12 +50,13 @@ record EncodedRows(SparkSession session, JavaRDD<InternalRow> rows, RowConverter
   }
 
   /** Evaluates all rows, and fails if any is malformed. */
-  RecordTotals validateRows(long hashSeed) throws InputException {
+  RecordTotals validateRows(long hashSeed) throws IOException {
     RowConverter rowConverter = converter;
-    Validation validation =
-        rows.mapPartitions(partition ->
-                List.of(validatePartition(partition, rowConverter, hashSeed)).iterator())
-            .fold(new Validation(), Validation::addValidation);
+    JavaRDD<Validation> results =
+        rows.mapPartitions(
+            partition -> List.of(validatePartition(partition, rowConverter, hashSeed)).iterator());
+    Validation validation = new Validation();
+    TaskResults.collectResults(results, Validation.class).forEach(validation::addValidation);
     validation.malformedRows().checkEmpty();
     return validation.totals();
   }

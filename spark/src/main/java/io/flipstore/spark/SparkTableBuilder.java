@@ -114,9 +114,10 @@ public final class SparkTableBuilder {
         Objects.requireNonNullElse(
             partitionCount, PartitionCounts.chooseCount(expectedTotals.getRawBytes()));
     List<PartitionTask.Result> results =
-        HashShuffle.sortRecords(rows, target.hashSeed(), count)
-            .mapPartitionsWithIndex(new PartitionTask(target, count), false)
-            .collect();
+        TaskResults.collectResults(
+            HashShuffle.sortRecords(rows, target.hashSeed(), count)
+                .mapPartitionsWithIndex(new PartitionTask(target, count), false),
+            PartitionTask.Result.class);
 
     RecordTotals actualTotals = new RecordTotals();
     DuplicateReport duplicates = new DuplicateReport();

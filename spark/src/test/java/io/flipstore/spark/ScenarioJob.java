@@ -27,6 +27,7 @@ public final class ScenarioJob {
     try (SparkSession session =
         SparkSession.builder()
             .config("spark.plugins", FaultPlugin.class.getName())
+            .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
             .config("spark.speculation", "true")
             .config("spark.speculation.quantile", "0.5")
             .config("spark.speculation.efficiency.enabled", "false")

@@ -12,6 +12,11 @@ final class Expiry {
   private long latestMillis = Timing.DISTANT_FUTURE;
   private long reportedMillis = Timing.DISTANT_PAST;
   private boolean isInherited;
+  private boolean hasLimitedLeaseReport;
+
+  boolean isInherited() {
+    return isInherited;
+  }
 
   /** Returns a time that is certainly not after the true expiry. No lease may outlast it. */
   long getSafeMillis() {
@@ -20,9 +25,9 @@ final class Expiry {
 
   /** Returns the best estimate of the true expiry. */
   long getEstimatedMillis() {
-    return reportedMillis == Timing.DISTANT_PAST
-        ? latestMillis
-        : Math.clamp(reportedMillis, safeMillis, latestMillis);
+    return hasLimitedLeaseReport
+        ? Math.clamp(reportedMillis, safeMillis, latestMillis)
+        : latestMillis;
   }
 
   /** Records that this leader committed a newer publish. */
@@ -45,9 +50,15 @@ final class Expiry {
     }
   }
 
-  /** Records the end of a lease that an earlier leader granted knowing of the newer publish. */
-  void addEstimate(long leaseEndMillis) {
+  /**
+   * Records the approximate end of a lease that an earlier leader granted.
+   *
+   * @param wasLimited whether that leader knew of the newer publish, so that the lease ends at the
+   *     expiry
+   */
+  void addEstimate(long leaseEndMillis, boolean wasLimited) {
     if (isInherited) {
+      hasLimitedLeaseReport |= wasLimited;
       reportedMillis = Math.max(reportedMillis, leaseEndMillis);
     }
   }

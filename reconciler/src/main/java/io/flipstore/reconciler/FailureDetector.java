@@ -92,9 +92,7 @@ final class FailureDetector {
     if (!isReachable || counts.isMostlyLate()) {
       zone.lastUnreachableMillis = cluster.nowMillis;
     }
-    if (counts.liveCount() > 0) {
-      zone.lastLiveMillis = cluster.nowMillis;
-    } else {
+    if (counts.liveCount() == 0) {
       zone.lastSilentMillis = cluster.nowMillis;
     }
   }

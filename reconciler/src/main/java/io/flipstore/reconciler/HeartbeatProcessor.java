@@ -75,6 +75,7 @@ final class HeartbeatProcessor {
     }
     server.heartbeat = heartbeat;
     server.lastHeartbeatMillis = cluster.nowMillis;
+    server.zone.lastHeartbeatMillis = cluster.nowMillis;
     server.expectedRevision = cluster.revision;
     applyBuildReports(server, heartbeat);
     applyVersionReports(server, heartbeat, previous == null);
@@ -147,8 +148,10 @@ final class HeartbeatProcessor {
         version
             .getTraffic(server.zone.name)
             .addDifference(server.versionReports.get(version), report, cluster.nowMillis);
-      } else if (reportsNewerVersion(heartbeat, report)) {
-        version.expiry.addEstimate(cluster.nowMillis + report.leaseRemainingMillis());
+      } else {
+        version.expiry.addEstimate(
+            cluster.nowMillis + report.leaseRemainingMillis(),
+            reportsNewerVersion(heartbeat, report));
       }
     }
     server.versionReports = reports;

@@ -49,12 +49,7 @@ final class PublishChecks {
             version -> version.buildId.equals(build.buildId()) && version.hasFlag(Flag.PURGED))) {
       return "build " + build.buildId() + " was purged";
     }
-    String regression = request.isForced() ? null : findRegression(table, request, build);
-    return regression == null ? null : regression + FORCE_HINT;
-  }
 
-  private static @Nullable String findRegression(
-      Table table, PublishRequest request, BuildDescription build) {
     for (Version version : table.getPlacedVersions()) {
       Long dataTimeMillis = version.publication.dataTimeMillis();
       boolean isCurrent =
@@ -73,7 +68,9 @@ final class PublishChecks {
     Version staged = table.findNewest(VersionStage.STAGING);
     Version live = table.findNewest(VersionStage.ACTIVE);
     Version reference = live == null || (staged != null && staged.isRollback()) ? staged : live;
-    return reference == null ? null : findDifference(reference, build);
+    String difference =
+        reference == null || request.isForced() ? null : findDifference(reference, build);
+    return difference == null ? null : difference + FORCE_HINT;
   }
 
   private static @Nullable String findDifference(Version reference, BuildDescription build) {

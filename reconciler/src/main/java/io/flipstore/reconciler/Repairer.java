@@ -133,11 +133,15 @@ final class Repairer {
   }
 
   private void replaceCandidate(Assignment assignment, Share candidate) {
-    if (candidate.placement.isListedReady(candidate, assignment.partition)
-        && !assignment.getOwner().isServing(assignment.partition)) {
+    if (candidate.placement.isListedReady(candidate, assignment.partition)) {
       // The candidate's file may be the zone's only one. As the owner it keeps it until replaced.
-      assignment.promoteCandidate();
-      return;
+      if (isLikelierToServe(candidate, assignment.getOwner(), assignment.partition)) {
+        assignment.promoteCandidate();
+        return;
+      }
+      if (!candidate.server.isLost()) {
+        return;
+      }
     }
     Server target = findTarget(assignment);
     boolean isOnlySlow = candidate.server.isEligible() && !candidate.server.progress.isStalled();
@@ -146,6 +150,17 @@ final class Repairer {
         && !(isOnlySlow && isPenalized(target))) {
       assignment.setCandidate(target, false);
     }
+  }
+
+  private static boolean isLikelierToServe(Share candidate, Share owner, int partition) {
+    if (!owner.placement.isListedReady(owner, partition)) {
+      return true;
+    }
+    if (candidate.server.isLost()) {
+      return owner.server.isLost()
+          && candidate.server.lastHeartbeatMillis > owner.server.lastHeartbeatMillis;
+    }
+    return owner.server.hasFailed && candidate.isServing(partition);
   }
 
   /** A straggler may be stuck on one corrupt file only, so it is better than a failed server. */

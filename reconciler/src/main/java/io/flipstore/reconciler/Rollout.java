@@ -53,14 +53,15 @@ final class Rollout {
 
   /** Returns whether servers of {@code zone} may be answering from {@code version}. */
   boolean mayBeServing(Version version, Zone zone) {
-    return cluster.nowMillis - zone.lastLiveMillis <= cluster.timing.leaseMillis
+    return cluster.nowMillis - zone.lastHeartbeatMillis <= cluster.timing.leaseMillis
         && new Coverage(cluster, version, zone).isPlaced();
   }
 
   /** Returns whether zones must leave {@code version} now, whatever they cover of its successor. */
   boolean isExpiring(Version version) {
-    return cluster.nowMillis
-        >= version.expiry.getEstimatedMillis() - cluster.timing.flipMarginMillis;
+    // An estimate from lease reports is already early, so it needs no margin.
+    long marginMillis = version.expiry.isInherited() ? 0 : cluster.timing.flipMarginMillis;
+    return cluster.nowMillis >= version.expiry.getEstimatedMillis() - marginMillis;
   }
 
   private void checkCanary(Version version) {

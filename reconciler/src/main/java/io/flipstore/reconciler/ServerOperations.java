@@ -20,6 +20,10 @@ final class ServerOperations {
     if (server.isDraining()) {
       return;
     }
+    if (!cluster.isSoftStateRebuilt) {
+      throw new AdminException(
+          AdminException.Code.UNAVAILABLE, "The leader is still waiting for servers to report");
+    }
     if (!canGroupAbsorb(server)
         && !getServedAssignments(server)
             .allMatch(assignment -> isServedByOther(assignment, server))) {

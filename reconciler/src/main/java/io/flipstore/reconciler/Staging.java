@@ -70,14 +70,22 @@ final class Staging {
     } else if (remainingMillis <= cluster.timing.flipMarginMillis) {
       // Without leases on the live version, a partly covered successor is all that can be served.
       getReachableZones()
-          .filter(zone ->
-              rollout.isExpiring(live)
-                  || new Coverage(cluster, version, zone).countCoveredPartitions() > 0)
+          .filter(zone -> rollout.isExpiring(live) || !mayHoldLeases(version.table, zone))
           .max(
               Comparator.comparingInt(
                   zone -> new Coverage(cluster, version, zone).countCoveredPartitions()))
           .ifPresent(zone -> rollout.flipZone(version, zone));
     }
+  }
+
+  /** A server that this leader cannot hear may still answer under a lease from an earlier one. */
+  private static boolean mayHoldLeases(Table table, Zone zone) {
+    Version current = table.findActiveVersion(zone);
+    return current != null
+        && zone.getServers().stream()
+            .anyMatch(server ->
+                (!server.isLive || server.hasLease(current))
+                    && server.shares.findShare(current.buildId) != null);
   }
 
   private String describeFailure(Version version) {

@@ -18,9 +18,10 @@ final class Zone {
 
   long lastUnreachableMillis;
 
-  /** The last time at which at least one server was live, and the last time at which none was. */
-  long lastLiveMillis;
+  /** When any server of the zone last asked for leases. */
+  long lastHeartbeatMillis;
 
+  /** The last time at which no server of the zone was live. */
   long lastSilentMillis;
 
   /** The group whose turn it is to transfer. */
@@ -37,7 +38,7 @@ final class Zone {
   Zone(String name, long nowMillis) {
     this.name = name;
     lastUnreachableMillis = nowMillis;
-    lastLiveMillis = nowMillis;
+    lastHeartbeatMillis = nowMillis;
     lastSilentMillis = nowMillis;
     turnChangeMillis = nowMillis;
   }

@@ -3,6 +3,7 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionKind;
@@ -132,6 +133,14 @@ class FleetScenarioTest extends ScenarioFixture {
 
     assertThatThrownBy(() -> getReconciler().drainServer(zone.getLast().id))
         .hasMessageContaining("without a replica in zone 'a'");
+  }
+
+  @Test
+  void drainRightAfterAFailoverIsRetryable() {
+    cluster.electLeader();
+
+    assertThatThrownBy(() -> getReconciler().drainServer(server.id))
+        .hasFieldOrPropertyWithValue("code", AdminException.Code.UNAVAILABLE);
   }
 
   @Test

@@ -24,21 +24,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PublishScenarioTest extends ScenarioFixture {
   @ParameterizedTest
   @CsvSource({
-    "0, key, value, 2000, empty",
-    "499, key, value, 2000, fell from 1000 in version 1 to 499",
-    "1000, id, value, 2000, key column changed",
-    "1000, key, score, 2000, value columns changed",
-    "1000, key, value, 999, data time"
+    "0, key, value, empty",
+    "499, key, value, fell from 1000 in version 1 to 499",
+    "1000, id, value, key column changed",
+    "1000, key, score, value columns changed"
   })
   void suspiciousBuildIsRefusedUnlessForced(
-      long recordCount,
-      String keyColumn,
-      String valueColumn,
-      long dataTimeMillis,
-      String expectedReason) {
-    cluster.publishBuild(
-        new PublishRequest(TABLE, createSmallBuild().buildId(), false, "first", 1_000L));
-    assertOutcome(1, SwapOutcome.LIVE);
+      long recordCount, String keyColumn, String valueColumn, String expectedReason) {
+
+    swapTo(createSmallBuild());
     BuildId buildId =
         cluster
             .blobStore
@@ -55,15 +49,28 @@ class PublishScenarioTest extends ScenarioFixture {
             .buildId();
 
     PublishResult result =
-        cluster.publishBuild(new PublishRequest(TABLE, buildId, false, "second", dataTimeMillis));
+        cluster.publishBuild(new PublishRequest(TABLE, buildId, false, "second", null));
 
     assertThat(result.state()).isEqualTo(State.REJECTED);
     assertThat(result.reason()).contains(expectedReason);
     assertThat(
             cluster
-                .publishBuild(new PublishRequest(TABLE, buildId, true, "second", dataTimeMillis))
+                .publishBuild(new PublishRequest(TABLE, buildId, true, "second", null))
                 .version())
         .isEqualTo(2);
+  }
+
+  @Test
+  void olderDataTimeIsRefusedEvenIfForced() {
+    cluster.publishBuild(
+        new PublishRequest(TABLE, createSmallBuild().buildId(), false, "first", 1_000L));
+
+    PublishResult result =
+        cluster.publishBuild(
+            new PublishRequest(TABLE, createSmallBuild().buildId(), true, "backfill", 999L));
+
+    assertThat(result.state()).isEqualTo(State.REJECTED);
+    assertThat(result.reason()).contains("the data time of version 1");
   }
 
   @Test

@@ -132,7 +132,10 @@ final class RandomOperator {
       operation.run();
     } catch (AdminException refusal) {
       assertThat(refusal.getCode())
-          .isIn(AdminException.Code.REJECTED, AdminException.Code.NOT_FOUND);
+          .isIn(
+              AdminException.Code.REJECTED,
+              AdminException.Code.NOT_FOUND,
+              AdminException.Code.UNAVAILABLE);
     }
   }
 }

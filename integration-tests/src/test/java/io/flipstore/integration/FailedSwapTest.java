@@ -1,0 +1,60 @@
+package io.flipstore.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.integration.support.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Checks that the lookup counters of real servers reach the coordinator's canary check. */
+class FailedSwapTest {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(options -> options.zoneCount(2).serversPerZone(1).groupsPerZone(1));
+
+  @Test
+  void hitRateCollapseRollsBackBeforeTheSecondZoneFlips() throws Exception {
+    CLUSTER.pushTable("cookies", Map.of("popular", "value"));
+    CLUSTER.runCommand("policy", "cookies", "--soak-time", "2m").assertSuccess();
+    Path wrongKeys = CLUSTER.writeCsv(Map.of("POPULAR", "value"));
+    try (FlipstoreClient client =
+            CLUSTER.prepareClient("a").timeout(Duration.ofSeconds(10)).build();
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      for (int index = 0; index < 500; index++) {
+        assertThat(client.get("cookies", "popular").isPresent()).isTrue();
+      }
+      Future<?> lookups =
+          executor.scheduleWithFixedDelay(
+              () -> client.get("cookies", "popular"), 0, 2, TimeUnit.MILLISECONDS);
+
+      JsonNode result =
+          CLUSTER
+              .runCommand("push", "cookies", wrongKeys, "--wait", "--json")
+              .assertExitCode(1)
+              .parseJson();
+
+      assertThat(result.get("outcome").asText()).isEqualTo("rolled_back");
+      assertThat(result.get("reason").asText()).contains("hit rate fell from 100.0% to 0.0%");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> client.get("cookies", "popular").version() == 3);
+      assertThat(client.get("cookies", "popular").isPresent()).isTrue();
+      assertThat(lookups).as("a failed lookup would have ended the task").isNotDone();
+    }
+    CoordinatorClient coordinator =
+        CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
+    assertThat(coordinator.getVersionStatus("cookies", 2).timings().activatedAtMillis())
+        .containsOnlyKeys("a");
+  }
+}

@@ -68,7 +68,7 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.min_hedge_delay", delay);
   }
 
-  /** Sets the upper bound of the adaptive hedge delay. The default is 5 milliseconds. */
+  /** Sets the upper bound of the adaptive hedge delay. The default is 10 milliseconds. */
   public FlipstoreClientBuilder maxHedgeDelay(Duration delay) {
     return setOverride("client.max_hedge_delay", delay);
   }

@@ -67,4 +67,15 @@ class RoutingSourceTest {
     waitUntil(() -> sources.stream().noneMatch(ScriptedServer::hasSubscriber));
     assertThat(client.getMetrics().routingRevision()).isEqualTo(routing.revision());
   }
+
+  @Test
+  void connectsOnlyWithinZoneOfLargeCluster() {
+    cluster.startServers("abc".repeat(40).split(""));
+    FlipstoreClient client =
+        cluster.connectClient(builder -> builder.bootstrap(cluster.servers.get(0).getAddress()));
+    waitUntil(() -> client.getMetrics().connectionCount() >= 42);
+    // One more connection may lead to a routing source in another zone.
+    assertThat(cluster.servers.stream().mapToInt(ScriptedServer::getConnectionCount).sum())
+        .isBetween(42, 43);
+  }
 }

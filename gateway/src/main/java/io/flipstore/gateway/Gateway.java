@@ -89,6 +89,9 @@ public final class Gateway implements AutoCloseable {
     BrowserGuard guard =
         new BrowserGuard(sslContext == null && httpAddress.getAddress().isLoopbackAddress());
     Protocols protocols = new Protocols(backend, guard, monitoring);
+    if (clientSettings.isWarmUpEnabled()) {
+      ProtocolWarmUp.runRequests(protocols);
+    }
     InetSocketAddress respAddress =
         new InetSocketAddress(httpAddress.getAddress(), httpAddress.getPort() + 1);
     int respPort = listeners.bindAddress(respAddress, protocols::addRespHandlers);

@@ -69,20 +69,20 @@ class GatewayTlsTest {
   }
 
   @Test
-  @SuppressWarnings("deprecation") // The replacement takes key stores, not an SSLContext.
   void requiresTokenOverRedisProtocol() {
+    assertThatThrownBy(() -> getValue(null)).hasMessageContaining("NOAUTH");
+    assertThat(getValue(configuration.readToken().orElseThrow())).isEqualTo("value");
+  }
+
+  @SuppressWarnings("deprecation") // The replacement takes key stores, not an SSLContext.
+  private static String getValue(String token) {
     DefaultJedisClientConfig.Builder options =
         DefaultJedisClientConfig.builder()
             .timeoutMillis(60_000)
+            .password(token)
             .ssl(true)
             .sslSocketFactory(
                 configuration.findTls().orElseThrow().createSslContext().getSocketFactory());
-    assertThatThrownBy(() -> getValue(options)).hasMessageContaining("NOAUTH");
-    assertThat(getValue(options.password(configuration.readToken().orElseThrow())))
-        .isEqualTo("value");
-  }
-
-  private static String getValue(DefaultJedisClientConfig.Builder options) {
     try (Jedis jedis = new Jedis(HostAndPort.from(gateway.getRespAddress()), options.build())) {
       return jedis.get("people:key");
     }

@@ -318,6 +318,8 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private static String describeFailure(Throwable failure) {
-    return Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
+    // Netty appends the address to a missing message, which gives "null: address".
+    return String.valueOf(failure.getMessage())
+        .replaceFirst("^null", failure.getClass().getSimpleName());
   }
 }

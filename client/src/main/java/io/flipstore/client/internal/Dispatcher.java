@@ -247,12 +247,18 @@ final class Dispatcher {
   }
 
   private void hedgeLookup(KeyLookup lookup, long nowNanos) {
-    Endpoint current = Objects.requireNonNull(lookup.lastAttempt).endpoint;
+    Attempt attempt = Objects.requireNonNull(lookup.lastAttempt);
+    Endpoint current = attempt.endpoint;
     if (lookup.isLatencySample) {
       lookup.isLatencySample = false;
       hedgePolicy.recordLateReply();
       current.health.recordLateReply(nowNanos);
     } else if (!isSilent(current, hedgePolicy.getDelayNanos(), nowNanos)) {
+      return;
+    }
+    if (hedgePolicy.isBudgetLow()
+        && nowNanos - attempt.sentNanos < 2 * hedgePolicy.getDelayNanos()) {
+      hedgeQueue.startTimer(lookup, nowNanos);
       return;
     }
     TableView table = findTableOrReroute(lookup, nowNanos);

@@ -10,6 +10,7 @@ package io.flipstore.client.internal;
  */
 final class HedgePolicy {
   static final int MAX_BURST_HEDGES = 256;
+  static final int RESERVED_HEDGES = 32;
   private static final double TARGET_BUDGET_SHARE = 0.6;
   private static final double STEP = 0.01;
   private static final double INITIAL_DELAY_NANOS = 1_000_000;
@@ -47,6 +48,11 @@ final class HedgePolicy {
 
   void recordLateReply() {
     delayNanos = Math.min(maxDelayNanos, delayNanos * lateFactor);
+  }
+
+  /** Returns whether the remaining tokens are kept for lookups that are at least twice as late. */
+  boolean isBudgetLow() {
+    return tokens < RESERVED_HEDGES;
   }
 
   boolean tryAcquireHedge() {

@@ -26,7 +26,7 @@ public final class SettingsParser {
   private static final Pattern DURATION = Pattern.compile("([0-9]+(?:\\.[0-9]+)?) ?(us|ms|s|m)");
   private static final Duration MAX_DURATION = Duration.ofDays(1);
   private static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofNanos(500_000);
-  private static final Duration DEFAULT_MAX_HEDGE_DELAY = Duration.ofMillis(5);
+  private static final Duration DEFAULT_MAX_HEDGE_DELAY = Duration.ofMillis(10);
 
   private final Map<String, Object> unreadValues = new HashMap<>();
   private final Path baseDirectory;

@@ -14,7 +14,7 @@ class HedgePolicyTest {
       new HedgePolicy(SettingsParser.parseFile(null, Map.of("bootstrap", "localhost:1")));
 
   @ParameterizedTest
-  @CsvSource({"50,500,560", "300,950,1300", "1000,3200,4300", "100000,4900,5000"})
+  @CsvSource({"50,500,560", "300,950,1300", "1000,3200,4300", "100000,9900,10000"})
   void tracksLatencyQuantileWithinBoundsAndBudget(
       long meanMicros, long minDelayMicros, long maxDelayMicros) {
     Random random = new Random(1);
@@ -38,5 +38,14 @@ class HedgePolicyTest {
     policy.recordLookups(1_000_000);
     assertThat(Stream.generate(policy::tryAcquireHedge).takeWhile(isAcquired -> isAcquired))
         .hasSize(HedgePolicy.MAX_BURST_HEDGES);
+  }
+
+  @Test
+  void reportsLowBudgetBeforeTokensRunOut() {
+    while (!policy.isBudgetLow()) {
+      assertThat(policy.tryAcquireHedge()).isTrue();
+    }
+    assertThat(Stream.generate(policy::tryAcquireHedge).limit(HedgePolicy.RESERVED_HEDGES - 1))
+        .containsOnly(true);
   }
 }

@@ -1,0 +1,48 @@
+# Client: threading, hedging and version tokens
+
+## Threading and timers
+Goals: 300,000 asynchronous lookups per CPU-second, a hedge timer below a millisecond, and 2,000 clients in a few JVMs.
+
+One event loop owns all of a client's mutable state, and the clients of a JVM share loops. A caller appends to a queue and
+wakes the loop only if no drain is scheduled, so a burst costs one wake-up and one write per server. All lookups share one
+hedge delay and one timeout, so insertion order is expiry order: three intrusive lists and one scheduled task replace a timer
+per lookup.
+
+Rejected by reasoning, not measured:
+- Connections spread over loops: a hedge or retry would cross threads, and every lookup would need atomic state.
+- Netty's hashed wheel timer: its resolution is 1 ms, twice the minimum hedge delay.
+- A hash map of sequential request ids: a slot array with a free list needs no hashing or probing.
+
+Result (`deploy/measure-client`, commit fac6b7c): 222,000, 677,000 and 567,000 lookups per CPU-second, load generator
+included. The low figure was the first load on a new virtual machine; its cause was not identified. A profile showed no client
+method above 3% of samples, so the path was not tuned further.
+
+## Hedging and ejection
+At fleet scale a client sends each server a few requests a second, too few for per-server quantiles. The hedge delay is
+therefore one quantile over all servers, and ejection uses a signal that one request provides: silence since that request
+was sent. The unanswered request is also the probe that readmits the server.
+
+With one replica group per zone every hedge would cross zones, and a 2.4% hedge rate cannot meet a 0.1% cross-zone limit. So
+hedges stay in the zone, and a separate 20 ms failover delay crosses it. A 10-second window's p99 tolerates 100 ms of delayed
+traffic, so that delay fits.
+
+With one of four servers paused for 2 s and another killed at 20,000 lookups/s, p99 was 0.9, 3.2 and 2.1 ms, with no error.
+
+Wrong guess: the hedge delay was first capped at 5 ms. On 30 small machines whose echo p99 was 5 to 6.5 ms, ordinary lookups
+exceeded the cap often enough to keep the budget empty, so a stalled server cost the whole failover delay. The cap is now
+10 ms, and the last 32 tokens are reserved for lookups that are twice as late. The effect on that network is not yet measured.
+
+Unexplained: in one of three manual kill tests on an overloaded machine (load average 45 on 32 cores), p99 rose to 217 ms
+and the load generator's own sender was 90 ms late. It did not recur there or on a quiet machine.
+
+## Version tokens raise the floor
+A token could apply to its own request only, which keeps a canary version from spreading. But then one client would return
+version 5 for a request with a token and version 4 for the next request without one. So every delivered version raises the
+floor. An invalid token still affects no other request, since only an activated version can be delivered. A shared gateway
+keeps no floor, so there a token spreads nothing.
+
+## Warm-up
+Warming up with real keys would count as misses in the hit rate that decides a rollback. The warm-up instead looks up a
+synthetic table whose requests travel as pings. In single runs on a busy machine the first lookup took 12.7 ms without it
+and 8.3 ms with it, and the next seven 0.5 to 2.4 ms against 0.3 to 1.3 ms. Argument validation, which the warm-up had skipped,
+was then added to it.

@@ -68,9 +68,12 @@ public final class CoordinatorClient {
 
   /** Tries each coordinator once. The caller retries with a new heartbeat. */
   public HeartbeatResponse sendHeartbeat(Heartbeat heartbeat) {
-    return parseResponse(
-        connection.sendRequest(CoordinatorApi.HEARTBEAT_PATH, heartbeat, Duration.ZERO),
-        HeartbeatResponse.class);
+    try {
+      return HeartbeatResponseCodec.decodeResponse(
+          connection.sendRequest(CoordinatorApi.HEARTBEAT_PATH, heartbeat, Duration.ZERO));
+    } catch (IOException e) {
+      throw createInvalidResponseError(HeartbeatResponse.class, e);
+    }
   }
 
   public ClusterStatus getStatus() {
@@ -200,10 +203,14 @@ public final class CoordinatorClient {
     try {
       return Json.parse(response, type);
     } catch (IOException e) {
-      throw new AdminException(
-          Code.INTERNAL_ERROR,
-          "The coordinator sent an invalid " + type.getSimpleName() + ": " + Errors.describe(e));
+      throw createInvalidResponseError(type, e);
     }
+  }
+
+  private static AdminException createInvalidResponseError(Class<?> type, IOException cause) {
+    return new AdminException(
+        Code.INTERNAL_ERROR,
+        "The coordinator sent an invalid " + type.getSimpleName() + ": " + Errors.describe(cause));
   }
 
   private static String getTablePath(String table) {

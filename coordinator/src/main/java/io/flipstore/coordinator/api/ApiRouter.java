@@ -33,6 +33,20 @@ public final class ApiRouter {
 
   /** Adds a route. A handler that returns an empty {@link Optional} answers with status 204. */
   void addRoute(String method, String path, HttpService.JsonHandler handler) {
+    addRawRoute(
+        method,
+        path,
+        exchange -> {
+          Object result = handler.handle(exchange);
+          Object body = result instanceof Optional<?> optional ? optional.orElse(null) : result;
+          if (body != null) {
+            exchange.sendJson(200, body);
+          }
+        });
+  }
+
+  /** Adds a route whose handler sends its own response. */
+  void addRawRoute(String method, String path, HttpService.Handler handler) {
     http.addRoute(
         method,
         path,
@@ -40,11 +54,7 @@ public final class ApiRouter {
           try {
             exchange.authenticate();
             checkApiVersion(exchange);
-            Object result = handler.handle(exchange);
-            Object body = result instanceof Optional<?> optional ? optional.orElse(null) : result;
-            if (body != null) {
-              exchange.sendJson(200, body);
-            }
+            handler.handle(exchange);
           } catch (AdminException e) {
             throw e.toHttpException();
           }

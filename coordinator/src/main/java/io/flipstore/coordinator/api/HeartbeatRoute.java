@@ -1,9 +1,9 @@
 package io.flipstore.coordinator.api;
 
 import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.HeartbeatResponseCodec;
 import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.protocol.net.Addresses;
@@ -13,10 +13,16 @@ import io.flipstore.service.http.Exchange;
 import io.flipstore.service.http.HttpException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The route on which servers report their state and receive routing and leases. */
 final class HeartbeatRoute {
+  /** Each relayed response is buffered, and may hold a whole routing snapshot. */
+  private static final int MAX_CONCURRENT_RELAYS = 64;
+
+  private final Semaphore relayPermits = new Semaphore(MAX_CONCURRENT_RELAYS);
   private final LeaderAccess leader;
 
   HeartbeatRoute(LeaderAccess leader) {
@@ -24,22 +30,37 @@ final class HeartbeatRoute {
   }
 
   void addTo(ApiRouter router) {
-    router.addRoute("POST", CoordinatorApi.HEARTBEAT_PATH, this::handleHeartbeat);
+    router.addRawRoute("POST", CoordinatorApi.HEARTBEAT_PATH, this::handleHeartbeat);
   }
 
-  private HeartbeatResponse handleHeartbeat(Exchange exchange) throws IOException {
+  private void handleHeartbeat(Exchange exchange) throws IOException {
     exchange.requireRight(Right.NODE);
     Heartbeat heartbeat = exchange.readJson(Heartbeat.class);
     checkHeartbeat(heartbeat);
-    if (exchange.findQueryParameter(CoordinatorApi.RELAY_PARAMETER).isEmpty()) {
-      return leader.requireTerm().loop().processHeartbeat(heartbeat);
+    boolean isRelayRequested =
+        exchange.findQueryParameter(CoordinatorApi.RELAY_PARAMETER).isPresent();
+    if (!isRelayRequested || !relayHeartbeat(exchange, heartbeat)) {
+      HeartbeatResponseCodec.sendResponse(
+          exchange, leader.requireTerm().loop().processHeartbeat(heartbeat));
     }
-    return leader.callOrRelay(
-        exchange,
-        CoordinatorApi.HEARTBEAT_PATH,
-        heartbeat,
-        HeartbeatResponse.class,
-        loop -> loop.processHeartbeat(heartbeat));
+  }
+
+  /** Returns false, having sent no response, unless this is a follower with capacity to relay. */
+  private boolean relayHeartbeat(Exchange exchange, Heartbeat heartbeat) throws IOException {
+    if (!relayPermits.tryAcquire()) {
+      return false;
+    }
+    try {
+      Optional<byte[]> body =
+          leader.relayRequest(exchange, CoordinatorApi.HEARTBEAT_PATH, heartbeat);
+      if (body.isPresent()) {
+        HeartbeatResponseCodec.sendResponse(
+            exchange, HeartbeatResponseCodec.decodeResponse(body.get()));
+      }
+      return body.isPresent();
+    } finally {
+      relayPermits.release();
+    }
   }
 
   /** Refuses a heartbeat that would fail inside the reconciler, and so end the term. */

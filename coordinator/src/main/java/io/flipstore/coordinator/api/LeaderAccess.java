@@ -2,7 +2,6 @@ package io.flipstore.coordinator.api;
 
 import io.flipstore.control.CoordinatorApi;
 import io.flipstore.control.admin.AdminException;
-import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.service.CoordinatorAddress;
 import io.flipstore.service.Errors;
 import io.flipstore.service.http.Exchange;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a route the local term, or relays its request to the leader. Thread-safe. */
@@ -34,27 +32,21 @@ final class LeaderAccess {
   }
 
   /**
-   * Answers from the local term, or relays the request to the leader.
+   * Returns the leader's response body, or empty if this coordinator must answer by itself.
    *
    * <p>A relayed request carries this process's node token, so only reads and heartbeats, which
    * that token allows, can be relayed. The route has already checked the caller's rights.
    */
-  <T> T callOrRelay(
-      Exchange exchange,
-      String path,
-      @Nullable Object body,
-      Class<T> responseType,
-      Function<LeaderLoop, T> call) {
+  Optional<byte[]> relayRequest(Exchange exchange, String path, @Nullable Object body) {
     Optional<CoordinatorAddress> leader = roles.findOtherLeader();
     if (leader.isEmpty() || exchange.findQueryParameter(RELAYED_PARAMETER).isPresent()) {
-      return call.apply(requireTerm().loop());
+      return Optional.empty();
     }
-    String address = leader.get().address();
+    String method = body == null ? "GET" : "POST";
     String target = CoordinatorApi.addVersion(path) + "&" + RELAYED_PARAMETER;
     try {
-      return body == null
-          ? client.getJson(address, target, responseType, RELAY_TIMEOUT)
-          : client.postJson(address, target, body, responseType, RELAY_TIMEOUT);
+      return Optional.of(
+          client.sendRequest(method, leader.get().address(), target, body, RELAY_TIMEOUT));
     } catch (IOException e) {
       throw new AdminException(
           AdminException.Code.UNAVAILABLE,

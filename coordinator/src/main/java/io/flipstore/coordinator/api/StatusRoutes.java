@@ -8,12 +8,15 @@ import io.flipstore.control.status.TableStatus;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.Reconciler;
+import io.flipstore.service.Json;
 import io.flipstore.service.NodeContext;
 import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** The read-only routes. Every coordinator answers them, a follower by asking the leader. */
@@ -38,7 +41,7 @@ final class StatusRoutes {
     router.addRoute("GET", CoordinatorApi.SERVERS_PATH + "{id}", this::getServerStatus);
   }
 
-  private ClusterStatus getClusterStatus(Exchange exchange) {
+  private ClusterStatus getClusterStatus(Exchange exchange) throws IOException {
     Principal principal = exchange.authenticate();
     ClusterStatus status =
         queryLeader(
@@ -60,7 +63,7 @@ final class StatusRoutes {
         List.of());
   }
 
-  private TableStatus getTableStatus(Exchange exchange) {
+  private TableStatus getTableStatus(Exchange exchange) throws IOException {
     String table = getVisibleTable(exchange);
     return queryLeader(
         exchange,
@@ -69,7 +72,7 @@ final class StatusRoutes {
         reconciler -> reconciler.getTableStatus(table));
   }
 
-  private VersionStatus getVersionStatus(Exchange exchange) {
+  private VersionStatus getVersionStatus(Exchange exchange) throws IOException {
     String table = getVisibleTable(exchange);
     long version = Long.parseLong(exchange.getPathParameter("version"));
     return queryLeader(
@@ -79,7 +82,7 @@ final class StatusRoutes {
         reconciler -> reconciler.getVersionStatus(table, version));
   }
 
-  private ServerStatus getServerStatus(Exchange exchange) {
+  private ServerStatus getServerStatus(Exchange exchange) throws IOException {
     requireAnyRight(exchange, Principal.ALL_TABLES);
     String id = NodeContext.checkName("server id", exchange.getPathParameter("id"));
     return queryLeader(
@@ -90,8 +93,12 @@ final class StatusRoutes {
   }
 
   private <T> T queryLeader(
-      Exchange exchange, String path, Class<T> type, Function<Reconciler, T> query) {
-    return leader.callOrRelay(exchange, path, null, type, loop -> loop.callReconciler(query));
+      Exchange exchange, String path, Class<T> type, Function<Reconciler, T> query)
+      throws IOException {
+    Optional<byte[]> relayed = leader.relayRequest(exchange, path, null);
+    return relayed.isPresent()
+        ? Json.parse(relayed.get(), type)
+        : leader.requireTerm().loop().callReconciler(query);
   }
 
   private static String getVisibleTable(Exchange exchange) {

@@ -20,10 +20,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
-import org.apache.spark.SparkEnv;
+import org.apache.spark.SparkFiles;
 import org.apache.spark.api.java.function.Function2;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.util.Utils;
 
 /**
  * Writes and uploads one partition file. Any number of attempts may run, at any time: only the
@@ -45,8 +44,7 @@ record PartitionTask(BuildTarget target, int partitionCount)
   public Iterator<Result> call(Integer partition, Iterator<InternalRow> records)
       throws IOException {
     Path file =
-        Files.createTempFile(
-            Path.of(Utils.getLocalDir(SparkEnv.get().conf())), "flipstore", ".partition");
+        Files.createTempFile(Path.of(SparkFiles.getRootDirectory()), "flipstore", ".partition");
     try (BlobStore store = target.connector().openStore()) {
       return List.of(producePartition(partition, records, file, store)).iterator();
     } finally {

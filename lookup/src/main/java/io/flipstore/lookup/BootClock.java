@@ -10,14 +10,14 @@ import java.lang.foreign.MemorySegment;
  * which {@link System#nanoTime()} does not. Thread-safe.
  */
 public final class BootClock {
-  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+
   private static final ThreadLocal<MemorySegment> TIMESPEC =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
 
   private BootClock() {}
 
   public static long readNanos() {
-    if (!IS_LINUX) {
+    if (!Libc.IS_AVAILABLE) {
       return System.nanoTime();
     }
     MemorySegment timespec = TIMESPEC.get();

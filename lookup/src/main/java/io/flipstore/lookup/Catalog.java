@@ -1,5 +1,7 @@
 package io.flipstore.lookup;
 
+import io.flipstore.protocol.wire.Frames;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ final class Catalog {
 
   @Nullable CatalogEntry findEntry(long version, long buildId) {
     return slots[findSlot(version, buildId)];
+  }
+
+  /** Returns the entry that the LOOKUP frame at {@code frameIndex} names. */
+  @Nullable CatalogEntry findEntry(ByteBuf in, int frameIndex) {
+    return findEntry(
+        Frames.getLookupVersion(in, frameIndex), Frames.getLookupBuildId(in, frameIndex));
   }
 
   private int findSlot(long version, long buildId) {

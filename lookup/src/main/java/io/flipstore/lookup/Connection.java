@@ -109,8 +109,12 @@ final class Connection extends ByteToMessageDecoder {
         authorizeToken(token, nowNanos);
       }
       int frameSize;
+      int frameCount = 0;
       while (!isClosed
           && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
+        if (frameCount++ % CachePrefetcher.BATCH_SIZE == 0 && in.readableBytes() > frameSize) {
+          worker.prefetcher.prefetchFrames(in);
+        }
         int frameIndex = in.readerIndex();
         FrameType type = Frames.getType(in, frameIndex);
         if (type == FrameType.LOOKUP && token != null) {

@@ -43,6 +43,9 @@ public final class LookupServer implements AutoCloseable {
       new WriteBufferWaterMark(128 * 1024, 256 * 1024);
   private static final long KEEP_ALIVE_MILLIS = 1000;
 
+  /** The shortest that Linux allows, so that a lookup preempts transfers and the JIT compiler. */
+  private static final long TIME_SLICE_NANOS = 100_000;
+
   private final LookupSettings settings;
   private final Transport transport;
   private final SharedState shared;
@@ -79,6 +82,9 @@ public final class LookupServer implements AutoCloseable {
         settings.threads() > 0 ? settings.threads() : Runtime.getRuntime().availableProcessors();
     eventLoops = transport.createEventLoopGroup(threadCount, "lookup");
     for (EventExecutor eventLoop : eventLoops) {
+      if (Libc.IS_AVAILABLE) {
+        eventLoop.execute(() -> Libc.setThreadScheduling(Libc.SCHED_OTHER, TIME_SLICE_NANOS));
+      }
       workers.put(
           eventLoop,
           new LookupWorker(shared, completions -> createDiskReader(eventLoop, completions)));
@@ -96,8 +102,10 @@ public final class LookupServer implements AutoCloseable {
         LOGGER.warn("Warm-up failed, so the first lookups will be slow", e);
       }
     }
+    ServerBootstrap bootstrap = new ServerBootstrap();
+    transport.configureServer(bootstrap);
     ChannelFuture binding =
-        new ServerBootstrap()
+        bootstrap
             .group(eventLoops)
             .channel(transport.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -196,7 +204,7 @@ public final class LookupServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    transport.configureChannel(channel);
+
     SslContext sslContext = shared.endpoint.sslContext();
     if (sslContext != null) {
       // A handshake takes milliseconds of CPU, which would delay every lookup of this event loop.

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookupWorker implements ReadScheduler.Listener {
   final ReadScheduler scheduler;
+  final CachePrefetcher prefetcher;
   private final SharedState shared;
   private final RecordSearcher searcher = new RecordSearcher();
   private final byte[] key = new byte[Limits.MAX_KEY_BYTES];
@@ -27,6 +28,7 @@ final class LookupWorker implements ReadScheduler.Listener {
 
   LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.shared = shared;
+    prefetcher = new CachePrefetcher(shared);
     scheduler = new ReadScheduler(this, readerFactory);
   }
 
@@ -36,9 +38,7 @@ final class LookupWorker implements ReadScheduler.Listener {
     int keyLength = Frames.getLookupKeyLength(frameSize);
     int requestId = Frames.getRequestId(in, frameIndex);
     shared.statistics.lookups.increment();
-    CatalogEntry entry =
-        shared.catalog.findEntry(
-            Frames.getLookupVersion(in, frameIndex), Frames.getLookupBuildId(in, frameIndex));
+    CatalogEntry entry = shared.catalog.findEntry(in, frameIndex);
     if (entry == null) {
       writeError(connection, requestId, ErrorCode.UNKNOWN_VERSION, null);
       return;

@@ -50,6 +50,9 @@ final class RecordCache implements AutoCloseable {
   private static final int VALUE_LENGTH_OFFSET = 10;
   private static final int KEY_OFFSET = 12;
 
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
   private static final int MAX_FREQUENCY = 7;
   private static final int INSERTIONS_PER_AGING = 64;
   private static final VarHandle SEQUENCE = JAVA_LONG.varHandle();
@@ -60,7 +63,10 @@ final class RecordCache implements AutoCloseable {
 
   RecordCache(long capacityBytes) {
     bucketCount = capacityBytes / BUCKET_BYTES;
-    memory = arena.allocate(bucketCount * BUCKET_BYTES, BUCKET_BYTES);
+    memory = arena.allocate(bucketCount * BUCKET_BYTES, HUGE_PAGE_BYTES);
+    if (Libc.IS_AVAILABLE && capacityBytes >= HUGE_PAGE_BYTES) {
+      Libc.requestHugePages(memory);
+    }
   }
 
   /**
@@ -162,6 +168,30 @@ final class RecordCache implements AutoCloseable {
     SEQUENCE.setRelease(memory, bucket, sequence + 2);
   }
 
+  /**
+   * Brings the entries of {@code hashes} into the processor's cache, and returns a meaningless sum.
+   */
+  int loadEntries(long[] hashes, int hashCount) {
+    if (bucketCount == 0) {
+      return 0;
+    }
+    // No branch depends on a loaded value, so the processor overlaps all loads of a loop.
+    int sum = 0;
+    for (int i = 0; i < hashCount; i++) {
+      sum += memory.get(JAVA_BYTE, getBucketOffset(hashes[i]) + COUNT_OFFSET);
+    }
+    for (int i = 0; i < hashCount; i++) {
+      long bucket = getBucketOffset(hashes[i]);
+      int first = findFirstTag(bucket + TAGS_OFFSET, hashes[i]);
+      int index =
+          first + (first / Long.BYTES) * findFirstTag(bucket + TAGS_OFFSET + Long.BYTES, hashes[i]);
+      int offset = ENTRIES_OFFSET + Integer.signum(index) * getEntryEnd(bucket, index - 1);
+      sum += memory.get(JAVA_BYTE, bucket + offset % BUCKET_BYTES);
+      sum += memory.get(JAVA_BYTE, bucket + (offset + CACHE_LINE_BYTES - 1) % BUCKET_BYTES);
+    }
+    return sum;
+  }
+
   @Override
   public void close() {
     arena.close();
@@ -176,11 +206,21 @@ final class RecordCache implements AutoCloseable {
     return (byte) (hash >>> 32);
   }
 
+  /** Returns the index of the first of the eight tags at {@code offset} that matches, or 8. */
+  private int findFirstTag(long offset, long hash) {
+    long differences =
+        memory.get(JAVA_LONG, offset) ^ (Byte.toUnsignedLong(getTag(hash)) * LOW_BIT_OF_EACH_BYTE);
+    long zeroBytes =
+        (differences - LOW_BIT_OF_EACH_BYTE) & ~differences & (LOW_BIT_OF_EACH_BYTE << 7);
+    return Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
+  }
+
   private int getEntryStart(long bucket, int index) {
-    return index == 0
-        ? 0
-        : Byte.toUnsignedInt(memory.get(JAVA_BYTE, bucket + ENDS_OFFSET + index - 1))
-            * END_UNIT_BYTES;
+    return index == 0 ? 0 : getEntryEnd(bucket, index - 1);
+  }
+
+  private int getEntryEnd(long bucket, int index) {
+    return Byte.toUnsignedInt(memory.get(JAVA_BYTE, bucket + ENDS_OFFSET + index)) * END_UNIT_BYTES;
   }
 
   // Readers race here, which at worst misranks an entry. A saturated entry is not written, so

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -37,10 +38,11 @@ public record ServerCpuBenchmark(
     Transport transport = Transport.EPOLL.selectAvailable();
     EventLoopGroup group =
         transport.createEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 12), "load");
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8), "load");
     LongAdder answers = new LongAdder();
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     try {
+      group.forEach(ServerCpuBenchmark::pollContinuously);
       for (int i = 0; i < connectionCount; i++) {
         new Bootstrap()
             .group(group)
@@ -63,6 +65,14 @@ public record ServerCpuBenchmark(
           (long) (scaledCount / (readCpuNanos(server) - startCpuNanos)));
     } finally {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
+    }
+  }
+
+  // On loopback the sender pays for waking the receiver, which a server with remote clients does
+  // not.
+  private static void pollContinuously(EventExecutor eventLoop) {
+    if (!eventLoop.isShuttingDown()) {
+      eventLoop.schedule(() -> pollContinuously(eventLoop), 1, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -1,6 +1,6 @@
 package io.flipstore.protocol.net;
 
-import io.netty.channel.Channel;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -73,16 +73,14 @@ public enum Transport {
   }
 
   /**
-   * Applies this transport's fastest options to a socket on a group from {@link
+   * Applies this transport's fastest options to a server on a group from {@link
    * #createEventLoopGroup}.
    */
-  public void configureChannel(Channel channel) {
+  public void configureServer(ServerBootstrap bootstrap) {
     if (this == IO_URING && IoUring.isRegisterBufferRingSupported()) {
       // With shared receive buffers one submission receives every message, instead of a poll and a
       // receive for each.
-      channel
-          .config()
-          .setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, RECEIVE_BUFFER_GROUP);
+      bootstrap.childOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, RECEIVE_BUFFER_GROUP);
     }
   }
 

@@ -67,6 +67,7 @@ final class LoadedCluster implements AutoCloseable {
                         "swap.drain_time=100ms")
                     .addOverrides(settings)
                     .addJavaOptions("-XX:TieredStopAtLevel=1")
+                    .addServerJavaOptions("-Xms64m", "-Xmx64m", "-XX:+AlwaysPreTouch")
                     .processCustomizer(this::connectToProxy));
     nodes = testCluster.getLocalCluster();
     blobServicePort = nodes.getNode(BLOB_SERVICE).port();

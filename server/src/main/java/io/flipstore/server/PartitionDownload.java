@@ -1,5 +1,6 @@
 package io.flipstore.server;
 
+import io.flipstore.lookup.Libc;
 import io.flipstore.lookup.OpenPartition;
 import io.flipstore.storage.PartitionInfo;
 import java.io.IOException;
@@ -87,7 +88,7 @@ final class PartitionDownload extends Transfer {
     try (PacedDisk.PacedFile output =
         context.disk().openFile(partialFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       if (output.getSizeBytes() == 0) {
-        LinuxHints.preallocateFile(partialFile, expected.sizeBytes());
+        preallocateFile();
       }
       copyChunks(stream, output);
       if (writtenBytes == expected.sizeBytes()) {
@@ -97,6 +98,14 @@ final class PartitionDownload extends Transfer {
         }
         output.syncData();
       }
+    }
+  }
+
+  /** Keeps concurrent downloads from fragmenting each other. Writes work without it too. */
+  private void preallocateFile() throws IOException {
+    if (Libc.IS_AVAILABLE && Libc.preallocateFile(partialFile, expected.sizeBytes()) != 0) {
+      // A call that runs out of space keeps the blocks that it got.
+      Files.write(partialFile, new byte[0]);
     }
   }
 

@@ -3,6 +3,8 @@ package io.flipstore.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.lookup.BootClock;
+import io.flipstore.lookup.Libc;
+import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -22,6 +24,7 @@ final class TransferPool {
   private static final long IDLE_TIMEOUT_SECONDS = 10;
   private static final long STOP_TIMEOUT_SECONDS = 1;
   private static final Logger LOG = LoggerFactory.getLogger(TransferPool.class);
+  private static final RepeatedErrorLog ERRORS = new RepeatedErrorLog(LOG);
 
   /** Receives the end of an attempt. {@code failure} is null if it completed or was paused. */
   @FunctionalInterface
@@ -47,7 +50,7 @@ final class TransferPool {
                     .name("transfer")
                     .daemon()
                     .unstarted(() -> {
-                      LinuxHints.setThreadPriority(priority);
+                      setThreadPriority(priority);
                       worker.run();
                     }));
   }
@@ -71,6 +74,19 @@ final class TransferPool {
     threads.shutdown();
     if (!threads.awaitTermination(STOP_TIMEOUT_SECONDS, SECONDS)) {
       LOG.info("Abandoning a blocked transfer");
+    }
+  }
+
+  private static void setThreadPriority(ServerSettings.TransferPriority priority) {
+    int policy =
+        switch (priority) {
+          case NORMAL -> Libc.SCHED_OTHER;
+          case BATCH -> Libc.SCHED_BATCH;
+          case IDLE -> Libc.SCHED_IDLE;
+        };
+    int result = Libc.IS_AVAILABLE ? Libc.setThreadScheduling(policy, /* timeSliceNanos= */ 0) : 0;
+    if (result != 0) {
+      ERRORS.warn("Transfers run at normal priority: sched_setattr failed with errno " + -result);
     }
   }
 

@@ -31,8 +31,10 @@ final class SwapFormatter {
     if (timings.deadlineRemainingMillis() != null) {
       parts.add("deadline in " + Formats.formatMillis(timings.deadlineRemainingMillis()));
     }
-    if (version.reason() != null) {
-      parts.add(version.reason());
+    String reason = version.reason();
+    if (reason != null
+        && version.blockers().stream().noneMatch(blocker -> reason.endsWith(blocker.reason()))) {
+      parts.add(reason);
     }
     List<SwapBlocker> faulty = version.blockers().stream().filter(SwapBlocker::isFaulty).toList();
     Stream<SwapBlocker> blockers =
@@ -55,7 +57,7 @@ final class SwapFormatter {
   private static String formatBlocker(SwapBlocker blocker) {
     return "\n  %s %s (%s left): %s"
         .formatted(
-            blocker.isFaulty() ? "held back by" : "last is",
+            blocker.isFaulty() ? "held back by" : "waiting for",
             blocker.serverId(),
             ByteSize.format(blocker.remainingBytes()),
             blocker.reason());

@@ -7,9 +7,9 @@ import io.flipstore.control.CoordinatorApi;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.control.status.TablePolicy;
+import io.flipstore.coordinator.leader.TablePolicies;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.service.Json;
 import io.flipstore.service.NodeContext;
 import io.flipstore.service.auth.Right;
@@ -78,12 +78,7 @@ final class AdminRoutes {
         exchange,
         change,
         reconciler -> {
-          TablePolicy current =
-              reconciler.getState().tables().stream()
-                  .filter(table -> table.name().equals(change.target()))
-                  .map(TableRecord::policy)
-                  .findFirst()
-                  .orElse(TablePolicy.DEFAULTS);
+          TablePolicy current = TablePolicies.getPolicy(reconciler.getState(), change.target());
           TablePolicy policy = mergePolicy(current, changes);
           reconciler.setPolicy(change.target(), policy);
           return policy;

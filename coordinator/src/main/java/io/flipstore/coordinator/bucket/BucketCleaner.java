@@ -6,6 +6,7 @@ import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.StoredBuild;
 import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.coordinator.leader.TablePolicies;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.state.TableRecord;
@@ -42,6 +43,9 @@ public final class BucketCleaner {
   private static final Logger LOG = LoggerFactory.getLogger(BucketCleaner.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
+  /** How long a build may wait for its publish, however many newer builds its table has. */
+  private static final Duration MIN_AGE_FOR_COUNT_LIMIT = Duration.ofDays(1);
+
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final DeletionClaims claims = new DeletionClaims();
   private final Set<TableRecord> recordedDrops = ConcurrentHashMap.newKeySet();
@@ -71,7 +75,9 @@ public final class BucketCleaner {
         }
         deleteExpiredBuilds();
       } catch (IOException | RuntimeException e) {
-        errorLog.warn("Bucket cleanup failed, and will be retried: " + Errors.describe(e));
+        if (!loop.isEnded()) {
+          errorLog.warn("Bucket cleanup failed, and will be retried: " + Errors.describe(e));
+        }
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
@@ -112,11 +118,19 @@ public final class BucketCleaner {
   void deleteUnpublishedBuilds(Duration retention) throws IOException {
     Instant now = witness.writeMarker(loop.getCommittedZxid());
     for (String table : repository.listTables()) {
-      deleteBuilds(
-          table,
-          repository.listBuilds(table),
-          build -> build.lastModified().plus(retention).isBefore(now),
-          now);
+      List<StoredBuild> builds = repository.listBuilds(table);
+      List<StoredBuild> newestBuilds =
+          builds.stream()
+              .filter(StoredBuild::hasManifest)
+              .sorted(Comparator.comparing(StoredBuild::lastModified).reversed())
+              .limit(TablePolicies.getPolicy(loop.getCommittedState(), table).retainedBuildCount())
+              .toList();
+      Predicate<StoredBuild> isOld =
+          build ->
+              build.lastModified().plus(retention).isBefore(now)
+                  || (!newestBuilds.contains(build)
+                      && build.lastModified().plus(MIN_AGE_FOR_COUNT_LIMIT).isBefore(now));
+      deleteBuilds(table, builds, isOld, now);
     }
   }
 

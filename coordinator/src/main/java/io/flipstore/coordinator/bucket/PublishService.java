@@ -20,6 +20,7 @@ import java.util.function.BiFunction;
  */
 public final class PublishService {
   private static final Duration CHECK_LIFETIME = Duration.ofSeconds(30);
+  private static final Duration ROLLBACK_RECORD_TIMEOUT = Duration.ofMillis(500);
 
   private record CheckKey(String table, BuildId buildId, String idempotencyKey) {}
 
@@ -56,8 +57,21 @@ public final class PublishService {
         (reconciler, build) -> reconciler.dryRunPublish(request, build));
   }
 
-  /** Reads the bucket only if the servers no longer hold the target's files. */
+  /** Needs the bucket only if the servers no longer hold the target's files. */
   public PublishResult rollBackTable(RollbackRequest request) {
+    long startNanos = System.nanoTime();
+    PublishResult result = decideRollback(request);
+    // With a healthy blob store, the bucket witnesses the rollback before it is acknowledged.
+    boolean isRecordDue = result.state() == PublishResult.State.PUBLISHED;
+    while (isRecordDue && System.nanoTime() - startNanos < ROLLBACK_RECORD_TIMEOUT.toNanos()) {
+      isRecordDue =
+          loop.callReconciler(Reconciler::getUnwrittenPublishRecords).stream()
+              .anyMatch(record -> record.table().equals(request.table()));
+    }
+    return result;
+  }
+
+  private PublishResult decideRollback(RollbackRequest request) {
     Optional<BuildId> buildToLoad =
         loop.callReconciler(
             reconciler -> Optional.ofNullable(reconciler.findRollbackBuildToLoad(request)));

@@ -12,6 +12,7 @@ import io.flipstore.blobstore.StoredBuild;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.TablePolicy;
 import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.storage.Manifest;
@@ -70,6 +71,16 @@ class BucketCleanerTest {
 
     assertThat(cleanAfter(RETENTION.minusHours(1))).containsExactly(buildId);
     assertThat(cleanAfter(RETENTION.plusHours(1))).isEmpty();
+  }
+
+  @Test
+  void limitsTheNumberOfUnpublishedBuildsAfterOneDay() throws IOException {
+    for (int id = 1; id <= 8; id++) {
+      writeBuild(id);
+    }
+
+    assertThat(cleanAfter(Duration.ofHours(23))).hasSize(8);
+    assertThat(cleanAfter(Duration.ofHours(25))).hasSize(TablePolicy.DEFAULTS.retainedBuildCount());
   }
 
   @Test

@@ -118,7 +118,7 @@ class AdminCommandsTest {
 
     assertFailure(pushValue("frozen", "second"), "is frozen");
     assertThat(runCommand("status").stdout()).contains("frozen (frozen)");
-    runCommand("unfreeze frozen").assertSuccess();
+    runCommand("unfreeze").assertSuccess();
     assertThat(getField(pushValue("frozen", "third"), "version")).isEqualTo("2");
     assertThat(CLUSTER.getLocalCluster().getDataDirectory(COORDINATOR).resolve("audit.log"))
         .content()

@@ -1,0 +1,40 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.cli.TableNameConverter;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.status.TableStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Parameters;
+
+/** Freezes or unfreezes one table or all of them. */
+abstract class FreezeStateCommand extends AdminCommand {
+  private record Report(List<String> tables, boolean isFrozen) {}
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "TABLE",
+      converter = TableNameConverter.class,
+      description = "Table name. Default: every existing table.")
+  private @Nullable String table;
+
+  private final boolean isFrozen;
+
+  FreezeStateCommand(boolean isFrozen) {
+    this.isFrozen = isFrozen;
+  }
+
+  @Override
+  final void runCommand(CoordinatorClient client) {
+    List<String> tables =
+        table != null
+            ? List.of(table)
+            : client.getStatus().tables().stream().map(TableStatus::name).toList();
+    tables.forEach(name -> client.setFrozen(name, isFrozen));
+    output.printResult(
+        new Report(tables, isFrozen),
+        () ->
+            (isFrozen ? "Froze " : "Unfroze ")
+                + (tables.isEmpty() ? "no tables" : String.join(", ", tables)));
+  }
+}

@@ -1,0 +1,46 @@
+# Leader election, commits and heartbeats
+
+## Problem
+
+A lease may leave the leader only after a write that started after the request. The leader must serve 1,000
+servers on one core and fail over in under 10 s.
+
+## Election
+
+A latch on an ephemeral znode adds a session timeout to ZooKeeper's own election, and a network hop to each
+write. Instead, the process whose member leads ZooKeeper is the leader, and one znode's version fences older
+terms. The client port can then stay on loopback. The latch was not built.
+
+The slow case is a leader that can send but not receive. It wins the next election, and the others wait out
+`initLimit` for it. At 5 s, two of eight one-way cuts took 8.0 and 8.1 s from lost quorum to a new term, on
+top of 2 s of detection; the other six took 0.3 to 1.4 s. With 3 s, the worst of two more runs
+were 5.0 and 4.6 s.
+
+## State size
+
+Three versions of 20 tables of 2,048 partitions exceed ZooKeeper's default transaction limit of 1 MB.
+Content-addressed chunks would need several writes and garbage collection. Both ends of every connection are
+ours, so the limit is raised to 64 MiB and a commit stays one transaction of the changed documents.
+
+## Heartbeats at 1,000 servers
+
+Setup: three real coordinators (1 GiB heap, 4 processors), and one throwaway process that played 1,000
+servers over HTTP and reported 8 more partitions ready in each heartbeat. 20 tables of 2,048 partitions and
+6 replicas were published at once. One run of each design, on a shared 32-core machine with a load average
+of 80 to 120, so these are only a guide.
+
+| | Routing as base64 in the JSON | Binary, written in 16 KiB pieces |
+|---|---|---|
+| Result | Stalled within 7 s; 767 servers counted as silent; no status for 15 s | No failed heartbeat |
+| Leader's cores in successive 10 s of the swaps | | 2.24 and 1.10 (cold JIT, profiler on), 0.92, 0.74, 0.55 |
+| Leader's cores afterwards | | 0.59 |
+| Until 1,100 heartbeats were answered after a kill; a pause | | 4.8 s; 6.1 s, with no server declared dead |
+
+Each server needs the same large update. As JSON it was encoded once per server, and the JDK's HTTP server
+keeps, per connection, a buffer of twice the largest write. The two changes were made together, so their
+separate gains are unknown. Updates are now shared arrays. The leader still sends about 110 MB/s while all 20
+tables swap, and a snapshot to every server after a failover. If that becomes the limit, servers could fetch
+routing from each other, as clients do.
+
+Heartbeats are aligned to slots of 100 servers, and a cycle waits 10 ms for its slot: 1,000 heartbeats a
+second took 14 to 19 commits.

@@ -1,0 +1,48 @@
+# Start gate
+
+## Problem
+
+ZooKeeper assumes that a member never forgets what it acknowledged. A member restored from an old disk,
+together with one that lagged, is a majority that lacks a committed write. For Flipstore that loses a
+publish, or gives one version number to two builds. A process cannot see from its own disk that the disk
+is old, so every start is suspect.
+
+## Options
+
+1. **ZooKeeper's own guard** (`db.autocreate=false` and an `initialize` file). It covers empty disks only,
+   and the operator has to mark the first start.
+2. **Ordered start.** All members close, compare positions, and the two newest start first. Reports must be
+   tied to rounds and process incarnations, and a healthy member has to close. With a witness path added
+   it also has a hole: the old member starts because its partner is up to date, and can then pair with a
+   lagging third that comes back. Rejected on paper; not built.
+3. **Copy, then vote.** Find a disk that provably has every commit, copy it, then start. Each member
+   decides alone, and is safe whoever it pairs with. The state is small: a data directory took 1.7 MB with
+   1,000 servers and 20 tables of 2,048 partitions.
+
+Option 3 won. Its rule is one pure function, `GateDecision.decide`. A new cluster needs no marker, because
+it is the witness case with nothing witnessed. Under a live leader the gate took 0.3 s in two starts.
+
+## What the witnesses compare
+
+The first idea was the routing revision alone. But reserving a version number does not change the routing,
+so a disk could cover every revision and still lack a reserved number. Publish records therefore carry the
+ZooKeeper transaction id of the reservation.
+
+## What went wrong, or nearly
+
+- A missing member may hold writes of an epoch that the other two never saw. Reusing that epoch would give
+  equal transaction ids different contents, so the witness path skips 1,000 epochs.
+- The skip has its own failure: if the other two have a leader without the skipping member, that member
+  refuses the leader for ever. It now notices after 5 s without a quorum, and passes the gate again
+  (`memberThatSkippedEpochsRejoinsLeaderThatItCouldNotReach`).
+- I assumed that replaying a running member's directory only reads it. In ZooKeeper 3.9.6,
+  `FileTxnLog.goToNextLog` deletes an empty last log, which the member may have just created. Found by
+  reading the source. The replay now goes through symbolic links.
+- `coordinator restore` first dialled the address by which a coordinator knows itself. The fault test, where
+  each process resolves names differently, caught it.
+- A restore from publish records alone would bring dropped tables back, so a drop also leaves a record.
+
+## Limit
+
+Freezes and policies have no witness, so two faults at once (an old disk, and the other holder down) can
+lose one. Writing them to the bucket first would make a freeze depend on the blob store during an incident.

@@ -30,11 +30,10 @@ record ClassArchive(Path archiveFile, ClusterDirectory directory) {
         : List.of();
   }
 
-  /** Starts a low-priority process that creates the archive. Everything also works if it fails. */
+  /** Starts a process that creates the archive. Everything also works if it fails. */
   Process startCreation() throws IOException {
     ProcessBuilder builder = Installation.getCurrent().createProcessBuilder(List.of());
     builder.command(
-        "nice",
         "bash",
         Installation.getCurrent().home().resolve("libexec/create-class-archive.sh").toString(),
         archiveFile.toString(),

@@ -7,14 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +24,6 @@ public final class LocalCluster implements AutoCloseable {
   // Draining has no purpose when every node stops, and all nodes survive SIGKILL.
   private static final Duration CLUSTER_GRACE_PERIOD = Duration.ofSeconds(2);
   private static final int SPARE_PORT_COUNT = 40;
-  private static final int START_BATCH_SIZE =
-      Math.max(16, 2 * Runtime.getRuntime().availableProcessors());
 
   private final LocalClusterOptions options;
   private final ClusterDirectory directory;
@@ -139,38 +133,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts every node that is not running, and waits until all are ready. */
   public void startAllNodes() throws IOException, InterruptedException {
-    Topology topology = definition.topology();
-    HealthWaiter waiter = new HealthWaiter(directory, processes);
-    List<LocalNode> gateways = topology.getNodes(NodeRole.GATEWAY);
-    List<LocalNode> members = new ArrayList<>(topology.nodes());
-    members.removeAll(gateways);
-    members.sort(Comparator.comparing(LocalNode::role));
-
-    Optional<ClassArchive> missingArchive = ClassArchive.findMissingArchive(directory);
-    Map<LocalNode, ProcessHandle> started = new HashMap<>();
-    for (List<LocalNode> batch :
-        members.stream().gather(Gatherers.windowFixed(START_BATCH_SIZE)).toList()) {
-      options.progressListener.accept(
-          "Starting %d nodes%s"
-              .formatted(
-                  topology.nodes().size(),
-                  started.isEmpty() ? "" : ": " + started.size() + " started"));
-      Map<LocalNode, ProcessHandle> batchProcesses =
-          processes.startNodes(topology, batch, List.of());
-      waiter.waitForNodes(batchProcesses, HealthWaiter.LIVE);
-      started.putAll(batchProcesses);
-      if (missingArchive.isPresent() && NodeSizing.measureMachine(topology).isLarge()) {
-        missingArchive.get().startCreation().waitFor();
-        missingArchive = Optional.empty();
-      }
-    }
-    waiter.waitForNodes(started, HealthWaiter.READY);
-    waiter.waitForNodes(processes.startNodes(topology, gateways, List.of()), HealthWaiter.READY);
-    // A cluster that is not detached may belong to a benchmark, which background work would
-    // disturb.
-    if (missingArchive.isPresent() && options.isDetached) {
-      missingArchive.get().startCreation();
-    }
+    new ClusterStarter(directory, processes, options, definition.topology()).startNodes();
   }
 
   /**

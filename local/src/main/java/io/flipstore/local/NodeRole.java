@@ -2,7 +2,7 @@ package io.flipstore.local;
 
 import java.util.Locale;
 
-/** The kinds of process in a cluster, in start order. */
+/** The kinds of process in a cluster. */
 public enum NodeRole {
   BLOB_SERVICE,
   COORDINATOR,

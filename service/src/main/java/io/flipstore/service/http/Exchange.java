@@ -22,6 +22,7 @@ public final class Exchange {
   public static final long UNKNOWN_LENGTH = -1;
 
   private static final int MAX_JSON_BYTES = 16 << 20;
+  private static final int MAX_WRITE_BYTES = 16 << 10;
   private static final String BEARER_PREFIX = "Bearer ";
 
   private final HttpExchange exchange;
@@ -129,7 +130,11 @@ public final class Exchange {
   }
 
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {
-    startResponse(status, contentType, body.length).write(body);
+    OutputStream output = startResponse(status, contentType, body.length);
+    // The JDK server keeps a buffer of twice the largest write for the life of the connection.
+    for (int offset = 0; offset < body.length; offset += MAX_WRITE_BYTES) {
+      output.write(body, offset, Math.min(MAX_WRITE_BYTES, body.length - offset));
+    }
   }
 
   /**

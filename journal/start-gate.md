@@ -42,6 +42,13 @@ ZooKeeper transaction id of the reservation.
   each process resolves names differently, caught it.
 - A restore from publish records alone would bring dropped tables back, so a drop also leaves a record.
 
+## Random faults
+
+Besides the fault tests, one 200 s run hit one to three coordinators at a time with kill, SIGTERM, pause or
+(one per round) an erased disk, while publishes and rollbacks ran under checked load. In 30 rounds the full
+quorum returned within 6.2 s of the last restart, all 66 acknowledged versions survived, and none of 103,986
+lookups was wrong or failed.
+
 ## Limit
 
 Freezes and policies have no witness, so two faults at once (an old disk, and the other holder down) can

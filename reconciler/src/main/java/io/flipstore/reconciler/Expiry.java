@@ -12,7 +12,7 @@ final class Expiry {
   private long latestMillis = Timing.DISTANT_FUTURE;
   private long reportedMillis = Timing.DISTANT_PAST;
   private boolean isInherited;
-  private boolean hasLimitedLeaseReport;
+  private boolean hasLeaderEstimate;
 
   boolean isInherited() {
     return isInherited;
@@ -25,9 +25,7 @@ final class Expiry {
 
   /** Returns the best estimate of the true expiry. */
   long getEstimatedMillis() {
-    return hasLimitedLeaseReport
-        ? Math.clamp(reportedMillis, safeMillis, latestMillis)
-        : latestMillis;
+    return hasLeaderEstimate ? Math.clamp(reportedMillis, safeMillis, latestMillis) : latestMillis;
   }
 
   /** Records that this leader committed a newer publish. */
@@ -51,15 +49,14 @@ final class Expiry {
   }
 
   /**
-   * Records the approximate end of a lease that an earlier leader granted.
+   * Records a server's report that the expiry is at about {@code endMillis} or later.
    *
-   * @param wasLimited whether that leader knew of the newer publish, so that the lease ends at the
-   *     expiry
+   * @param isFromLeader whether it is an earlier leader's estimate, and not only the end of a lease
    */
-  void addEstimate(long leaseEndMillis, boolean wasLimited) {
+  void addEstimate(long endMillis, boolean isFromLeader) {
     if (isInherited) {
-      hasLimitedLeaseReport |= wasLimited;
-      reportedMillis = Math.max(reportedMillis, leaseEndMillis);
+      hasLeaderEstimate |= isFromLeader;
+      reportedMillis = Math.max(reportedMillis, endMillis);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.flipstore.reconciler.state.ServerRecord.Availability;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a heartbeat's identity and applies its contents to the soft state. */
@@ -149,17 +150,24 @@ final class HeartbeatProcessor {
             .getTraffic(server.zone.name)
             .addDifference(server.versionReports.get(version), report, cluster.nowMillis);
       } else {
-        version.expiry.addEstimate(
-            cluster.nowMillis + report.leaseRemainingMillis(),
-            reportsNewerVersion(heartbeat, report));
+        addExpiryEstimate(version, heartbeat, report);
       }
     }
     server.versionReports = reports;
   }
 
-  private static boolean reportsNewerVersion(Heartbeat heartbeat, VersionReport report) {
-    return heartbeat.versions().stream()
-        .anyMatch(
-            other -> other.version() > report.version() && other.table().equals(report.table()));
+  /** A successor's download deadline carries an earlier leader's estimate of the expiry. */
+  private void addExpiryEstimate(Version version, Heartbeat heartbeat, VersionReport report) {
+    Optional<Long> estimateMillis =
+        heartbeat.versions().stream()
+            .filter(
+                other -> other.version() > report.version() && other.table().equals(report.table()))
+            .map(VersionReport::deadlineRemainingMillis)
+            .filter(Objects::nonNull)
+            .min(Long::compare)
+            .map(downloadMillis -> downloadMillis + cluster.timing.stagingMarginMillis);
+    version.expiry.addEstimate(
+        cluster.nowMillis + Math.max(report.leaseRemainingMillis(), estimateMillis.orElse(0L)),
+        estimateMillis.isPresent());
   }
 }

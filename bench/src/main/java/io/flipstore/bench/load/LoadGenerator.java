@@ -34,6 +34,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<TableChecker> checkers;
   private final HistoryWriter history;
   private final long firstMeasuredSecond;
+  private final RequestScheduler scheduler;
   private final Thread sender;
   private final Thread reporter;
   private final AtomicLong measuredAnswerCount = new AtomicLong();
@@ -72,12 +73,10 @@ public final class LoadGenerator implements AutoCloseable {
     firstMeasuredSecond =
         warmUp.isPositive() ? Math.round(warmUpEndMillis / 1000.0) : currentSecond;
     history = new HistoryWriter(historyDirectory, kind.name().toLowerCase(Locale.ROOT));
+    scheduler = new RequestScheduler(workload, clients, checkers, getWarmUpEndNanos());
     Thread.Builder threads =
         Thread.ofPlatform().daemon().uncaughtExceptionHandler((_, error) -> failure = error);
-    sender =
-        threads
-            .name("load-sender")
-            .unstarted(new RequestScheduler(workload, clients, checkers, getWarmUpEndNanos()));
+    sender = threads.name("load-sender").unstarted(scheduler);
     reporter = threads.name("load-reporter").unstarted(this::reportIntervals);
   }
 
@@ -114,9 +113,11 @@ public final class LoadGenerator implements AutoCloseable {
     return measuredAnswerCount.get();
   }
 
-  /** Returns the time since the end of warm-up, which is negative during warm-up. */
+  /** Returns the time of sending since the end of warm-up, which is negative during warm-up. */
   public Duration getMeasuredTime() {
-    return Duration.ofNanos(System.nanoTime() - getWarmUpEndNanos());
+    long startNanos = scheduler.awaitStartNanos();
+    long nowNanos = System.nanoTime();
+    return Duration.ofNanos(Math.min(nowNanos - getWarmUpEndNanos(), nowNanos - startNanos));
   }
 
   /** Blocks until {@code duration} has passed since the end of warm-up. */

@@ -4,6 +4,7 @@ import io.flipstore.bench.load.CheckedRequest.Continuation;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
@@ -21,6 +22,7 @@ final class RequestScheduler implements Runnable {
   // Unseeded, so that load processes and repeated runs do not warm caches for each other.
   private final SplittableRandom random = new SplittableRandom();
   private final BlockingQueue<ClosedLoop> idleLoops = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Long> startTime = new CompletableFuture<>();
   private volatile boolean isStopped;
 
   RequestScheduler(
@@ -34,25 +36,44 @@ final class RequestScheduler implements Runnable {
     this.warmUpEndNanos = warmUpEndNanos;
   }
 
+  /** Blocks until the thread has initialized itself, and returns the time of its first request. */
+  long awaitStartNanos() {
+    return startTime.join();
+  }
+
   @Override
   public void run() {
-    if (workload.concurrency() == 0) {
-      runOpenLoop();
-    } else {
-      runClosedLoops();
+    try {
+      if (workload.concurrency() == 0) {
+        runOpenLoop();
+      } else {
+        runClosedLoops();
+      }
+    } finally {
+      startTime.complete(System.nanoTime());
     }
   }
 
   private void runOpenLoop() {
     LoadClock.minimizeTimerSlack();
     KeySampler sampler = createSampler();
-    long startNanos = System.nanoTime();
-    long intendedNanos = startNanos;
+    long intendedNanos = System.nanoTime();
+    startTime.complete(intendedNanos);
     while (LoadClock.sleepUntil(intendedNanos)) {
-      sendRequest(clients.get(random.nextInt(clients.size())), sampler, intendedNanos, _ -> {});
-      double rate = getRate(startNanos, intendedNanos);
-      intendedNanos += Math.round(random.nextExponential() * 1e9 / rate);
+      intendedNanos = sendAndScheduleNext(sampler, intendedNanos);
     }
+    // Dropping the requests that are overdue would hide a stall at the end of the run.
+    var _ = Thread.interrupted();
+    long stopNanos = System.nanoTime();
+    while (intendedNanos - stopNanos < 0) {
+      intendedNanos = sendAndScheduleNext(sampler, intendedNanos);
+    }
+  }
+
+  private long sendAndScheduleNext(KeySampler sampler, long intendedNanos) {
+    sendRequest(clients.get(random.nextInt(clients.size())), sampler, intendedNanos, _ -> {});
+    double rate = getRate(awaitStartNanos(), intendedNanos);
+    return intendedNanos + Math.round(random.nextExponential() * 1e9 / rate);
   }
 
   private double getRate(long startNanos, long nowNanos) {
@@ -68,6 +89,7 @@ final class RequestScheduler implements Runnable {
     for (int index = 0; index < workload.concurrency(); index++) {
       idleLoops.add(new ClosedLoop(clients.get(index % clients.size()), createSampler()));
     }
+    startTime.complete(System.nanoTime());
     try {
       while (true) {
         idleLoops.take().sendNextRequest();

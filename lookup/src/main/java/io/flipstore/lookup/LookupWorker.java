@@ -11,7 +11,6 @@ import io.flipstore.storage.RecordSearcher;
 import io.flipstore.storage.SearchResult;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +22,6 @@ final class LookupWorker implements ReadScheduler.Listener {
   final ReadScheduler scheduler;
   final CachePrefetcher prefetcher;
   private final SharedState shared;
-
-  // An experiment for journal/read-path.md. It is off until it beats the record cache.
-  private static final int BLOCK_CACHE_BYTES = Integer.getInteger("flipstore.blockCacheBytes", 0);
-  private final @Nullable BlockCache blockCache =
-      BLOCK_CACHE_BYTES > 0 ? new BlockCache(BLOCK_CACHE_BYTES) : null;
   private final RecordSearcher searcher = new RecordSearcher();
   private final byte[] key = new byte[Limits.MAX_KEY_BYTES];
   private final byte[] cachedRecord = new byte[RecordCache.BUCKET_BYTES];
@@ -70,29 +64,6 @@ final class LookupWorker implements ReadScheduler.Listener {
       writeAnswerHeader(connection, requestId, entry, valueLength)
           .writeBytes(cachedRecord, keyLength, Math.max(valueLength, 0));
       return;
-    }
-    if (blockCache != null) {
-      long range = partition.getIndex().findRange(hash);
-      int offset = blockCache.findBlock(partition, range);
-      try {
-        SearchResult result =
-            offset < 0
-                ? SearchResult.OUT_OF_LINE
-                : searcher.searchBlocks(
-                    partition.getIndex(), range, blockCache.blocks, offset, key, keyLength, hash);
-        if (result != SearchResult.OUT_OF_LINE) {
-          shared.statistics.cacheHits.increment();
-          int length =
-              result == SearchResult.FOUND ? searcher.getValueLength() : RecordCache.ABSENT;
-          ByteBuf out = writeAnswerHeader(connection, requestId, entry, length);
-          if (length > 0) {
-            out.writeBytes(searcher.getValueBuffer().slice(searcher.getValueOffset(), length));
-          }
-          return;
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
     }
     DiskRead read = scheduler.acquireRead(connection);
     if (read == null) {
@@ -149,9 +120,6 @@ final class LookupWorker implements ReadScheduler.Listener {
     } catch (IOException e) {
       failRead(read, e);
       return false;
-    }
-    if (blockCache != null && read.extent == null && read.length == BlockCache.BLOCK_BYTES) {
-      blockCache.putBlock(read.partition, read.blockRange, read.data);
     }
     if (result == SearchResult.OUT_OF_LINE) {
       Extent extent = searcher.getExtent();

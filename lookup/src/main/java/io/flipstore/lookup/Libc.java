@@ -24,6 +24,7 @@ public final class Libc {
   private static final int SYS_OPENAT = IS_ARM ? 56 : 257;
   private static final int SYS_CLOSE = IS_ARM ? 57 : 3;
   private static final int SYS_FALLOCATE = IS_ARM ? 47 : 285;
+  private static final int SYS_FADVISE = IS_ARM ? 223 : 221;
   private static final int SYS_MADVISE = IS_ARM ? 233 : 28;
   private static final int SYS_SCHED_SETATTR = IS_ARM ? 274 : 314;
   private static final int SYS_SCHED_GETATTR = IS_ARM ? 275 : 315;
@@ -32,6 +33,7 @@ public final class Libc {
   private static final int O_WRONLY = 1;
   private static final int O_CLOEXEC = 0x80000;
   private static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
+  private static final int POSIX_FADV_RANDOM = 1;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_COLLAPSE = 25;
   private static final int CLOCK_BOOTTIME = 7;
@@ -91,9 +93,11 @@ public final class Libc {
     }
   }
 
-  /** Opens {@code path} for reading and returns the file descriptor. */
+  /** Opens {@code path} for reading, with no read-ahead, and returns the file descriptor. */
   static int openForReading(Path path, boolean isDirect) throws IOException {
-    return openFile(path, isDirect ? O_DIRECT : 0);
+    int descriptor = openFile(path, isDirect ? O_DIRECT : 0);
+    callSystem(SYS_FADVISE, descriptor, 0, 0, POSIX_FADV_RANDOM);
+    return descriptor;
   }
 
   /** Asks for huge pages behind {@code memory}. A refusal costs only speed. */

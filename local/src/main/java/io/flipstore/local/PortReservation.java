@@ -3,8 +3,12 @@ package io.flipstore.local;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A range of free loopback TCP ports that no other reservation on this machine gets.
@@ -13,10 +17,13 @@ import java.util.List;
  * TCP ports free for nodes to bind, and the kernel releases it if this process dies.
  */
 public final class PortReservation implements AutoCloseable {
-  // Below Linux's ephemeral range, so that no outgoing connection takes a port of a stopped node.
-  private static final int FIRST_PORT = 20_000;
-  private static final int END_PORT = 32_000;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int MIN_PORT = 1_100;
+  private static final int PREFERRED_MIN_PORT = 20_000;
   private static final int BLOCK_SIZE = 100;
+
+  record PortRange(int first, int last) {}
 
   private final int firstPort;
   private final List<DatagramSocket> locks = new ArrayList<>();
@@ -26,7 +33,7 @@ public final class PortReservation implements AutoCloseable {
   }
 
   public static PortReservation reservePorts(int portCount) throws IOException {
-    for (int port = FIRST_PORT; port + portCount <= END_PORT; port += BLOCK_SIZE) {
+    for (int port : listCandidates(portCount, readEphemeralRange())) {
       PortReservation reservation = new PortReservation(port);
       if (reservation.tryLockBlocks(portCount)
           && Ports.findBusyPort(port, port + portCount).isEmpty()) {
@@ -34,8 +41,31 @@ public final class PortReservation implements AutoCloseable {
       }
       reservation.close();
     }
-    throw new IOException(
-        "No range of %d free ports between %d and %d".formatted(portCount, FIRST_PORT, END_PORT));
+    throw new IOException("No range of " + portCount + " free ports");
+  }
+
+  /**
+   * Returns the possible first ports, best first. The ephemeral range comes last, because an
+   * outgoing connection can take a port in it before a node binds that port.
+   */
+  static List<Integer> listCandidates(int portCount, PortRange ephemeralRange) {
+    return IntStream.iterate(
+            MIN_PORT, port -> port + portCount <= Ports.MAX_PORT, port -> port + BLOCK_SIZE)
+        .boxed()
+        .sorted(
+            Comparator.comparing((Integer port) ->
+                    port <= ephemeralRange.last() && port + portCount > ephemeralRange.first())
+                .thenComparing(port -> port < PREFERRED_MIN_PORT))
+        .toList();
+  }
+
+  private static PortRange readEphemeralRange() throws IOException {
+    if (!Files.isReadable(EPHEMERAL_RANGE_FILE)) {
+      return new PortRange(32_768, Ports.MAX_PORT);
+    }
+    // Files.readString starts with a one-byte read, after which a sysctl file reports its end.
+    String[] bounds = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().strip().split("\\s+", 2);
+    return new PortRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]));
   }
 
   public int getFirstPort() {

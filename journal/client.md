@@ -41,6 +41,19 @@ version 5 for a request with a token and version 4 for the next request without 
 floor. An invalid token still affects no other request, since only an activated version can be delivered. A shared gateway
 keeps no floor, so there a token spreads nothing.
 
+## Moving to a successor
+
+The promise check found three faults on the path from a refused version to its successor, which the tests had covered with
+single keys only:
+
+- The move did not cancel a batch's other lookups, so one `getAll` returned 17 results of version 2 and 3 of version 1.
+  Starting a request's lookups now always cancels the previous ones.
+- A server that restarted during a coordinator outage looked like one that is a heartbeat behind, and lookups waited for it
+  until their timeout (2,005 ms, against 1.6 ms with that server dead). The client now waits only for a server whose routing
+  exists and advances, and tries a named successor first.
+- The token of a delivered staged successor was refused. Trusting such tokens would let any caller read a version before its
+  flip, so the client requests the predecessor and follows only an expiry error.
+
 ## Warm-up
 Warming up with real keys would count as misses in the hit rate that decides a rollback. The warm-up instead looks up a
 synthetic table whose requests travel as pings. In single runs on a busy machine the first lookup took 12.7 ms without it

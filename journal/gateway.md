@@ -9,6 +9,17 @@ delivery and the write would allow a regression.
 The same repeat bounds memory. A caller can pipeline 1,000 lookups of 16 MiB values and read nothing, so values beyond 4 MiB
 per connection are discarded and looked up again in their turn.
 
+## The floor file is not enough either
+
+The promise check restarted a gateway with an old and then an empty data directory, in a cut-off zone that still served the
+previous version: 877 answers went backward. Like any client, the gateway had accepted stale routing after one second.
+
+- Waiting only if the file is missing leaves the old file, which looks like an intact one.
+- Fresh routing alone is too weak: a token or a failover may have delivered a version that only another zone has activated.
+- Chosen: every start waits for routing that is known to be complete, and starts from the highest activated version. The
+  costs are that a gateway restarted between two flips serves the canary version, and that one restarted in a cut-off zone
+  stays unready even with an intact disk.
+
 ## Sidecar and shared tier
 Floors on one disk order only the callers of that gateway. Sharing floors between gateways would need a quorum on the lookup
 path. So `gateway.shared` moves the floor to the caller, as a version token. It is off by default because plain `GET` carries no

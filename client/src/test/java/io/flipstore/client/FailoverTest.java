@@ -9,6 +9,7 @@ import io.flipstore.client.ScriptedServer.Lookup;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -167,6 +168,23 @@ class FailoverTest {
     assertLookupsSucceed(
         cluster.connectClient(builder -> builder.bootstrap(cluster.servers.get(1).getAddress())),
         20);
+  }
+
+  @Test
+  void adaptsHedgeDelayToLargeBatches() {
+    cluster.setLookupHandlers(lookup -> lookup.sendAnswerAfter(4));
+    FlipstoreClient client =
+        cluster.connectClient(builder -> builder.minHedgeDelay(Duration.ofMillis(1)));
+    List<String> keys = Collections.nCopies(100, "key");
+
+    // With a fixed delay below the servers' latency, every batch spends the tokens that it adds.
+    waitUntil(() -> {
+      long hedgeCount = client.getMetrics().hedgeCount();
+      for (int index = 0; index < 10; index++) {
+        assertThat(client.getAll(TABLE, keys)).hasSameSizeAs(keys);
+      }
+      return client.getMetrics().hedgeCount() == hedgeCount;
+    });
   }
 
   private FlipstoreClient connectToAllServers() {

@@ -2,6 +2,8 @@ package io.flipstore.client;
 
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.internal.SettingsParser;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.Replica;
@@ -37,6 +39,7 @@ final class ScriptedCluster implements AfterEachCallback {
   private final Map<Integer, ServerInfo> serverInfos = new HashMap<>();
   private final List<FlipstoreClient> clients = new ArrayList<>();
   private final EventLoopGroup eventLoop = Transport.NIO.createEventLoopGroup(1, "scripted");
+  private final List<EventLoopGroup> gatewayEventLoops = new ArrayList<>();
   private long revision;
 
   static void waitUntil(Callable<Boolean> condition) {
@@ -128,7 +131,23 @@ final class ScriptedCluster implements AfterEachCallback {
   @Override
   public void afterEach(ExtensionContext context) {
     clients.forEach(FlipstoreClient::close);
+    gatewayEventLoops.forEach(
+        group -> group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly());
     eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  /** Starts a client in zone a as a gateway does, without waiting for its readiness. */
+  ClusterClient startGatewayClient(boolean hasVersionFloors) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap", servers.get(0).getAddress(), "zone", "a", "client.timeout", LONG_DURATION);
+    EventLoopGroup group = ClusterClient.TRANSPORT.createEventLoopGroup(1, "gateway");
+    gatewayEventLoops.add(group);
+    ClusterClient client =
+        ClusterClient.startOnEventLoops(
+            SettingsParser.parseFile(null, settings), List.of(group.next()), hasVersionFloors);
+    clients.add(client);
+    return client;
   }
 
   private static VersionPhase getPhase(long version, Map<String, Long> activeVersions) {

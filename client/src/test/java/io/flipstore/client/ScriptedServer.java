@@ -72,8 +72,10 @@ final class ScriptedServer {
     }
 
     void sendError(ErrorCode code, long successorVersion) {
-      ErrorReply error =
-          new ErrorReply(code, routingLog.getRouting().revision(), successorVersion, "");
+      sendError(new ErrorReply(code, routingLog.getRouting().revision(), successorVersion, ""));
+    }
+
+    void sendError(ErrorReply error) {
       peer.sendFrame(out -> error.writeFrame(out, requestId));
     }
   }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.client.ScriptedServer.Lookup;
+import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +138,60 @@ class VersionOrderTest {
       highestVersion.accumulateAndGet(client.get(TABLE, "key", version).version(), Math::max);
     }
     readers.forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void ignoresRepliesOfPreviousVersionAfterBatchMovesToSuccessor() {
+    cluster.publishVersions(2, Map.of("a", 1L));
+    cluster.servers.subList(1, 3).forEach(ScriptedServer::simulateCrash);
+    // One connection keeps the replies in order: the refusal, the answer of version 1, then version
+    // 2.
+    cluster.setLookupHandlers(lookup -> {
+      if (lookup.key.equals("refused")) {
+        refuseFirstVersion(lookup, ErrorCode.LEASE_EXPIRED);
+      } else {
+        lookup.sendAnswer();
+      }
+    });
+    FlipstoreClient client = cluster.connectClient();
+
+    assertThat(client.getAll(TABLE, List.of("refused", "answered")))
+        .extracting(LookupResult::valueAsString)
+        .containsExactly("refused@2", "answered@2");
+    assertThat(client.getMetrics().pendingLookupCount()).isZero();
+  }
+
+  @Test
+  void movesToStagedSuccessorWithoutWaitingForLaggingServer() {
+    Routing routing = cluster.createRouting(2, Map.of("a", 1L));
+    cluster.servers.subList(0, 2).forEach(server -> server.publishRouting(routing));
+    cluster.setLookupHandlers(lookup -> refuseFirstVersion(lookup, ErrorCode.LEASE_EXPIRED));
+    cluster.servers.get(2).lookupHandler = lookup -> lookup.sendError(ErrorCode.UNKNOWN_VERSION, 0);
+    FlipstoreClient client = cluster.connectClient();
+    cluster.waitForRouting(client);
+
+    assertThat(client.get(TABLE, "key").valueAsString()).isEqualTo("key@2");
+  }
+
+  @Test
+  void failsWithoutTimeoutWhenServersHaveNoRouting() {
+    FlipstoreClient client = cluster.connectClient();
+    cluster.setLookupHandlers(
+        lookup -> lookup.sendError(new ErrorReply(ErrorCode.UNKNOWN_VERSION, 0, 0, "")));
+
+    assertThatThrownBy(() -> client.get(TABLE, "key")).isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void acceptsTokenOfStagedSuccessorOnceLeasesHaveExpired() {
+    cluster.publishVersions(2, Map.of("a", 1L));
+    cluster.setLookupHandlers(lookup -> refuseFirstVersion(lookup, ErrorCode.LEASE_EXPIRED));
+    ClusterClient shared = cluster.startGatewayClient(false);
+    waitUntil(shared::isReady);
+
+    long token = shared.get(TABLE, "key").version();
+    assertThat(shared.get(TABLE, "key", token).valueAsString()).isEqualTo("key@2");
+    assertThat(cluster.connectClient().get(TABLE, "key", token).valueAsString()).isEqualTo("key@2");
   }
 
   private static void refuseFirstVersion(Lookup lookup, ErrorCode code) {

@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
     try {
       client.awaitStartup();
     } catch (UnavailableException e) {
-      LOG.warn("Starting without routing: {}", e.getMessage());
+      LOG.warn("Starting without current routing: {}", e.getMessage());
     }
     return client;
   }

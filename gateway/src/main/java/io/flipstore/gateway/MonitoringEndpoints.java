@@ -33,7 +33,7 @@ final class MonitoringEndpoints {
       case "/health/live" -> () -> HttpResponses.createJsonResponse(200, Map.of("status", "live"));
       case "/health/ready" -> {
         if (!isReady.getAsBoolean()) {
-          throw new HttpException(503, "not_ready", "The gateway has no routing yet");
+          throw new HttpException(503, "not_ready", "The gateway has no current routing yet");
         }
         yield () -> HttpResponses.createJsonResponse(200, Map.of("status", "ready"));
       }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 final class ClientState {
   final ClientSettings settings;
   final Credentials credentials;
-  final boolean hasVersionFloors;
+  final FloorMode floorMode;
   final RoutingLog routingLog = new RoutingLog(0);
   final LongAdder lookupCount = new LongAdder();
   final LongAdder errorCount = new LongAdder();
@@ -19,10 +19,10 @@ final class ClientState {
   final LongAdder crossZoneAnswerCount = new LongAdder();
   private final ConcurrentMap<String, VersionRule> versionRules = new ConcurrentHashMap<>();
 
-  ClientState(ClientSettings settings, boolean hasVersionFloors) {
+  ClientState(ClientSettings settings, FloorMode floorMode) {
     this.settings = settings;
     this.credentials = new Credentials(settings);
-    this.hasVersionFloors = hasVersionFloors;
+    this.floorMode = floorMode;
   }
 
   VersionRule getVersionRule(String table) {

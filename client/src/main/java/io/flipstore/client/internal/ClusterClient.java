@@ -52,7 +52,7 @@ public final class ClusterClient implements FlipstoreClient {
     checkBlockingAllowed();
     ClusterClient client =
         new ClusterClient(
-            new ClientState(settings, true),
+            new ClientState(settings, FloorMode.INSTANCE),
             SharedThreads.acquireEventLoops(settings.ioThreads()),
             SharedThreads::releaseEventLoops);
     try {
@@ -68,11 +68,14 @@ public final class ClusterClient implements FlipstoreClient {
    * Starts a client on the caller's {@link #TRANSPORT} event loops. Lookups fail until {@link
    * #isReady}. A lookup that starts on one of the loops also completes on it.
    *
-   * @param hasVersionFloors false only for a proxy whose callers carry their own version tokens
+   * @param hasVersionFloors false only for a proxy whose callers carry their own version tokens. If
+   *     true, the client is ready only once its floors cover every version that an earlier process
+   *     can have delivered
    */
   public static ClusterClient startOnEventLoops(
       ClientSettings settings, List<EventLoop> eventLoops, boolean hasVersionFloors) {
-    return new ClusterClient(new ClientState(settings, hasVersionFloors), eventLoops, () -> {});
+    FloorMode floorMode = hasVersionFloors ? FloorMode.ACROSS_RESTARTS : FloorMode.NONE;
+    return new ClusterClient(new ClientState(settings, floorMode), eventLoops, () -> {});
   }
 
   /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */

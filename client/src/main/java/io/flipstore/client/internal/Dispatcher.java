@@ -2,6 +2,7 @@ package io.flipstore.client.internal;
 
 import io.flipstore.client.AccessDeniedException;
 import io.flipstore.client.ClientClosedException;
+import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
 import io.flipstore.protocol.Limits;
@@ -29,10 +30,6 @@ import org.jspecify.annotations.Nullable;
  * it to the next replica at once.
  */
 final class Dispatcher {
-  /**
-   * The keys of a larger batch queue behind each other, so their latency says little of a server.
-   */
-  private static final int MAX_SAMPLED_BATCH_KEYS = 16;
 
   /** Bounds the retries against servers that accept a connection and then close it. */
   private static final int MAX_ATTEMPTS = 24;
@@ -50,6 +47,7 @@ final class Dispatcher {
 
   private final TimerQueue<Request<?>> timeoutQueue = new TimerQueue<>();
   private final TimerQueue<KeyLookup> hedgeQueue = new TimerQueue<>();
+  private final TimerQueue<KeyLookup> batchHedgeQueue = new TimerQueue<>();
   private final TimerQueue<KeyLookup> failoverQueue = new TimerQueue<>();
   private final Set<Request<?>> requestsAwaitingRouting = new LinkedHashSet<>();
   private final Map<String, TableView> tables = new HashMap<>();
@@ -100,7 +98,7 @@ final class Dispatcher {
     }
     lookup.markDone();
     if (lookup.isLatencySample) {
-      hedgePolicy.recordTimelyReply();
+      hedgePolicy.keyDelay.recordTimelyReply();
       attempt.endpoint.health.recordTimelyReply();
     }
     if (attempt.endpoint.isCrossZone) {
@@ -116,7 +114,15 @@ final class Dispatcher {
     if (--request.unansweredCount > 0) {
       return;
     }
-    if (!state.hasVersionFloors || state.getVersionRule(request.table).tryDeliver(lookup.version)) {
+    if (request.isLatencySample) {
+      request.isLatencySample = false;
+      hedgePolicy.batchDelay.recordTimelyReply();
+    }
+    if (lookup.version < request.minVersion) {
+      // The predecessor of the token's staging version is still served; see selectVersion.
+      requestsAwaitingRouting.add(request);
+    } else if (state.floorMode == FloorMode.NONE
+        || state.getVersionRule(request.table).tryDeliver(lookup.version)) {
       releaseRequest(request);
       request.completeFuture();
     } else {
@@ -130,7 +136,9 @@ final class Dispatcher {
       attempt.endpoint.health.recordLateReply(nowNanos);
       lookup.recordError(error);
       lookup.isServerBehind |=
-          error.routingRevision() < routing.revision() && error.code() == ErrorCode.UNKNOWN_VERSION;
+          error.routingRevision() < routing.revision()
+              && error.code() == ErrorCode.UNKNOWN_VERSION
+              && attempt.endpoint.health.recordRoutingLag(error.routingRevision(), nowNanos);
       retryLookup(lookup, nowNanos);
     } else if (!lookup.isDone) {
       String message = "The token has no read right on table '" + lookup.request.table + "'";
@@ -145,11 +153,13 @@ final class Dispatcher {
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
   long getNanosToNextTimer(long nowNanos) {
+    long hedgeNanos =
+        Math.min(
+            hedgeQueue.getRemainingNanos(hedgePolicy.keyDelay.getNanos(), nowNanos),
+            batchHedgeQueue.getRemainingNanos(hedgePolicy.batchDelay.getNanos(), nowNanos));
     return Math.min(
         timeoutQueue.getRemainingNanos(timeoutNanos, nowNanos),
-        Math.min(
-            hedgeQueue.getRemainingNanos(hedgePolicy.getDelayNanos(), nowNanos),
-            failoverQueue.getRemainingNanos(failoverDelayNanos, nowNanos)));
+        Math.min(hedgeNanos, failoverQueue.getRemainingNanos(failoverDelayNanos, nowNanos)));
   }
 
   void expireTimers(long nowNanos) {
@@ -157,12 +167,9 @@ final class Dispatcher {
     while ((request = timeoutQueue.pollExpired(timeoutNanos, nowNanos)) != null) {
       failRequest(request, createTimeoutFailure(request));
     }
+    expireHedgeTimers(hedgeQueue, hedgePolicy.keyDelay.getNanos(), nowNanos);
+    expireHedgeTimers(batchHedgeQueue, hedgePolicy.batchDelay.getNanos(), nowNanos);
     KeyLookup lookup;
-    long hedgeDelayNanos = hedgePolicy.getDelayNanos();
-    while ((lookup = hedgeQueue.pollExpired(hedgeDelayNanos, nowNanos)) != null) {
-      failoverQueue.startTimer(lookup, nowNanos);
-      hedgeLookup(lookup, nowNanos);
-    }
     while ((lookup = failoverQueue.pollExpired(failoverDelayNanos, nowNanos)) != null) {
       failoverQueue.startTimer(lookup, nowNanos);
       failOverLookup(lookup, nowNanos);
@@ -207,6 +214,8 @@ final class Dispatcher {
 
   private void startLookups(
       Request<?> request, TableView table, VersionRouting version, long nowNanos) {
+    // A reply to a lookup of the previous version must not reach the results of this one.
+    request.cancelLookups();
     if (request.lookups.length > 0) {
       state.retryCount.add(request.keys.length);
     }
@@ -220,8 +229,7 @@ final class Dispatcher {
     request.unansweredCount = lookups.length;
     request.valueBytes = 0;
     for (KeyLookup lookup : lookups) {
-      lookup.isLatencySample =
-          lookups.length <= MAX_SAMPLED_BATCH_KEYS && lookup.version != WarmUp.VERSION;
+      lookup.isLatencySample = !request.isLargeBatch() && lookup.version != WarmUp.VERSION;
       if (!trySendToNextReplica(lookup, version.partitions().get(lookup.partition), nowNanos)) {
         handleNoReplica(lookup, table, nowNanos);
         return;
@@ -246,19 +254,32 @@ final class Dispatcher {
     }
   }
 
-  private void hedgeLookup(KeyLookup lookup, long nowNanos) {
+  private void startHedgeTimer(KeyLookup lookup, long nowNanos) {
+    (lookup.request.isLargeBatch() ? batchHedgeQueue : hedgeQueue).startTimer(lookup, nowNanos);
+  }
+
+  private void expireHedgeTimers(TimerQueue<KeyLookup> queue, long delayNanos, long nowNanos) {
+    for (KeyLookup lookup; (lookup = queue.pollExpired(delayNanos, nowNanos)) != null; ) {
+      failoverQueue.startTimer(lookup, nowNanos);
+      hedgeLookup(lookup, delayNanos, nowNanos);
+    }
+  }
+
+  private void hedgeLookup(KeyLookup lookup, long delayNanos, long nowNanos) {
     Attempt attempt = Objects.requireNonNull(lookup.lastAttempt);
     Endpoint current = attempt.endpoint;
     if (lookup.isLatencySample) {
       lookup.isLatencySample = false;
-      hedgePolicy.recordLateReply();
+      hedgePolicy.keyDelay.recordLateReply();
       current.health.recordLateReply(nowNanos);
-    } else if (!isSilent(current, hedgePolicy.getDelayNanos(), nowNanos)) {
+    } else if (!isSilent(current, delayNanos, nowNanos)) {
       return;
+    } else if (lookup.request.isLatencySample) {
+      lookup.request.isLatencySample = false;
+      hedgePolicy.batchDelay.recordLateReply();
     }
-    if (hedgePolicy.isBudgetLow()
-        && nowNanos - attempt.sentNanos < 2 * hedgePolicy.getDelayNanos()) {
-      hedgeQueue.startTimer(lookup, nowNanos);
+    if (hedgePolicy.isBudgetLow() && nowNanos - attempt.sentNanos < 2 * delayNanos) {
+      startHedgeTimer(lookup, nowNanos);
       return;
     }
     TableView table = findTableOrReroute(lookup, nowNanos);
@@ -308,7 +329,9 @@ final class Dispatcher {
       lookup.request.cancelLookups();
       requestsAwaitingRouting.add(lookup.request);
     } else if (lookup.isServerBehind) {
-      failoverQueue.startTimer(lookup, nowNanos);
+      if (lookup.successorVersion == 0 || !tryStartSuccessor(lookup, table, nowNanos)) {
+        failoverQueue.startTimer(lookup, nowNanos);
+      }
     } else if (isOverloaded || !tryStartSuccessor(lookup, table, nowNanos)) {
       List<Endpoint> endpoints =
           table.getReplicas(lookup).stream()
@@ -332,7 +355,7 @@ final class Dispatcher {
     Endpoint endpoint =
         selector.selectReplica(replicas, lookup, ReplicaSelector.ANY_REPLICA, nowNanos);
     if (endpoint != null) {
-      hedgeQueue.startTimer(lookup, nowNanos);
+      startHedgeTimer(lookup, nowNanos);
       sendAttempt(lookup, endpoint, nowNanos);
     }
     return endpoint != null;
@@ -359,9 +382,20 @@ final class Dispatcher {
     return null;
   }
 
+  /**
+   * Returns the version to request. A token that names a staging version is valid only once the
+   * leases on the activated version have expired, so that one is requested, for the error that
+   * names its successor. Its answers are never delivered.
+   */
   private @Nullable VersionRouting selectVersion(TableView table, Request<?> request) {
-    return table.versionRule.selectVersion(
-        table.routing, state.settings.zone(), request.minVersion);
+    VersionRouting version = selectDeliverableVersion(table, request.minVersion);
+    return version == null && table.isStaging(request.minVersion)
+        ? selectDeliverableVersion(table, FlipstoreClient.ANY_VERSION)
+        : version;
+  }
+
+  private @Nullable VersionRouting selectDeliverableVersion(TableView table, long minVersion) {
+    return table.versionRule.selectVersion(table.routing, state.settings.zone(), minVersion);
   }
 
   private @Nullable TableView findTable(String name) {
@@ -381,7 +415,7 @@ final class Dispatcher {
 
   private FlipstoreException createTimeoutFailure(Request<?> request) {
     TableView table = findTable(request.table);
-    return table != null && selectVersion(table, request) == null
+    return table != null && selectDeliverableVersion(table, request.minVersion) == null
         ? Failures.createNoVersion(request, table.versionRule.getFloor())
         : Failures.createTimeout(request.table, state.settings.timeout());
   }

@@ -260,8 +260,11 @@ final class IoWorker implements ConnectionListener {
   }
 
   private FlipstoreException createStartupFailure() {
-    return Failures.createUnreachable(
-        "No routing received from the bootstrap servers", pool.listEndpoints());
+    String summary =
+        state.routingLog.getRouting().revision() == 0
+            ? "No routing received from the bootstrap servers"
+            : "The routing may be out of date: no answering server is in contact with the coordinators";
+    return Failures.createUnreachable(summary, pool.listEndpoints());
   }
 
   private void runMaintenance() {
@@ -275,7 +278,7 @@ final class IoWorker implements ConnectionListener {
     long nowNanos = System.nanoTime();
     subscription.maintainSources(nowNanos);
     connectionCount = pool.maintainConnections(nowNanos);
-    hedgeDelayNanos = hedgePolicy.getDelayNanos();
+    hedgeDelayNanos = hedgePolicy.keyDelay.getNanos();
     finishEvent();
   }
 }

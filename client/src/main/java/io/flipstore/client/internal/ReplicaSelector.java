@@ -71,7 +71,7 @@ final class ReplicaSelector {
     long silenceNanos = connection == null ? 0 : connection.getSilenceNanos(nowNanos);
     int penalty = endpoint.hasTransferTurn ? TRANSFERRING : 0;
     if (!endpoint.isEstablished()
-        || silenceNanos > hedgePolicy.getDelayNanos()
+        || silenceNanos > hedgePolicy.keyDelay.getNanos()
         || endpoint.health.isSlow(nowNanos)) {
       penalty |= SLOW;
     }

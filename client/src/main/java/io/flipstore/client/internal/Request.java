@@ -7,6 +7,7 @@ import java.util.function.Function;
 /** One call of the client API: keys that must all be answered from one version. */
 final class Request<T> extends TimerQueue.Entry {
   private static final KeyLookup[] NO_LOOKUPS = {};
+  private static final int MAX_SMALL_BATCH_KEYS = 16;
 
   final String table;
   final byte[][] keys;
@@ -21,12 +22,24 @@ final class Request<T> extends TimerQueue.Entry {
   int unansweredCount;
   long valueBytes;
 
+  /** Whether this large batch is still to be reported to the hedge policy as timely or late. */
+  boolean isLatencySample;
+
   Request(String table, byte[][] keys, long minVersion, Function<LookupResult[], T> resultMapper) {
     this.table = table;
     this.keys = keys;
     this.minVersion = minVersion;
     this.resultMapper = resultMapper;
     results = new LookupResult[keys.length];
+    isLatencySample = isLargeBatch();
+  }
+
+  /**
+   * Returns whether the keys queue behind each other, so that their latency says little of a
+   * server.
+   */
+  boolean isLargeBatch() {
+    return keys.length > MAX_SMALL_BATCH_KEYS;
   }
 
   void cancelLookups() {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class RoutingSubscription {
     final Endpoint endpoint;
     long lastFreshNanos;
     boolean hasReplied;
+    boolean hasRouting;
 
     Source(Endpoint endpoint, long nowNanos) {
       this.endpoint = endpoint;
@@ -38,7 +40,9 @@ final class RoutingSubscription {
   private final RoutingLog routingLog;
   private final List<Source> sources = new ArrayList<>();
   private final Set<Endpoint> rejectedEndpoints = new HashSet<>();
+  private final long startNanos = System.nanoTime();
   private boolean hasFreshRouting;
+  private boolean hasRoutingConfirmedSinceStart;
   private long requestedRevision;
 
   RoutingSubscription(ConnectionPool pool) {
@@ -49,6 +53,37 @@ final class RoutingSubscription {
   /** Returns whether any push has come from a server in contact with the coordinators. */
   boolean hasFreshRouting() {
     return hasFreshRouting;
+  }
+
+  /**
+   * Returns whether the coordinators have confirmed a source's routing since this client started.
+   */
+  boolean hasRoutingConfirmedSinceStart() {
+    return hasRoutingConfirmedSinceStart;
+  }
+
+  /** Returns whether every server that the routing lists as available has supplied its routing. */
+  boolean hasRoutingOfAllServers() {
+    Set<String> addresses =
+        sources.stream()
+            .filter(source -> source.hasRouting)
+            .map(source -> source.endpoint.address)
+            .collect(Collectors.toSet());
+    return routingLog.getRouting().servers().values().stream()
+        .allMatch(server ->
+            server.state() == ServerState.UNAVAILABLE
+                || addresses.contains(server.lookupAddress()));
+  }
+
+  void addAllSources(long nowNanos) {
+    addSources(Integer.MAX_VALUE, false, nowNanos);
+  }
+
+  /** Asks the sources that have replied for a push ahead of their periodic one. */
+  void pollSources(long nowNanos) {
+    sources.stream()
+        .filter(source -> source.hasReplied)
+        .forEach(source -> sendSubscribe(source.endpoint, nowNanos));
   }
 
   boolean haveAllSourcesReplied() {
@@ -73,9 +108,12 @@ final class RoutingSubscription {
     }
     if (source != null) {
       source.hasReplied = true;
-      if (push.revision() != 0 && push.ageMillis() <= MAX_FRESH_AGE_MILLIS) {
+      source.hasRouting = push.revision() != 0;
+      if (source.hasRouting && push.ageMillis() <= MAX_FRESH_AGE_MILLIS) {
         source.lastFreshNanos = nowNanos;
         hasFreshRouting = true;
+        hasRoutingConfirmedSinceStart |=
+            TimeUnit.MILLISECONDS.toNanos(push.ageMillis()) <= nowNanos - startNanos;
       }
     }
   }

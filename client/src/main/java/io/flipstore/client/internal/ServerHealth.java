@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class ServerHealth {
   static final long SLOW_EJECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   static final long MAX_EJECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final double SMOOTHING = 1.0 / 16;
   private static final double MAX_LATE_SHARE = 0.3;
   private static final double RECOVERED_LATE_SHARE = 0.05;
@@ -19,6 +20,8 @@ final class ServerHealth {
   private long slowUntilNanos;
   private int consecutiveStallCount;
   private long lastStallNanos;
+  private long laggingRevision;
+  private long laggingSinceNanos;
 
   ServerHealth(long nowNanos) {
     slowUntilNanos = nowNanos;
@@ -71,5 +74,18 @@ final class ServerHealth {
   /** Records a reply within the failover delay. */
   void clearStalls() {
     consecutiveStallCount = 0;
+  }
+
+  /**
+   * Records that the server's routing {@code revision} is below the client's, and returns whether
+   * its next heartbeat is worth waiting for. It is not if the server has no routing, or has stopped
+   * receiving it.
+   */
+  boolean recordRoutingLag(long revision, long nowNanos) {
+    if (revision != laggingRevision) {
+      laggingRevision = revision;
+      laggingSinceNanos = nowNanos;
+    }
+    return revision != 0 && nowNanos - laggingSinceNanos < MAX_ROUTING_LAG_NANOS;
   }
 }

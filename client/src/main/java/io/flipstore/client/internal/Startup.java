@@ -1,16 +1,24 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a new client may start. It asks several servers for routing and starts from the
  * highest revision: as soon as all have replied and one is in contact with the coordinators, or
  * after a bounded wait for silent or stale ones. Confined to one event loop.
+ *
+ * <p>With {@link FloorMode#ACROSS_RESTARTS} the wait is unbounded: the routing must name every
+ * version that an earlier process can have delivered, and the floors start from those.
  */
 final class Startup {
   private static final long SOURCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long SILENT_SERVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long STALE_ROUTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ConnectionPool pool;
   private final RoutingSubscription subscription;
@@ -26,15 +34,26 @@ final class Startup {
 
   /** Asks more servers if that is due, and returns whether lookups may start. */
   boolean pollReadiness(long nowNanos) {
-    if (!subscription.hasFreshRouting() && nowNanos - nextSourcesNanos >= 0) {
+    boolean isPollDue = nowNanos - nextSourcesNanos >= 0;
+    if (isPollDue) {
       nextSourcesNanos = nowNanos + SOURCE_INTERVAL_NANOS;
-      subscription.addBootstrapSources(nowNanos);
+      if (!subscription.hasFreshRouting()) {
+        subscription.addBootstrapSources(nowNanos);
+      }
     }
     if (pool.state.routingLog.getRouting().revision() == 0) {
       lastWithoutRoutingNanos = nowNanos;
       return false;
     }
     long elapsedNanos = nowNanos - lastWithoutRoutingNanos;
+    if (pool.state.floorMode == FloorMode.ACROSS_RESTARTS && !tryRecoverFloors()) {
+      if (isPollDue && elapsedNanos > CONFIRMATION_TIMEOUT_NANOS) {
+        subscription.addAllSources(nowNanos);
+      } else if (isPollDue) {
+        subscription.pollSources(nowNanos);
+      }
+      return false;
+    }
     if (!subscription.hasFreshRouting()) {
       return elapsedNanos > STALE_ROUTING_TIMEOUT_NANOS;
     }
@@ -53,5 +72,35 @@ final class Startup {
       isRefused |= failure.isTokenRefused();
     }
     return isRefused;
+  }
+
+  /**
+   * Raises each floor to the highest activated version, unless the routing may lack a delivered
+   * one.
+   */
+  private boolean tryRecoverFloors() {
+    Collection<TableRouting> tables = pool.state.routingLog.getRouting().tables().values();
+    // Without coordinators, a staging version is delivered once its predecessor's leases expire.
+    boolean isComplete =
+        subscription.hasRoutingConfirmedSinceStart()
+            || (tables.stream()
+                    .allMatch(table -> findHighestVersion(table, VersionPhase.STAGING) == 0)
+                && subscription.hasRoutingOfAllServers());
+    if (isComplete) {
+      for (TableRouting table : tables) {
+        pool.state
+            .getVersionRule(table.name())
+            .tryDeliver(findHighestVersion(table, VersionPhase.ACTIVATED));
+      }
+    }
+    return isComplete;
+  }
+
+  private static long findHighestVersion(TableRouting table, VersionPhase phase) {
+    return table.versions().stream()
+        .filter(version -> version.phase() == phase)
+        .mapToLong(VersionRouting::version)
+        .max()
+        .orElse(0);
   }
 }

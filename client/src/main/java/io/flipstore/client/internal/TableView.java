@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,5 +34,10 @@ final class TableView {
   List<Replica> getReplicas(KeyLookup lookup) {
     VersionRouting version = routing.findVersion(lookup.version);
     return version == null ? List.of() : version.partitions().get(lookup.partition);
+  }
+
+  boolean isStaging(long versionNumber) {
+    VersionRouting version = routing.findVersion(versionNumber);
+    return version != null && version.phase() == VersionPhase.STAGING;
   }
 }

@@ -22,14 +22,14 @@ class HedgePolicyTest {
     int hedgeCount = 0;
     for (int index = 0; index < lookupCount; index++) {
       policy.recordLookups(1);
-      if (random.nextExponential() * meanMicros * 1000 > policy.getDelayNanos()) {
-        policy.recordLateReply();
+      if (random.nextExponential() * meanMicros * 1000 > policy.keyDelay.getNanos()) {
+        policy.keyDelay.recordLateReply();
         hedgeCount += policy.tryAcquireHedge() ? 1 : 0;
       } else {
-        policy.recordTimelyReply();
+        policy.keyDelay.recordTimelyReply();
       }
     }
-    assertThat(policy.getDelayNanos() / 1000).isBetween(minDelayMicros, maxDelayMicros);
+    assertThat(policy.keyDelay.getNanos() / 1000).isBetween(minDelayMicros, maxDelayMicros);
     assertThat(hedgeCount).isLessThan(lookupCount / 20);
   }
 

@@ -39,4 +39,12 @@ class ServerHealthTest {
     health.clearStalls();
     assertThat(health.isStalled(300)).isFalse();
   }
+
+  @Test
+  void stopsWaitingForServerWhoseRoutingDoesNotAdvance() {
+    ServerHealth lagging = new ServerHealth(0);
+    assertThat(lagging.recordRoutingLag(7, 0)).isTrue();
+    assertThat(lagging.recordRoutingLag(7, ServerHealth.MAX_ROUTING_LAG_NANOS)).isFalse();
+    assertThat(lagging.recordRoutingLag(8, ServerHealth.MAX_ROUTING_LAG_NANOS)).isTrue();
+  }
 }

@@ -40,6 +40,8 @@ ZooKeeper transaction id of the reservation.
   reading the source. The replay now goes through symbolic links.
 - `coordinator restore` first dialled the address by which a coordinator knows itself. The fault test, where
   each process resolves names differently, caught it.
+- A leader whose files were damaged kept leading from memory but could not report, so a restarted follower took
+  it for missing, skipped epochs and never rejoined. The promise check found it; such a member now re-enters the gate.
 - A restore from publish records alone would bring dropped tables back, so a drop also leaves a record.
 
 ## Random faults
@@ -48,6 +50,29 @@ Besides the fault tests, one 200 s run hit one to three coordinators at a time w
 (one per round) an erased disk, while publishes and rollbacks ran under checked load. In 30 rounds the full
 quorum returned within 6.2 s of the last restart, all 66 acknowledged versions survived, and none of 103,986
 lookups was wrong or failed.
+
+## Agreeing disks prove nothing
+
+At first, three answering members needed no witness: the newest of three disks has every commit if at most one
+is old. The promise check restored all three from copies and started them before the servers and the blob
+service. They elected a leader whose new epoch outranked the servers' revision, lost an acknowledged publish, and
+gave its number to another build (13,196 answers).
+
+What acknowledges a change and what the gate asks must intersect:
+
+| Acknowledged by | Gate asks | Verdict |
+|---|---|---|
+| The bucket | The bucket or most servers | Loses a publish that no heartbeat has carried yet |
+| The bucket and most servers | Either | No rollback during a blob store outage |
+| The bucket or half of the servers | Both | Chosen |
+
+The cost is that a lost quorum cannot return during a blob store outage, or with most servers down.
+`coordinator.start_without_witnesses` is for that case, and is off because only an operator can know that the
+disks are intact. A rollback used to be acknowledged after 500 ms with or without a witness, and a drop up to 2 s
+before its record; both now wait. A restore also revived a dropped table that the servers' routing still listed.
+
+Revisions cannot expose a leader that started from old state, so it also compares version numbers with its
+witnesses. It stops instead of skipping ahead, since skipping would silently replace an acknowledged build.
 
 ## Limit
 

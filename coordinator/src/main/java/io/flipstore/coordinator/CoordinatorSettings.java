@@ -7,11 +7,15 @@ import java.time.Duration;
  *
  * @param cleanupInterval how often the bucket is listed for builds that no version names
  * @param unpublishedBuildRetention how long such a build stays after it was finished
+ * @param startWithoutWitnesses lets a quorum form while the bucket or most servers do not answer.
+ *     Off because old disks then lose acknowledged versions; turn it on for one start, when the
+ *     disks are known to be intact. See journal/start-gate.md.
  */
-public record CoordinatorSettings(Duration cleanupInterval, Duration unpublishedBuildRetention) {
+public record CoordinatorSettings(
+    Duration cleanupInterval, Duration unpublishedBuildRetention, boolean startWithoutWitnesses) {
   public static final String SECTION = "coordinator";
   public static final CoordinatorSettings DEFAULTS =
-      new CoordinatorSettings(Duration.ofMinutes(10), Duration.ofDays(7));
+      new CoordinatorSettings(Duration.ofMinutes(10), Duration.ofDays(7), false);
 
   public CoordinatorSettings {
     if (cleanupInterval.toSeconds() < 1 || unpublishedBuildRetention.toSeconds() < 1) {

@@ -63,7 +63,7 @@ final class RoleRunner implements RoleSource {
     settings = configuration.getSection(CoordinatorSettings.SECTION, CoordinatorSettings.DEFAULTS);
     bucket = new BucketWitness(blobStore, configuration.getClusterId());
     disk = new MemberDisk(context.getDataDirectory(), configuration.getClusterId());
-    gate = new StartGate(configuration, ensemble, disk, bucket);
+    gate = new StartGate(configuration, ensemble, disk, bucket, settings.startWithoutWitnesses());
     metrics = new LoopMetrics(context.getMetricsRegistry());
   }
 
@@ -123,12 +123,13 @@ final class RoleRunner implements RoleSource {
 
   /**
    * Returns if the others have elected a leader that this member must refuse. That happens when the
-   * gate skipped epochs for a missing member, which then came back and formed a quorum first.
+   * gate skipped epochs for a missing member, which then came back and formed a quorum first. Also
+   * returns if its database has become unreadable.
    */
   private void runUntilExcluded(EnsembleMember running) throws IOException, InterruptedException {
     long lastCheckNanos = System.nanoTime();
     Optional<CoordinatorAddress> loggedLeader = Optional.empty();
-    while (true) {
+    while (!gate.isDiskDamaged()) {
       Optional<CoordinatorAddress> leader = running.findLeader();
       if (!leader.equals(loggedLeader)) {
         LOG.info(leader.map(found -> "The leader is " + found.id()).orElse("Lost the quorum"));
@@ -148,6 +149,7 @@ final class RoleRunner implements RoleSource {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+    LOG.warn("This member's database is unreadable; passing the start gate again");
   }
 
   private void runTerm(EnsembleMember running) throws InterruptedException {
@@ -162,7 +164,7 @@ final class RoleRunner implements RoleSource {
       term = new LeaderTerm(loop, new PublishService(loop, blobStore, cleaner), cleaner);
       LOG.info("Started the term of epoch {}", store.getEpoch());
       try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
-        loop.runCycles(running::isLeader, records);
+        loop.runCycles(() -> running.isLeader() && !gate.isDiskDamaged(), records);
       }
     } catch (IOException e) {
       LOG.warn("The term ended: {}", Errors.describe(e));

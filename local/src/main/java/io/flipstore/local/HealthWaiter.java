@@ -63,12 +63,19 @@ final class HealthWaiter {
     if (node.role() == NodeRole.BLOB_SERVICE) {
       return true;
     }
-    if (node.role() == NodeRole.GATEWAY) {
-      return topology.getNodes(NodeRole.SERVER).stream().anyMatch(other -> isInState(other, READY));
-    }
     List<LocalNode> coordinators = topology.getNodes(NodeRole.COORDINATOR);
-    return coordinators.stream().anyMatch(other -> isInState(other, READY))
-        || coordinators.stream().allMatch(other -> isInState(other, LIVE));
+    List<LocalNode> servers = topology.getNodes(NodeRole.SERVER);
+    boolean hasQuorum = coordinators.stream().anyMatch(other -> isInState(other, READY));
+    if (node.role() == NodeRole.GATEWAY) {
+      return hasQuorum && servers.stream().anyMatch(other -> isInState(other, READY));
+    }
+    // A new quorum needs its witnesses: the bucket and most servers.
+    return hasQuorum
+        || (coordinators.stream().allMatch(other -> isInState(other, LIVE))
+            && topology.getNodes(NodeRole.BLOB_SERVICE).stream()
+                .allMatch(other -> isInState(other, LIVE))
+            && servers.stream().filter(other -> isInState(other, LIVE)).count() * 2
+                > servers.size());
   }
 
   private boolean isInState(LocalNode node, String state) {

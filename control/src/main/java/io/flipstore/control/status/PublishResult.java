@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to a publish, a rollback or a dry run.
  *
  * @param version set when {@code state} is RESERVED or PUBLISHED
- * @param reason set when {@code state} is WAITING or REJECTED
+ * @param reason set when {@code state} is WAITING or REJECTED, and for a RESERVED rollback
  * @param requiredBytes the disk space that the build takes over all replicas
  * @param requiredBytesPerServer the largest share of one server
  * @param estimatedMillis the estimated duration of the swap
@@ -27,7 +27,7 @@ public record PublishResult(
     ADMISSIBLE,
     /** Not admitted yet. Send the same request again. */
     WAITING,
-    /** The version number is taken and the publish record is being written. Send it again. */
+    /** The version number is taken and no witness has recorded it yet. Send it again. */
     RESERVED,
     /** Committed: the swap has started. */
     PUBLISHED,

@@ -31,7 +31,7 @@ final class AdminRoutes {
   void addTo(ApiRouter router) {
     addTableCommand(router, "freeze", (reconciler, table) -> reconciler.setFrozen(table, true));
     addTableCommand(router, "unfreeze", (reconciler, table) -> reconciler.setFrozen(table, false));
-    addTableCommand(router, "drop", Reconciler::dropTable);
+    router.addRoute("POST", getTableRoute("drop"), this::dropTable);
     addServerCommand(router, "drain", Reconciler::drainServer);
     addServerCommand(router, "undrain", Reconciler::undrainServer);
     addServerCommand(router, "decommission", Reconciler::decommissionServer);
@@ -68,6 +68,16 @@ final class AdminRoutes {
           command.accept(reconciler, change.target());
           return Map.of();
         });
+  }
+
+  private Object dropTable(Exchange exchange) throws Exception {
+    Change change = createTableChange(exchange, "drop", Map.of());
+    Object result = runCommand(exchange, change, Reconciler::dropTable);
+    // A term that started after the drop has no committed transaction id until its first write.
+    LeaderTerm term = leader.requireTerm();
+    term.loop().runCommand(_ -> {});
+    term.cleaner().confirmDrop(change.target());
+    return result;
   }
 
   private TablePolicy updatePolicy(Exchange exchange) throws Exception {

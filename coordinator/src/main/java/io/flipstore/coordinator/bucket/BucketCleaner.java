@@ -4,6 +4,7 @@ import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.StoredBuild;
+import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.TablePolicies;
@@ -51,6 +52,8 @@ public final class BucketCleaner {
   private final Set<TableRecord> recordedDrops = ConcurrentHashMap.newKeySet();
   private final BackgroundCalls<String, List<BuildId>> purges =
       new BackgroundCalls<>(Duration.ZERO);
+  private final BackgroundCalls<TableRecord, TableRecord> dropWrites =
+      new BackgroundCalls<>(Duration.ZERO);
   private final LeaderLoop loop;
   private final BlobStore store;
   private final BuildRepository repository;
@@ -66,8 +69,13 @@ public final class BucketCleaner {
   /** Cleans up until the term ends, listing the bucket every {@code scanInterval}. */
   public void runUntilTermEnds(Duration scanInterval, Duration unpublishedRetention) {
     long nextScanNanos = System.nanoTime();
+    boolean isStateChecked = false;
     while (!loop.isEnded()) {
       try {
+        if (!isStateChecked) {
+          loop.checkRecordedVersions(witness.readHighestVersions());
+          isStateChecked = true;
+        }
         recordDrops();
         if (System.nanoTime() - nextScanNanos >= 0) {
           deleteUnpublishedBuilds(unpublishedRetention);
@@ -91,16 +99,29 @@ public final class BucketCleaner {
         .orElseGet(() -> new PurgeResult(List.of(), false));
   }
 
+  /**
+   * Returns once the bucket records the committed drop of {@code table}.
+   *
+   * @throws AdminException if the record is not written yet
+   */
+  public void confirmDrop(String table) {
+    String summary =
+        "Table '%s' is no longer served, but the drop is not final until the bucket records it. Repeat the drop"
+            .formatted(table);
+    for (TableRecord record : findUnrecordedDrops()) {
+      if (record.name().equals(table) && !pollDropWrite(record, summary)) {
+        throw new AdminException(AdminException.Code.UNAVAILABLE, summary);
+      }
+    }
+  }
+
   DeletionClaims getClaims() {
     return claims;
   }
 
   void recordDrops() throws IOException {
-    for (TableRecord table : loop.getCommittedState().tables()) {
-      if (table.isDropped() && !recordedDrops.contains(table)) {
-        witness.writeDropRecord(table.name(), table.highestVersion());
-        recordedDrops.add(table);
-      }
+    for (TableRecord table : findUnrecordedDrops()) {
+      recordDrop(table);
     }
   }
 
@@ -132,6 +153,32 @@ public final class BucketCleaner {
                       && build.lastModified().plus(MIN_AGE_FOR_COUNT_LIMIT).isBefore(now));
       deleteBuilds(table, builds, isOld, now);
     }
+  }
+
+  private List<TableRecord> findUnrecordedDrops() {
+    return loop.getCommittedState().tables().stream()
+        .filter(table -> table.isDropped() && !recordedDrops.contains(table))
+        .toList();
+  }
+
+  private boolean pollDropWrite(TableRecord table, String failureSummary) {
+    try {
+      return dropWrites
+          .pollResult(
+              table,
+              () -> {
+                recordDrop(table);
+                return table;
+              })
+          .isPresent();
+    } catch (AdminException e) {
+      throw new AdminException(e.getCode(), failureSummary + ". " + e.getMessage());
+    }
+  }
+
+  private void recordDrop(TableRecord table) throws IOException {
+    witness.writeDropRecord(table.name(), table.highestVersion(), loop.getCommittedZxid());
+    recordedDrops.add(table);
   }
 
   private List<BuildId> deleteOldBuilds(String table) throws IOException {

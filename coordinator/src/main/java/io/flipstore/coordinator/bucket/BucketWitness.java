@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the bucket records of the coordinators' state: a publish record for each version, and a
@@ -34,7 +35,7 @@ public final class BucketWitness {
 
   private record Marker(int formatVersion, String clusterId, long zxid) {}
 
-  private record DropRecord(int formatVersion, long highestVersion) {}
+  private record DropRecord(int formatVersion, long highestVersion, @Nullable Long zxid) {}
 
   private final BlobStore store;
   private final BuildRepository repository;
@@ -46,10 +47,14 @@ public final class BucketWitness {
     repository = new BuildRepository(store);
   }
 
-  /** Returns the highest transaction id in the marker and in each table's last publish record. */
+  /**
+   * Returns the highest transaction id in the marker and in each table's last publish and drop
+   * records.
+   */
   public long readHighestZxid() throws IOException {
     long zxid = readMarkerZxid();
     for (String table : repository.listTables()) {
+      zxid = Math.max(zxid, readDropRecord(table).map(DropRecord::zxid).orElse(0L));
       Optional<PublishRecord> record = readLastRecord(table);
       if (record.isPresent()) {
         String attribute = record.get().attributes().getOrDefault(ZXID_ATTRIBUTE, "0");
@@ -57,6 +62,23 @@ public final class BucketWitness {
       }
     }
     return zxid;
+  }
+
+  /** Returns {@code routing} without the tables whose drop it predates. */
+  public Routing removeDroppedTables(Routing routing) throws IOException {
+    Map<String, TableRouting> tables = new TreeMap<>();
+    for (TableRouting table : routing.tables().values()) {
+      long droppedVersion = readDroppedVersion(table.name());
+      if (table.versions().stream().anyMatch(version -> version.version() > droppedVersion)) {
+        tables.put(table.name(), table);
+      }
+    }
+    return new Routing(
+        routing.clusterId(),
+        routing.revision(),
+        routing.servers(),
+        routing.transferGroups(),
+        tables);
   }
 
   /** Reads, for a restore, each table's last version and the builds that {@code routing} names. */
@@ -86,6 +108,16 @@ public final class BucketWitness {
     return witnesses;
   }
 
+  /** Returns the number of each table's last publish record. */
+  Map<String, Long> readHighestVersions() throws IOException {
+    readMarkerZxid(); // Refuses the bucket of another cluster.
+    Map<String, Long> versionsByTable = new TreeMap<>();
+    for (String table : repository.listTables()) {
+      readLastRecord(table).ifPresent(record -> versionsByTable.put(table, record.version()));
+    }
+    return versionsByTable;
+  }
+
   /** Creates the record unless the version has one, and returns the build that the record names. */
   BuildId writePublishRecord(Publication publication, long zxid) throws IOException {
     PublishRecord record =
@@ -113,18 +145,23 @@ public final class BucketWitness {
   }
 
   /** Records that {@code table} was dropped, so that a restore does not serve it again. */
-  void writeDropRecord(String table, long highestVersion) throws IOException {
-    store.put(getDropKey(table), Json.toBytes(new DropRecord(FORMAT_VERSION, highestVersion)));
+  void writeDropRecord(String table, long highestVersion, long zxid) throws IOException {
+    store.put(
+        getDropKey(table), Json.toBytes(new DropRecord(FORMAT_VERSION, highestVersion, zxid)));
   }
 
   private long readDroppedVersion(String table) throws IOException {
+    return readDropRecord(table).map(DropRecord::highestVersion).orElse(0L);
+  }
+
+  private Optional<DropRecord> readDropRecord(String table) throws IOException {
     Optional<byte[]> json = store.get(getDropKey(table));
     if (json.isEmpty()) {
-      return 0;
+      return Optional.empty();
     }
     DropRecord record = Json.parse(json.get(), DropRecord.class);
     checkFormat(getDropKey(table), record.formatVersion());
-    return record.highestVersion();
+    return Optional.of(record);
   }
 
   private static String getDropKey(String table) {

@@ -39,13 +39,12 @@ public final class PublishService {
   }
 
   public Optional<PublishResult> findPublish(String table, String idempotencyKey) {
-    return loop.callReconciler(
-        reconciler -> Optional.ofNullable(reconciler.findPublish(table, idempotencyKey)));
+    return findDecision(table, idempotencyKey).map(this::deferUntilWitnessed);
   }
 
   public PublishResult publishBuild(PublishRequest request) {
     CheckKey key = new CheckKey(request.table(), request.buildId(), request.idempotencyKey());
-    return findPublish(request.table(), request.idempotencyKey())
+    return findDecision(request.table(), request.idempotencyKey())
         .or(() -> decideAfterCheck(key, (reconciler, build) -> reconciler.publish(request, build)))
         .orElseGet(() -> createWaitingResult(key));
   }
@@ -68,7 +67,39 @@ public final class PublishService {
           loop.callReconciler(Reconciler::getUnwrittenPublishRecords).stream()
               .anyMatch(record -> record.table().equals(request.table()));
     }
-    return result;
+    return deferUntilWitnessed(result);
+  }
+
+  private Optional<PublishResult> findDecision(String table, String idempotencyKey) {
+    return loop.callReconciler(
+        reconciler -> Optional.ofNullable(reconciler.findPublish(table, idempotencyKey)));
+  }
+
+  /**
+   * Reports a committed version as RESERVED while only the coordinators' disks are sure to hold it.
+   */
+  private PublishResult deferUntilWitnessed(PublishResult result) {
+    Long version = result.version();
+    if (result.state() != PublishResult.State.PUBLISHED
+        || version == null
+        || hasPublishRecord(result.table(), version)
+        || loop.isWitnessedByServers(result.table(), version)) {
+      return result;
+    }
+    return new PublishResult(
+        result.table(),
+        result.buildId(),
+        PublishResult.State.RESERVED,
+        version,
+        "the swap has started, but neither the bucket nor half of the servers have recorded the version yet",
+        result.requiredBytes(),
+        result.requiredBytesPerServer(),
+        result.estimatedMillis());
+  }
+
+  private boolean hasPublishRecord(String table, long version) {
+    return loop.callReconciler(Reconciler::getUnwrittenPublishRecords).stream()
+        .noneMatch(record -> record.version() == version && record.table().equals(table));
   }
 
   private PublishResult decideRollback(RollbackRequest request) {

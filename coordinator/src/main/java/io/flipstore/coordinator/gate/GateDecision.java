@@ -46,14 +46,17 @@ sealed interface GateDecision {
                   : "Run")
               + " 'flipstore coordinator restore'");
     }
+    if (witness.gap() != null) {
+      // Disks that agree prove nothing: all of them may be copies from the same time.
+      return new Wait("the coordinators' disks may be old, and " + witness.gap());
+    }
     long acceptedEpoch = getHighestEpoch(reports);
     long emptyCount = reports.stream().filter(report -> report.disk().isEmpty()).count();
     if (reports.size() == memberCount && emptyCount * 2 < memberCount) {
-      return new Join(newest, acceptedEpoch, "all coordinators compared their disks");
+      return new Join(
+          newest, acceptedEpoch, "all coordinators compared their disks with the witnesses");
     }
-    if (witness.gap() != null) {
-      return new Wait("a coordinator or its data is missing, and " + witness.gap());
-    }
+
     boolean isNewCluster = newest.disk().zxid() == 0;
     return isNewCluster
         ? new Join(newest, acceptedEpoch, "the cluster is new")

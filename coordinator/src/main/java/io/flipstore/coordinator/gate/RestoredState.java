@@ -34,7 +34,10 @@ record RestoredState(ClusterState state, long highestEpoch) {
     List<TableWitness> tables = bucket.readTables(routing);
     long bucketEpoch = ZxidUtils.getEpochFromZxid(bucket.readHighestZxid());
     ClusterState state =
-        StateRestorer.restoreState(hasRouting ? routing : null, tables, System.currentTimeMillis());
+        StateRestorer.restoreState(
+            hasRouting ? bucket.removeDroppedTables(routing) : null,
+            tables,
+            System.currentTimeMillis());
     // Otherwise the start gate would wait for the servers that a forced restore did without.
     List<ServerRecord> servers =
         state.servers().stream()

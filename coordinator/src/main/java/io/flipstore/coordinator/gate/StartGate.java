@@ -39,19 +39,27 @@ public final class StartGate {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_ROUND_INTERVAL = Duration.ofSeconds(2);
+  private static final int MAX_READ_ATTEMPTS = 3;
 
   private final Ensemble ensemble;
   private final MemberDisk disk;
   private final ServiceClient client;
   private final BucketWitness bucket;
   private final ServerWitnesses servers;
+  private final boolean ignoresMissingWitnesses;
   private final BackgroundCalls<String, Long> bucketReads = new BackgroundCalls<>(Duration.ZERO);
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private volatile String waitReason = "it is starting";
   private volatile boolean isPassed;
+  private volatile boolean isDiskDamaged;
 
   public StartGate(
-      Configuration configuration, Ensemble ensemble, MemberDisk disk, BucketWitness bucket) {
+      Configuration configuration,
+      Ensemble ensemble,
+      MemberDisk disk,
+      BucketWitness bucket,
+      boolean ignoresMissingWitnesses) {
+    this.ignoresMissingWitnesses = ignoresMissingWitnesses;
     this.ensemble = ensemble;
     this.disk = disk;
     this.bucket = bucket;
@@ -66,6 +74,15 @@ public final class StartGate {
       Thread.sleep(
           Math.min(ROUND_INTERVAL.toMillis() * (1 + round / 10), MAX_ROUND_INTERVAL.toMillis()));
     }
+    isDiskDamaged = false;
+  }
+
+  /**
+   * Returns whether the running member's database is unreadable, so that it must pass the gate
+   * again.
+   */
+  public boolean isDiskDamaged() {
+    return isDiskDamaged;
   }
 
   public String getWaitReason() {
@@ -76,9 +93,10 @@ public final class StartGate {
   public MemberReport createReport(boolean isLeader) throws IOException {
     DiskSummary summary = DiskSummary.EMPTY;
     try {
-      summary = disk.readImage().map(DiskImage::summary).orElse(summary);
+      summary = readSummary();
     } catch (IOException e) {
       if (isPassed) {
+        isDiskDamaged = true;
         throw e;
       }
       errorLog.warn("Treating the unreadable database as empty: " + Errors.describe(e));
@@ -121,6 +139,19 @@ public final class StartGate {
         restored.getTableNames());
   }
 
+  /** Retries, because a running member may delete a file during the read. */
+  private DiskSummary readSummary() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return disk.readImage().map(DiskImage::summary).orElse(DiskSummary.EMPTY);
+      } catch (IOException e) {
+        if (attempt == MAX_READ_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private synchronized boolean runRound() {
     try {
       List<MemberReport> reports = collectReports();
@@ -159,6 +190,15 @@ public final class StartGate {
   }
 
   private WitnessReport askWitnesses(DiskSummary newest) {
+    WitnessReport report = readWitnesses(newest);
+    if (report.gap() == null || !ignoresMissingWitnesses || newest.isEmpty()) {
+      return report;
+    }
+    errorLog.warn("coordinator.start_without_witnesses is set; ignoring that " + report.gap());
+    return new WitnessReport(report.zxid(), report.revision(), null);
+  }
+
+  private WitnessReport readWitnesses(DiskSummary newest) {
     ServerWitnesses.Survey survey = servers.surveyServers(newest);
     long revision = survey.routing().revision();
     String serverGap = survey.hasMajority() ? null : survey.describeAnswers();

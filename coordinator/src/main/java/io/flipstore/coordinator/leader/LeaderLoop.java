@@ -3,6 +3,7 @@ package io.flipstore.coordinator.leader;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.routing.Routing;
@@ -12,10 +13,12 @@ import io.flipstore.reconciler.ReconcilerClock;
 import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.Publication;
+import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -34,6 +37,9 @@ import org.slf4j.event.Level;
  * <p>Each cycle takes the queued calls, applies them, commits one write, and only then releases the
  * results and the new routing. So nothing leaves the leader before a write that started after the
  * request arrived has proved that it is still the leader.
+ *
+ * <p>Once a witness shows that the state lacks a version, every call is refused and the state no
+ * longer changes.
  */
 public final class LeaderLoop {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLoop.class);
@@ -53,6 +59,10 @@ public final class LeaderLoop {
   private final BlockingQueue<PendingCall<?>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CALLS);
   private final ReconcilerClock clock = new SystemClock();
   private final RoutingLog routingLog = new RoutingLog();
+  private final ServerAcknowledgements acknowledgements = new ServerAcknowledgements();
+  private final StaleStateDetector staleStateDetector = new StaleStateDetector();
+  private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
+  private final String clusterId;
   private final StateStore store;
   private final Reconciler reconciler;
   private final LoopMetrics metrics;
@@ -65,7 +75,9 @@ public final class LeaderLoop {
       String clusterId, SwapSettings settings, StateStore store, LoopMetrics metrics) {
     this.store = store;
     this.metrics = metrics;
+    this.clusterId = clusterId;
     committedState = store.getInitialState();
+    staleStateDetector.recordState(committedState);
     reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
   }
 
@@ -115,9 +127,25 @@ public final class LeaderLoop {
   public HeartbeatResponse processHeartbeat(Heartbeat heartbeat) {
     metrics.countHeartbeat();
     return submitCall(target -> {
+      checkReportedVersions(heartbeat);
       target.processHeartbeat(heartbeat);
       return () -> createResponse(heartbeat);
     });
+  }
+
+  /**
+   * Fails, and so does every later call, if the state lacks one of the bucket's {@code
+   * versionsByTable}.
+   */
+  public void checkRecordedVersions(Map<String, Long> versionsByTable) {
+    runCommand(_ ->
+        versionsByTable.forEach(
+            (table, version) -> staleStateDetector.checkVersion("the bucket", table, version)));
+  }
+
+  /** Returns whether enough servers have stored the version for the start gate to learn of it. */
+  public boolean isWitnessedByServers(String table, long version) {
+    return callReconciler(_ -> acknowledgements.isWitnessed(table, version));
   }
 
   /** Returns the state of this term's last commit. A later term may have changed it since. */
@@ -134,10 +162,22 @@ public final class LeaderLoop {
     return isEnded;
   }
 
+  private void checkReportedVersions(Heartbeat heartbeat) {
+    if (heartbeat.identity().clusterId().equals(clusterId)) {
+      for (VersionReport report : heartbeat.versions()) {
+        staleStateDetector.checkVersion(
+            heartbeat.identity().id(), report.table(), report.version());
+      }
+    }
+  }
+
   private HeartbeatResponse createResponse(Heartbeat heartbeat) {
     HeartbeatResponse response =
         reconciler.createResponse(
             heartbeat, routingLog.getUpdatesSince(heartbeat.routingRevision()));
+    if (response.rejection() == null) {
+      acknowledgements.recordRevision(heartbeat.identity().id(), heartbeat.routingRevision());
+    }
     return new HeartbeatResponse(
         response.rejection(),
         response.routingUpdates(),
@@ -165,6 +205,11 @@ public final class LeaderLoop {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     batch.forEach(call -> call.runCommand(reconciler));
+    String conflict = staleStateDetector.getConflict();
+    if (conflict != null) {
+      refuseCalls(batch, conflict);
+      return;
+    }
     reconciler.tick();
     ClusterState state = reconciler.getState();
     Routing routing = reconciler.getRouting();
@@ -177,13 +222,23 @@ public final class LeaderLoop {
 
     committedZxid = store.commitState(state, routing.revision());
     committedState = state;
+    staleStateDetector.recordState(state);
     metrics.recordCommit(System.nanoTime() - decidedNanos);
     if (hasNewRouting) {
       routingLog.publish(routing);
+      acknowledgements.recordRouting(routing);
     }
     batch.forEach(PendingCall::releaseResult);
     listener.onCommit(committedZxid, reconciler.getUnwrittenPublishRecords());
     logEvents();
+  }
+
+  private void refuseCalls(List<PendingCall<?>> batch, String conflict)
+      throws IOException, InterruptedException {
+    // A deposed leader also lacks versions. Its write fails, which ends the term.
+    store.commitState(committedState, reconciler.getRouting().revision());
+    errorLog.warn("Granting no leases: " + conflict);
+    batch.forEach(call -> call.refuseCall(conflict));
   }
 
   private void logEvents() {

@@ -38,7 +38,11 @@ final class PendingCall<T> {
   }
 
   void abortCall() {
-    future.completeExceptionally(createUnavailableError("its term as leader has ended"));
+    refuseCall("its term as leader has ended");
+  }
+
+  void refuseCall(String reason) {
+    future.completeExceptionally(createUnavailableError(reason));
   }
 
   T waitForResult(Duration timeout) {

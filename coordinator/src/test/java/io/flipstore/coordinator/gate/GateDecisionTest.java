@@ -32,9 +32,15 @@ class GateDecisionTest {
   }
 
   @Test
-  void fullComparisonOrdersByEpochFirstAndNeedsNoWitness() {
-    assertJoins(decide(INCOMPLETE, OLD, LAGGING, NEWEST), NEWEST, 3);
-    assertJoins(decide(INCOMPLETE, DiskSummary.EMPTY, LAGGING, NEWEST), NEWEST, 3);
+  void fullComparisonOrdersByEpochFirst() {
+    assertJoins(decide(SAW_NEWEST, OLD, LAGGING, NEWEST), NEWEST, 3);
+    assertJoins(decide(SAW_NEWEST, DiskSummary.EMPTY, LAGGING, NEWEST), NEWEST, 3);
+  }
+
+  @Test
+  void disksThatAgreeStillNeedCompleteWitnesses() {
+    assertWaits(decide(INCOMPLETE, OLD, OLD, OLD), "no server answers");
+    assertWaits(decide(INCOMPLETE, DiskSummary.EMPTY, OLD, LAGGING), "no server answers");
   }
 
   @Test

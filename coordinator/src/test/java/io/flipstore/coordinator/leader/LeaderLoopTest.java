@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.control.heartbeat.ServerResources;
+import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.reconciler.Reconciler;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,6 +77,40 @@ class LeaderLoopTest {
     assertThat(loop.getCommittedState().tables()).isEmpty();
     assertThatThrownBy(() -> loop.callReconciler(Reconciler::getStatus))
         .hasMessageContaining("term as leader has ended");
+  }
+
+  @Test
+  void versionThatOnlyTheBucketKnowsStopsAllChanges() {
+    assertThatThrownBy(() -> loop.checkRecordedVersions(Map.of("t", 3L)))
+        .hasMessageContaining("the bucket has version 3 of table 't'");
+    assertThatThrownBy(
+            () -> loop.runCommand(reconciler -> reconciler.setPolicy("t", TablePolicy.DEFAULTS)))
+        .hasMessageContaining("out of date");
+    assertThat(loop.getCommittedState().tables()).isEmpty();
+  }
+
+  @Test
+  void versionThatOnlyOneServerKnowsStopsAllLeases() {
+    List<VersionReport> unknownVersions = List.of(new VersionReport("t", 3, 1000, null, 0, 0, 0));
+    assertThat(loop.processHeartbeat(createHeartbeat("other", unknownVersions)).rejection())
+        .contains("cluster_id");
+    assertThatThrownBy(() -> loop.processHeartbeat(createHeartbeat("test", unknownVersions)))
+        .hasMessageContaining("server-0 has version 3 of table 't'");
+    assertThatThrownBy(() -> loop.processHeartbeat(createHeartbeat("test", List.of())))
+        .hasMessageContaining("out of date");
+  }
+
+  private static Heartbeat createHeartbeat(String clusterId, List<VersionReport> versions) {
+    return new Heartbeat(
+        new ServerIdentity(
+            clusterId, "server-0", "a", 1, 1, "127.0.0.1:1", "127.0.0.1:2", 1, List.of()),
+        1,
+        false,
+        0,
+        0,
+        new ServerResources(1, 1, 1, 1, 1, 1, 1),
+        List.of(),
+        versions);
   }
 
   private static void failCommit() throws IOException {

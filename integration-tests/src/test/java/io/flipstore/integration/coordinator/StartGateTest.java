@@ -5,7 +5,6 @@ import static io.flipstore.integration.coordinator.CoordinatorCluster.getOtherId
 import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.blobstore.BlobStore;
 import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStatus;
@@ -55,17 +54,23 @@ class StartGateTest extends LoadedCoordinatorTestBase {
     eraseDisk(emptyId);
     cluster.nodes.restartNode(emptyId);
     cluster.nodes.killNode(damagedId);
-    Path files = cluster.nodes.getDataDirectory(damagedId).resolve("zookeeper/version-2");
-    try (Stream<Path> paths = Files.list(files)) {
-      for (Path path : paths.toList()) {
-        Files.writeString(path, "1234567890123456");
-      }
-    }
+    damageDisk(damagedId);
     cluster.nodes.restartNode(damagedId);
 
     cluster.nodes.killNode(leaderId);
     assertNextVersion(2);
     cluster.nodes.launchNode(leaderId);
+  }
+
+  @Test
+  void leaderWithDamagedDiskCatchesUpWhenFollowerRestarts() throws Exception {
+    String leaderId = cluster.waitForFullQuorum();
+    damageDisk(leaderId);
+    cluster.nodes.restartNode(getOtherIds(leaderId).getFirst());
+
+    cluster.waitForFullQuorum();
+    assertThat(cluster.nodes.getLogFile(leaderId)).content().contains("database is unreadable");
+    assertNextVersion(2);
   }
 
   @Test
@@ -118,12 +123,14 @@ class StartGateTest extends LoadedCoordinatorTestBase {
   void restoreRecoversAcknowledgedPublishAfterAllDisksAreLost() throws Exception {
     cluster.testCluster.runCommand("coordinator", "restore").assertExitCode(1);
     cluster.testCluster.pushTable("dropped", Map.of("key", "value"));
-    cluster.client.dropTable("dropped");
-    try (BlobStore store = CoordinatorCluster.openBlobStore(cluster.nodes)) {
-      prepareWait().until(() -> store.head("tables/dropped/versions/dropped.json").isPresent());
-    }
+
     cluster.network.blockLink(ProxyNetwork.SERVERS, CoordinatorCluster.BLOB_SERVICE);
     BuildId acknowledgedBuild = driver.publishGeneration(2).getFirst().buildId();
+    // The servers keep the dropped table in their routing.
+    for (String id : COORDINATOR_IDS) {
+      cluster.network.blockLink(ProxyNetwork.SERVERS, id);
+    }
+    cluster.client.dropTable("dropped");
     for (String id : COORDINATOR_IDS) {
       eraseDisk(id);
     }
@@ -150,6 +157,15 @@ class StartGateTest extends LoadedCoordinatorTestBase {
   private void assertNextVersion(int version) throws IOException {
     assertThat(driver.publishGeneration(version).getFirst().version()).isEqualTo(version);
     assertThat(waitForOutcome(version)).isEqualTo(SwapOutcome.LIVE);
+  }
+
+  private void damageDisk(String id) throws IOException {
+    Path files = cluster.nodes.getDataDirectory(id).resolve("zookeeper/version-2");
+    try (Stream<Path> paths = Files.list(files)) {
+      for (Path path : paths.toList()) {
+        Files.writeString(path, "1234567890123456");
+      }
+    }
   }
 
   private void eraseDisk(String id) throws Exception {

@@ -1,0 +1,106 @@
+package io.flipstore.integration.coordinator;
+
+import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.integration.support.TestCluster;
+import io.flipstore.integration.support.TestPaths;
+import io.flipstore.local.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks that a change is acknowledged only once a witness of the start gate has it. */
+class WitnessTest {
+  private static final String COORDINATOR_ID = "coordinator-0";
+  private static final String BLOB_SERVICE_ID = "blob-service";
+  private static final List<String> SERVER_IDS = List.of("server-a-0", "server-a-1");
+
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(_ -> {});
+
+  private final LocalCluster nodes = CLUSTER.getLocalCluster();
+  private final CoordinatorClient client =
+      CoordinatorClient.create(nodes.loadConfiguration(), Duration.ZERO);
+
+  @BeforeEach
+  void startNodes() throws Exception {
+    nodes.startAllNodes();
+  }
+
+  @Test
+  void oldDiskCannotLoseRollbackAcknowledgedDuringBlobOutage(@TempDir Path oldDisk)
+      throws Exception {
+    CLUSTER.pushTable("reverted", Map.of("key", "first"));
+    CLUSTER.pushTable("reverted", Map.of("key", "second"));
+    Path disk = nodes.getDataDirectory(COORDINATOR_ID);
+    nodes.pauseNode(COORDINATOR_ID);
+    FileUtils.copyDirectory(disk.toFile(), oldDisk.toFile());
+    nodes.resumeNode(COORDINATOR_ID);
+
+    nodes.killNode(BLOB_SERVICE_ID);
+    for (String id : SERVER_IDS) {
+      nodes.pauseNode(id);
+    }
+    RollbackRequest request = RollbackRequest.create("reverted");
+    assertThat(client.requestRollback(request).state()).isEqualTo(PublishResult.State.RESERVED);
+    for (String id : SERVER_IDS) {
+      nodes.resumeNode(id);
+    }
+    prepareWait()
+        .until(() -> client.requestRollback(request).state() == PublishResult.State.PUBLISHED);
+
+    nodes.killAllNodes();
+    TestPaths.deleteRecursively(disk);
+    FileUtils.copyDirectory(oldDisk.toFile(), disk.toFile());
+    nodes.restartNode(BLOB_SERVICE_ID);
+    nodes.restartNode(COORDINATOR_ID);
+    waitForGateReason("only 0 of 2 servers answer");
+    for (String id : SERVER_IDS) {
+      nodes.launchNode(id);
+    }
+    waitForGateReason("has seen newer state");
+
+    prepareWait().until(() -> CLUSTER.runCommand("coordinator", "restore").exitCode() == 0);
+    prepareWait()
+        .untilAsserted(() ->
+            assertThat(CLUSTER.runCommand("get", "reverted", "key").stdout()).contains("first"));
+  }
+
+  @Test
+  void dropIsAcknowledgedOnlyOnceTheBucketRecordsIt() throws Exception {
+    CLUSTER.pushTable("dropped", Map.of("key", "value"));
+    nodes.killNode(BLOB_SERVICE_ID);
+    assertThatThrownBy(() -> client.dropTable("dropped")).hasMessageContaining("Repeat the drop");
+    assertThat(client.getTableStatus("dropped").isDropped()).isTrue();
+
+    nodes.restartNode(BLOB_SERVICE_ID);
+    prepareWait().ignoreExceptions().untilAsserted(() -> client.dropTable("dropped"));
+  }
+
+  @Test
+  void startDuringBlobOutageNeedsExplicitSetting() throws Exception {
+    nodes.killNode(BLOB_SERVICE_ID);
+    nodes.restartNode(COORDINATOR_ID);
+    waitForGateReason("disks may be old");
+
+    nodes.restartNode(COORDINATOR_ID, "coordinator.start_without_witnesses=true");
+    nodes.waitUntilReady(COORDINATOR_ID);
+    assertThat(nodes.getLogFile(COORDINATOR_ID)).content().contains("start_without_witnesses");
+  }
+
+  private void waitForGateReason(String reason) {
+    prepareWait()
+        .untilAsserted(
+            () -> assertThat(client.getCoordinators().getFirst().reason()).contains(reason));
+  }
+}

@@ -6,6 +6,7 @@ import io.netty.channel.unix.FileDescriptor;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -56,7 +57,7 @@ public final class OpenPartition implements Closeable {
     try {
       PartitionIndex index =
           PartitionIndex.load(
-              (offset, destination) -> readFully(channel, offset, destination),
+              (offset, destination) -> readIntoHeap(channel, offset, destination),
               channel.size(),
               path.toString(),
               buildId,
@@ -70,6 +71,18 @@ public final class OpenPartition implements Closeable {
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
+    }
+  }
+
+  // Given a heap buffer, a direct FileChannel of JDK 25 leaks the cached native buffer of the
+  // thread.
+  private static void readIntoHeap(FileChannel channel, long offset, ByteBuffer destination)
+      throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer aligned =
+          arena.allocate(destination.remaining(), /* byteAlignment= */ 4096).asByteBuffer();
+      readFully(channel, offset, aligned);
+      destination.put(aligned.flip());
     }
   }
 

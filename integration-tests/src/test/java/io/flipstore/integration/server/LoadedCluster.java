@@ -67,7 +67,11 @@ final class LoadedCluster implements AutoCloseable {
                         "swap.drain_time=100ms")
                     .addOverrides(settings)
                     .addJavaOptions("-XX:TieredStopAtLevel=1")
-                    .addServerJavaOptions("-Xms64m", "-Xmx64m", "-XX:+AlwaysPreTouch")
+                    .addServerJavaOptions(
+                        "-Xms64m",
+                        "-Xmx64m",
+                        "-XX:+AlwaysPreTouch",
+                        "-XX:NativeMemoryTracking=summary")
                     .processCustomizer(this::connectToProxy));
     nodes = testCluster.getLocalCluster();
     blobServicePort = nodes.getNode(BLOB_SERVICE).port();

@@ -10,17 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Swaps leak no descriptors, heap or disk. Set their count with {@code -Dflipstore.test.swaps=200}.
+ * Swaps leak no descriptors, memory or disk. Set their count with {@code
+ * -Dflipstore.test.swaps=200}.
  */
 class RepeatedSwapTest {
   private static final String SERVER = "server-a-0";
   private static final int SWAP_COUNT = Integer.getInteger("flipstore.test.swaps", 10);
-  private static final int SAMPLE_INTERVAL = Math.max(5, SWAP_COUNT / 10);
+  private static final int SAMPLE_INTERVAL = Math.max(2, SWAP_COUNT / 10);
 
   /** The files of the live version and of the rollback target. */
   private static final int EXPECTED_FILE_COUNT =
@@ -32,10 +34,14 @@ class RepeatedSwapTest {
   /** Loaded classes and the bounded history of routing deltas. */
   private static final long HEAP_TOLERANCE_BYTES = 4 << 20;
 
+  /** The buffers of connections and of idle transfer threads. */
+  private static final long NATIVE_TOLERANCE_BYTES = 3 << 20;
+
   private record Usage(
       int swapCount,
       long descriptorCount,
       long liveHeapBytes,
+      long nativeBufferBytes,
       long residentBytes,
       long diskBytes) {}
 
@@ -58,6 +64,8 @@ class RepeatedSwapTest {
           .isLessThan(samples.getFirst().descriptorCount() + DESCRIPTOR_TOLERANCE);
       assertThat(samples.getLast().liveHeapBytes())
           .isLessThan(samples.getFirst().liveHeapBytes() + HEAP_TOLERANCE_BYTES);
+      assertThat(samples.getLast().nativeBufferBytes())
+          .isLessThan(samples.getFirst().nativeBufferBytes() + NATIVE_TOLERANCE_BYTES);
       System.out.println(cluster.finishTableWithoutErrors().answerCount() + " answers checked");
     }
   }
@@ -92,18 +100,22 @@ class RepeatedSwapTest {
   }
 
   private static Usage measureUsage(LoadedCluster cluster, int swapCount) throws Exception {
-    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    String histogram =
-        Commands.runProgram(jcmd, getProcessId(cluster, SERVER), "GC.class_histogram")
-            .assertSuccess()
-            .stdout()
-            .strip();
     return new Usage(
         swapCount,
         (long) cluster.testCluster.fetchMetric(SERVER, "process_open_fds"),
-        Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)),
+        readJvmDiagnostic(cluster, "GC.class_histogram", "Total +[0-9]+ +([0-9]+)"),
+        readJvmDiagnostic(cluster, "VM.native_memory scale=1", "Other .*committed=([0-9]+)"),
         (long) cluster.testCluster.fetchMetric(SERVER, "process_resident_memory_bytes"),
         cluster.readMetric(SERVER, "disk_used_bytes"));
+  }
+
+  private static long readJvmDiagnostic(LoadedCluster cluster, String command, String pattern)
+      throws Exception {
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    String output =
+        Commands.runProgram(jcmd, getProcessId(cluster, SERVER), command).assertSuccess().stdout();
+    return Long.parseLong(
+        Pattern.compile(pattern).matcher(output).results().findFirst().orElseThrow().group(1));
   }
 
   private static long getProcessId(LoadedCluster cluster, String id) throws IOException {

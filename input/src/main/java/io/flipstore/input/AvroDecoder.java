@@ -16,6 +16,7 @@ import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.TeeInputStream;
+import org.apache.commons.io.output.UnsynchronizedByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class AvroDecoder implements FileDecoder {
   private final int splitBytes;
   private final byte[] fileHeader;
   private final Header header;
+  private final byte[] copyBuffer = new byte[DataFileConstants.DEFAULT_SYNC_INTERVAL];
   private long nextRow = 1;
 
   private record Blocks(InputStream stream, long firstRow, long rowCount) {}
@@ -94,7 +96,11 @@ final class AvroDecoder implements FileDecoder {
 
   // DataFileStream would treat a truncated last block as the end of the file.
   private synchronized @Nullable Blocks readBlocks() throws IOException {
-    ByteArrayOutputStream blocks = new ByteArrayOutputStream();
+    // Unlike the JDK's, this stream is not copied when it grows or is read.
+    UnsynchronizedByteArrayOutputStream blocks =
+        UnsynchronizedByteArrayOutputStream.builder()
+            .setBufferSize(splitBytes + 2 * copyBuffer.length)
+            .get();
     InputStream input = new TeeInputStream(content.getStream(), blocks);
     BinaryDecoder decoder = createUnbufferedDecoder(input);
     long firstRow = nextRow;
@@ -107,14 +113,11 @@ final class AvroDecoder implements FileDecoder {
             "invalid Avro block: " + rowCount + " rows in " + blockBytes + " bytes");
       }
       nextRow += rowCount;
-      IOUtils.skipFully(
-          input,
-          blockBytes + DataFileConstants.SYNC_SIZE,
-          () -> new byte[IOUtils.DEFAULT_BUFFER_SIZE]);
+      IOUtils.skipFully(input, blockBytes + DataFileConstants.SYNC_SIZE, () -> copyBuffer);
     }
     return blocks.size() == 0
         ? null
-        : new Blocks(new ByteArrayInputStream(blocks.toByteArray()), firstRow, nextRow - firstRow);
+        : new Blocks(blocks.toInputStream(), firstRow, nextRow - firstRow);
   }
 
   private DataFileStream<GenericRecord> openContainer(InputStream blocks) throws IOException {

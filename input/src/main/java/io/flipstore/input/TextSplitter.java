@@ -5,6 +5,7 @@ import static io.flipstore.input.BufferPool.HEADROOM_BYTES;
 import io.flipstore.input.RecordScanner.Boundary;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -95,48 +96,52 @@ final class TextSplitter {
     if (sequentialStream == null) {
       file.readFully(offset, buffer, HEADROOM_BYTES, length);
     }
-    return isLast
-        ? prependRecord(previousHandoff.join(), buffer, length)
-        : cutAtLastBoundary(buffer, length, previousHandoff, handoff);
-  }
-
-  private TextSplit cutAtLastBoundary(
-      byte[] buffer,
-      int length,
-      CompletableFuture<IncompleteRecord> previousHandoff,
-      CompletableFuture<IncompleteRecord> handoff)
-      throws InputException {
+    if (isLast) {
+      return prependRecord(previousHandoff.join(), buffer, length);
+    }
     int bufferEnd = HEADROOM_BYTES + length;
     int assumedStart =
         Lines.skipLineBreak(
             buffer, Lines.findLineBreak(buffer, HEADROOM_BYTES, bufferEnd), bufferEnd);
     Boundary assumed = scanner.findLastBoundary(buffer, assumedStart, bufferEnd);
-
-    TextSplit range = prependRecord(previousHandoff.join(), buffer, length);
-    int shift = range.end() - bufferEnd;
-    Boundary first = scanner.findLastBoundary(range.text(), range.start(), assumedStart + shift);
-    Boundary last =
-        first.index() == assumedStart + shift
-            ? new Boundary(assumed.index() + shift, first.lineCount() + assumed.lineCount())
-            : scanner.findLastBoundary(range.text(), range.start(), range.end());
-    handoff.complete(
-        new IncompleteRecord(
-            Arrays.copyOfRange(range.text(), last.index(), range.end()),
-            range.firstLine() + last.lineCount()));
-    return new TextSplit(range.text(), range.start(), last.index(), range.firstLine());
+    // The step runs on whichever thread is ready last, so the chain never waits for a wake-up.
+    return previousHandoff
+        .thenApply(record -> {
+          TextSplit range = prependRecord(record, buffer, length);
+          int shift = range.end() - bufferEnd;
+          Boundary last =
+              confirmBoundary(
+                  range,
+                  assumedStart + shift,
+                  new Boundary(assumed.index() + shift, assumed.lineCount()));
+          handoff.complete(
+              new IncompleteRecord(
+                  Arrays.copyOfRange(range.text(), last.index(), range.end()),
+                  range.firstLine() + last.lineCount()));
+          return new TextSplit(range.text(), range.start(), last.index(), range.firstLine());
+        })
+        .join();
   }
 
-  private TextSplit prependRecord(IncompleteRecord record, byte[] buffer, int length)
-      throws InputException {
+  /** Returns the last boundary of {@code range}, given that of a scan from {@code assumedStart}. */
+  private Boundary confirmBoundary(TextSplit range, int assumedStart, Boundary assumed) {
+    Boundary first = scanner.findLastBoundary(range.text(), range.start(), assumedStart);
+    return first.index() == assumedStart
+        ? new Boundary(assumed.index(), first.lineCount() + assumed.lineCount())
+        : scanner.findLastBoundary(range.text(), range.start(), range.end());
+  }
+
+  private TextSplit prependRecord(IncompleteRecord record, byte[] buffer, int length) {
     int prefixLength = record.text().length;
     if (prefixLength > MAX_RECORD_BYTES) {
-      throw new InputException(
-          file.name()
-              + ":"
-              + record.line()
-              + ": the row exceeds the limit of "
-              + MAX_RECORD_BYTES
-              + " bytes, or a quote is not closed");
+      throw new UncheckedIOException(
+          new InputException(
+              file.name()
+                  + ":"
+                  + record.line()
+                  + ": the row exceeds the limit of "
+                  + MAX_RECORD_BYTES
+                  + " bytes, or a quote is not closed"));
     }
     if (prefixLength <= HEADROOM_BYTES) {
       System.arraycopy(record.text(), 0, buffer, HEADROOM_BYTES - prefixLength, prefixLength);

@@ -9,6 +9,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -26,6 +27,9 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 /** Configures the AWS SDK. */
 final class S3ClientFactory {
   static final int MAX_ATTEMPTS = 5;
+
+  /** Replaces the five timer threads that the SDK would start for each client. */
+  static final ScheduledExecutorService TIMEOUT_TIMER = DaemonTimers.createTimer("s3-timeout");
 
   private static final int MAX_CONNECTIONS = 256;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
@@ -51,8 +55,10 @@ final class S3ClientFactory {
             // Partition files carry their own CRC32C, and many S3 servers reject checksum trailers.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(
-                overrides -> overrides.retryStrategy(createRetryStrategy(MAX_ATTEMPTS)));
+            .overrideConfiguration(overrides ->
+                overrides
+                    .scheduledExecutorService(TIMEOUT_TIMER)
+                    .retryStrategy(createRetryStrategy(MAX_ATTEMPTS)));
     if (settings.region() != null) {
       builder.region(Region.of(settings.region()));
     } else if (!settings.endpoints().isEmpty()) {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,8 +15,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /** The body of a ranged GET. A timer aborts a read that exceeds the progress timeout. */
 final class S3Download extends BlobDownload {
-  private static final ScheduledExecutorService TIMER =
-      DaemonTimers.createTimer("blob-download-timeout");
+
   private static final Pattern CONTENT_RANGE =
       Pattern.compile("bytes (\\d{1,18})-\\d+/(\\d{1,18})");
   private static final int CHECKS_PER_TIMEOUT = 4;
@@ -46,7 +44,7 @@ final class S3Download extends BlobDownload {
     remainingBytes = rangeBytes;
     long periodNanos = progressTimeout.toNanos() / CHECKS_PER_TIMEOUT;
     timeoutCheck =
-        TIMER.scheduleWithFixedDelay(
+        S3ClientFactory.TIMEOUT_TIMER.scheduleWithFixedDelay(
             this::abortIfStalled, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
   }
 

@@ -34,6 +34,17 @@ One core of an AMD EPYC virtual machine; million records/s in three runs.
 - Huge pages were expected to speed up the scattered writes and did nothing, so `flipstore` does not enable them.
   The benchmark script leaves them on for both builders.
 
+## Large values and killed builds
+
+The memory budget at first covered only the sort buffers. A thread also holds up to five copies of its current record, so
+16 MiB values on many threads exhausted the heap. Reserving that for every build would cut the threads of a 2 GiB heap from
+38 to 10. Instead the reservation follows the largest record seen: surplus threads stop between splits, and the second phase
+starts with fewer.
+
+A killed build used to leave its partition files. Unlinking them at creation, as with the buckets, does not work because
+the S3 client uploads by path. Each build now locks a file in its directory and deletes the directories whose lock is free.
+A process id in the name would misjudge builds in containers that share the directory.
+
 ## What limits it
 About a fifth of the one-core profile is the kernel moving temporary files through the page cache. On 32 threads the kernel
 takes a third to a half, and records per CPU-second fall from 3.9 to 1.8 million. So scaling is near linear to 4 cores,

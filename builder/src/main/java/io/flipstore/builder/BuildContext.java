@@ -16,6 +16,16 @@ record BuildContext(
     TemporaryDirectory directory,
     BuildProgress progress) {
 
+  BuildContext reserveRecordMemory(int maxRecordBytes) {
+    return new BuildContext(
+        table,
+        buildId,
+        hashSeed,
+        settings.reserveRecordMemory(maxRecordBytes),
+        directory,
+        progress);
+  }
+
   HashFunction createHashFunction() {
     return new KeyHasher(hashSeed)::hashKey;
   }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options of a build. Only the last three affect the files that it produces.
  *
- * @param threadCount the maximum number of threads; fewer run if {@code memoryBytes} is small
+ * @param threadCount the maximum number of threads; fewer run if {@code memoryBytes} is small or
+ *     records are large
  * @param memoryBytes the heap for sort buffers; input readers and uploads need some more
  * @param temporaryDirectory needs about 1.2 times the size of the keys and values
  * @param partitionCount null chooses it from the input size
@@ -24,6 +25,11 @@ public record BuildSettings(
     @Nullable BuildId buildId) {
   private static final long MIN_MEMORY_BYTES = 1_000_000;
   private static final long MIN_THREAD_MEMORY_BYTES = 32 << 20;
+
+  /**
+   * The copies of one record that a thread holds while it parses, writes or reads back a partition.
+   */
+  private static final long RECORD_COPY_COUNT = 5;
 
   /** All cores, 60% of the heap and the JVM's temporary directory. */
   public static final BuildSettings DEFAULTS =
@@ -81,6 +87,19 @@ public record BuildSettings(
   public BuildSettings withBuildId(@Nullable BuildId id) {
     return new BuildSettings(
         threadCount, memoryBytes, temporaryDirectory, partitionCount, hashSeed, id);
+  }
+
+  /**
+   * Returns settings with fewer threads and smaller buffers, which leave each thread memory for its
+   * records.
+   */
+  BuildSettings reserveRecordMemory(int maxRecordBytes) {
+    long reservedBytes = RECORD_COPY_COUNT * maxRecordBytes;
+    int workerCount =
+        Math.clamp(memoryBytes / (MIN_THREAD_MEMORY_BYTES + reservedBytes), 1, threadCount);
+    long minBufferBytes = Math.min(memoryBytes, MIN_THREAD_MEMORY_BYTES);
+    return withThreadCount(workerCount)
+        .withMemoryBytes(Math.max(minBufferBytes, memoryBytes - workerCount * reservedBytes));
   }
 
   int getWorkerCount() {

@@ -7,32 +7,41 @@ import io.flipstore.storage.RecordLimits;
 import io.flipstore.storage.RecordSample;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The first phase of a build: each thread distributes input records to the buckets by hash. */
 final class InputDistributor implements RecordSink {
+  /** What the first phase has learned of the records. */
+  record Summary(List<RecordSample> samples, int maxRecordBytes) {}
+
   private final BucketWriter writer;
+  private final AtomicInteger maxRecordBytes;
   private final RecordSample sample = new RecordSample();
 
-  private InputDistributor(BucketWriter writer) {
+  private InputDistributor(BucketWriter writer, AtomicInteger maxRecordBytes) {
     this.writer = writer;
+    this.maxRecordBytes = maxRecordBytes;
   }
 
-  /** Reads all of {@code source} into {@code buckets}, and returns samples of the records. */
-  static List<RecordSample> distributeRecords(
-      BuildContext context, RecordSource source, BucketSet buckets) throws IOException {
+  /** Reads all of {@code source} into {@code buckets}. */
+  static Summary distributeRecords(BuildContext context, RecordSource source, BucketSet buckets)
+      throws IOException {
     // The other two thirds are left to the input readers, which may decode whole row groups.
     long bufferBytes = context.settings().getWorkerMemoryBytes() / 3;
     HashFunction hashFunction = context.createHashFunction();
+    AtomicInteger maxRecordBytes = new AtomicInteger();
+    AtomicInteger nextWorkerIndex = new AtomicInteger();
     try (SplitReader reader = source.openReader()) {
       List<RecordSample> samples =
           context.runPhase(
               BuildProgress.Phase.READING,
               () ->
-                  new InputDistributor(new BucketWriter(buckets, hashFunction, bufferBytes))
-                      .readSplits(reader),
+                  new InputDistributor(
+                          new BucketWriter(buckets, hashFunction, bufferBytes), maxRecordBytes)
+                      .readSplits(reader, context.settings(), nextWorkerIndex.getAndIncrement()),
               reader::getProgress);
       reader.checkComplete();
-      return samples;
+      return new Summary(samples, maxRecordBytes.get());
     }
   }
 
@@ -47,12 +56,18 @@ final class InputDistributor implements RecordSink {
       long line)
       throws IOException {
     RecordLimits.checkLengths(keyLength, valueLength);
+    if (keyLength + valueLength > maxRecordBytes.get()) {
+      maxRecordBytes.accumulateAndGet(keyLength + valueLength, Math::max);
+    }
     sample.offer(key, keyOffset, keyLength, value, valueOffset, valueLength);
     writer.addRecord(key, keyOffset, keyLength, value, valueOffset, valueLength);
   }
 
-  private RecordSample readSplits(SplitReader reader) throws IOException {
-    while (reader.readNextSplit(this)) {
+  /** Returns early if large records leave no memory for this worker. Worker 0 never does. */
+  private RecordSample readSplits(SplitReader reader, BuildSettings settings, int workerIndex)
+      throws IOException {
+    while (workerIndex < settings.reserveRecordMemory(maxRecordBytes.get()).getWorkerCount()
+        && reader.readNextSplit(this)) {
       Workers.checkInterrupt();
     }
     writer.finish();

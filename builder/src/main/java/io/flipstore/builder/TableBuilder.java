@@ -8,7 +8,6 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.storage.DuplicateReport;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionInfo;
-import io.flipstore.storage.RecordSample;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -68,12 +67,14 @@ public final class TableBuilder {
     try (BucketSet buckets = new BucketSet(HashRange.ALL, BUCKET_INDEX_BITS, context.directory());
         PartitionUploader uploader =
             new PartitionUploader(store, Math.max(MIN_UPLOAD_COUNT, settings.getWorkerCount()))) {
-      List<RecordSample> samples = InputDistributor.distributeRecords(context, source, buckets);
-      PartitionProducer producer = new PartitionProducer(context, buckets, samples, uploader);
+      InputDistributor.Summary input = InputDistributor.distributeRecords(context, source, buckets);
+      BuildContext sizedContext = context.reserveRecordMemory(input.maxRecordBytes());
+      PartitionProducer producer =
+          new PartitionProducer(sizedContext, buckets, input.samples(), uploader);
       DuplicateReport duplicates = producer.producePartitions();
       if (duplicates.hasConflicts()) {
         throw new InputException(
-            DuplicateLocator.describeConflicts(context, source, duplicates)
+            DuplicateLocator.describeConflicts(sizedContext, source, duplicates)
                 + "\nThe key column is '"
                 + source.getKeyColumn()
                 + "'; --key selects another.");

@@ -1,6 +1,7 @@
 package io.flipstore.server;
 
 import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.lookup.BootClock;
 import io.flipstore.lookup.LookupServer;
 import io.flipstore.lookup.ServedVersion;
 import io.flipstore.protocol.routing.Routing;
@@ -23,13 +24,13 @@ import org.slf4j.LoggerFactory;
 final class ServingState {
   private static final Logger LOG = LoggerFactory.getLogger(ServingState.class);
 
+  private final Readiness readiness = new Readiness();
   private final String serverId;
   private final RoutingStore routingStore;
   private final RoutingLog clientRouting;
   private final LookupServer lookupServer;
   private volatile ClusterView view = ClusterView.EMPTY;
   private volatile Inventory inventory = Inventory.EMPTY;
-  private volatile boolean hasCaughtUp;
 
   /** {@code clientRouting} is the log that {@code lookupServer} relays to clients. */
   ServingState(
@@ -93,30 +94,8 @@ final class ServingState {
             view.confirmedAtNanos()));
   }
 
-  /**
-   * Returns whether the server has leases on its zone's active versions, and has held its whole
-   * share of them at some time since it started. Later repair work does not make it unready.
-   */
   boolean isReady(long nowNanos) {
-    ClusterView current = view;
-    if (current.assignment().getSelf() == null) {
-      return false;
-    }
-    List<Assignment.AssignedVersion> versions = current.assignment().getActiveVersions();
-    if (!hasCaughtUp && versions.stream().allMatch(this::holdsAllPartitions)) {
-      hasCaughtUp = true;
-    }
-    return hasCaughtUp
-        && versions.stream()
-            .allMatch(version ->
-                current
-                    .leases()
-                    .isValid(version.build().table(), version.routing().version(), nowNanos));
-  }
-
-  private boolean holdsAllPartitions(Assignment.AssignedVersion version) {
-    return version.partitions().stream()
-        .allMatch(inventory.getPartitions(version.build())::containsKey);
+    return readiness.isReady(view, nowNanos);
   }
 
   private Assignment applyRouting(List<byte[]> updates, long nowNanos) throws IOException {
@@ -153,5 +132,6 @@ final class ServingState {
     lookupServer.setCatalog(catalog);
     view = nextView;
     inventory = nextInventory;
+    readiness.updateProgress(nextView.assignment(), nextInventory, BootClock.readNanos());
   }
 }

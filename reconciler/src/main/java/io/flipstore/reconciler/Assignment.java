@@ -1,13 +1,14 @@
 package io.flipstore.reconciler;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which server of one replica group holds one partition. While the partition changes servers, a
- * candidate downloads it beside the owner.
+ * candidate downloads it beside the owner. An earlier candidate that fell silent with the file
+ * ready stays assigned until the handover ends, because clients may still reach it.
  */
 final class Assignment {
   final int partition;
@@ -15,26 +16,31 @@ final class Assignment {
   /** Whether the candidate replaces even an owner that is serving the partition. */
   boolean isMove;
 
-  /** Since when both the owner and the candidate have been listed as ready. */
+  /** Since when the replica that will keep the partition has been serving it. */
   long handoverStartMillis = Timing.DISTANT_FUTURE;
 
   private final Placement placement;
-  private Share owner;
-  private @Nullable Share candidate;
+
+  /** The owner, then the candidates from oldest to current. The last is the projected owner. */
+  private List<Share> shares;
 
   Assignment(Placement placement, int partition, Server server) {
     this.placement = placement;
     this.partition = partition;
-    owner = placement.assignPartition(server, partition);
-    owner.adjustProjection(partition, 1);
+    shares = List.of(placement.assignPartition(server, partition));
+    shares.getLast().adjustProjection(partition, 1);
+  }
+
+  List<Share> getShares() {
+    return shares;
   }
 
   Share getOwner() {
-    return owner;
+    return shares.getFirst();
   }
 
   @Nullable Share findCandidate() {
-    return candidate;
+    return shares.size() > 1 ? shares.getLast() : null;
   }
 
   long getSizeBytes() {
@@ -43,38 +49,47 @@ final class Assignment {
 
   /** Returns whether a server that matches {@code filter} is live and has the partition ready. */
   boolean isServedBy(Predicate<Server> filter) {
-    return (owner.isServing(partition) && filter.test(owner.server))
-        || (candidate != null && candidate.isServing(partition) && filter.test(candidate.server));
-  }
-
-  /** Makes {@code server} the candidate, in place of any other. */
-  void setCandidate(Server server, boolean isMove) {
-    removeCandidate();
-    this.isMove = isMove;
-    candidate = placement.assignPartition(server, partition);
-    candidate.adjustProjection(partition, 1);
-    owner.adjustProjection(partition, -1);
-    placement.assignmentsWithCandidate.add(this);
-  }
-
-  void removeCandidate() {
-    if (candidate != null) {
-      candidate.adjustProjection(partition, -1);
-      owner.adjustProjection(partition, 1);
-      finishHandover(candidate);
+    for (Share share : shares) {
+      if (share.isServing(partition) && filter.test(share.server)) {
+        return true;
+      }
     }
+    return false;
   }
 
-  void promoteCandidate() {
-    Share previousOwner = owner;
-    owner = requireNonNull(candidate);
-    finishHandover(previousOwner);
+  /** Makes {@code server}, which must not be the owner, the current candidate. */
+  void addCandidate(Server server, boolean isMove) {
+    this.isMove = isMove;
+    Share candidate =
+        shares.stream()
+            .filter(share -> share.server.equals(server))
+            .findFirst()
+            .orElseGet(() -> placement.assignPartition(server, partition));
+    replaceShares(Stream.concat(getSharesExcept(candidate), Stream.of(candidate)).toList());
   }
 
-  private void finishHandover(Share removedShare) {
-    placement.unassignPartition(removedShare, partition);
-    placement.assignmentsWithCandidate.remove(this);
-    candidate = null;
+  /** Unassigns one of several replicas. */
+  void removeReplica(Share removed) {
+    replaceShares(getSharesExcept(removed).toList());
+  }
+
+  /** Makes {@code newOwner} the only replica. */
+  void finishHandover(Share newOwner) {
+    replaceShares(List.of(newOwner));
+  }
+
+  Stream<Share> getSharesExcept(Share excluded) {
+    return shares.stream().filter(share -> !share.equals(excluded));
+  }
+
+  private void replaceShares(List<Share> newShares) {
+    shares.getLast().adjustProjection(partition, -1);
+    newShares.getLast().adjustProjection(partition, 1);
+    shares.stream()
+        .filter(share -> !newShares.contains(share))
+        .forEach(share -> placement.unassignPartition(share, partition));
+    shares = newShares;
     handoverStartMillis = Timing.DISTANT_FUTURE;
+    placement.recordChange(this);
   }
 }

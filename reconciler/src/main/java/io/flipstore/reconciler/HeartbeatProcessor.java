@@ -64,6 +64,7 @@ final class HeartbeatProcessor {
     }
     if (previous == null) {
       server.setIdentity(heartbeat.identity());
+      server.isIncarnationConfirmed = false;
       server.sentAfterMillis = Timing.DISTANT_PAST;
     } else if (heartbeat.sequence() <= previous.sequence()) {
       return;
@@ -90,7 +91,8 @@ final class HeartbeatProcessor {
     // A new process could bind the registered address only because the previous one has exited.
     boolean isRestart =
         identity.lookupAddress().equals(server.getRecord().lookupAddress())
-            && !Objects.equals(server.previousIncarnation, identity.incarnation());
+            && !(server.isIncarnationConfirmed
+                && Objects.equals(server.previousIncarnation, identity.incarnation()));
     return isRestart
         || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
   }
@@ -110,6 +112,7 @@ final class HeartbeatProcessor {
   private void recordAcknowledgement(Server server) {
     server.lastAcknowledgementMillis = cluster.nowMillis;
     server.isLive = true;
+    server.isIncarnationConfirmed = true;
     server.hasFailed = false;
     if (server.getRecord().availability() != Availability.AVAILABLE) {
       server.setAvailability(Availability.AVAILABLE);

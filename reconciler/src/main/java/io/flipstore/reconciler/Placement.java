@@ -66,7 +66,7 @@ final class Placement {
       for (PlacementRecord.Candidate candidate : copy.candidates()) {
         placement
             .getAssignment(group, candidate.partition())
-            .setCandidate(fleet.getServerByNumber(candidate.serverNumber()), candidate.isMove());
+            .addCandidate(fleet.getServerByNumber(candidate.serverNumber()), candidate.isMove());
       }
     }
     placement.cachedRecord = record;
@@ -122,7 +122,7 @@ final class Placement {
 
   void removeCopy(ReplicaGroup group) {
     for (Assignment assignment : requireNonNull(copies.remove(group))) {
-      assignment.removeCandidate();
+      assignment.finishHandover(assignment.getOwner());
       unassignPartition(assignment.getOwner(), assignment.partition);
     }
   }
@@ -150,6 +150,16 @@ final class Placement {
       share.server.shares.removeShare(share);
     }
     invalidateReplicas(partition);
+    cachedRecord = null;
+  }
+
+  void recordChange(Assignment assignment) {
+    if (assignment.findCandidate() == null) {
+      assignmentsWithCandidate.remove(assignment);
+    } else {
+      assignmentsWithCandidate.add(assignment);
+    }
+    invalidateReplicas(assignment.partition);
     cachedRecord = null;
   }
 
@@ -197,11 +207,8 @@ final class Placement {
   private List<Replica> createReplicaList(int partition) {
     List<Replica> replicas = new ArrayList<>();
     for (List<Assignment> copy : copies.values()) {
-      Share owner = copy.get(partition).getOwner();
-      replicas.add(new Replica(owner.server.number, isListedReady(owner, partition)));
-      Share candidate = copy.get(partition).findCandidate();
-      if (candidate != null) {
-        replicas.add(new Replica(candidate.server.number, isListedReady(candidate, partition)));
+      for (Share share : copy.get(partition).getShares()) {
+        replicas.add(new Replica(share.server.number, isListedReady(share, partition)));
       }
     }
     return List.copyOf(replicas);
@@ -213,8 +220,8 @@ final class Placement {
     List<PlacementRecord.Candidate> candidates = new ArrayList<>();
     for (Assignment assignment : assignments) {
       owners.add(assignment.getOwner().server.number);
-      Share candidate = assignment.findCandidate();
-      if (candidate != null) {
+      List<Share> replicas = assignment.getShares();
+      for (Share candidate : replicas.subList(1, replicas.size())) {
         candidates.add(
             new PlacementRecord.Candidate(
                 assignment.partition, candidate.server.number, assignment.isMove));

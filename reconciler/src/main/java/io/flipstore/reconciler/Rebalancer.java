@@ -77,7 +77,7 @@ final class Rebalancer {
       if (assignment != null) {
         Server target = targets.remove();
         if (target.getUnassignedBytes() >= assignment.getSizeBytes()) {
-          assignment.setCandidate(target, true);
+          assignment.addCandidate(target, true);
           moveCount++;
           targets.add(target);
         }

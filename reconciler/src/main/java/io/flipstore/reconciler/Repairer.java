@@ -65,7 +65,7 @@ final class Repairer {
         if (target == null || !isImprovement(share.server, target)) {
           break;
         }
-        assignment.setCandidate(target, false);
+        assignment.addCandidate(target, false);
         count++;
       }
     }
@@ -105,15 +105,11 @@ final class Repairer {
     boolean canOwnerStay = canKeepPartition(owner, assignment.partition);
     boolean canCandidateStay = canKeepPartition(candidate, assignment.partition);
     if (canCandidateStay && (assignment.isMove || !canOwnerStay)) {
-      if (canRemoveReplica(assignment, owner)) {
-        assignment.promoteCandidate();
-      }
+      handOver(assignment, candidate);
     } else if (!owner.placement.getRole().isServed()) {
-      assignment.removeCandidate();
+      assignment.finishHandover(owner);
     } else if (canOwnerStay && (!assignment.isMove || isFaulty(candidate.server))) {
-      if (canRemoveReplica(assignment, candidate)) {
-        assignment.removeCandidate();
-      }
+      handOver(assignment, owner);
     } else {
       assignment.handoverStartMillis = Timing.DISTANT_FUTURE;
       if (isFaulty(candidate.server) && owner.server.zone.isReachable) {
@@ -133,34 +129,16 @@ final class Repairer {
   }
 
   private void replaceCandidate(Assignment assignment, Share candidate) {
-    if (candidate.placement.isListedReady(candidate, assignment.partition)) {
-      // The candidate's file may be the zone's only one. As the owner it keeps it until replaced.
-      if (isLikelierToServe(candidate, assignment.getOwner(), assignment.partition)) {
-        assignment.promoteCandidate();
-        return;
-      }
-      if (!candidate.server.isLost()) {
-        return;
-      }
-    }
     Server target = findTarget(assignment);
     boolean isOnlySlow = candidate.server.isEligible() && !candidate.server.progress.isStalled();
     if (target != null
         && isImprovement(candidate.server, target)
         && !(isOnlySlow && isPenalized(target))) {
-      assignment.setCandidate(target, false);
+      assignment.addCandidate(target, false);
+      if (!candidate.placement.isListedReady(candidate, assignment.partition)) {
+        assignment.removeReplica(candidate);
+      }
     }
-  }
-
-  private static boolean isLikelierToServe(Share candidate, Share owner, int partition) {
-    if (!owner.placement.isListedReady(owner, partition)) {
-      return true;
-    }
-    if (candidate.server.isLost()) {
-      return owner.server.isLost()
-          && candidate.server.lastHeartbeatMillis > owner.server.lastHeartbeatMillis;
-    }
-    return owner.server.hasFailed && candidate.isServing(partition);
   }
 
   /** A straggler may be stuck on one corrupt file only, so it is better than a failed server. */
@@ -168,12 +146,20 @@ final class Repairer {
     return !target.progress.isStraggler || current.hasFailed || current.isDraining();
   }
 
-  private boolean canRemoveReplica(Assignment assignment, Share share) {
+  private void handOver(Assignment assignment, Share newOwner) {
+    if (canRemoveReplicas(assignment, newOwner)) {
+      assignment.finishHandover(newOwner);
+    }
+  }
+
+  private boolean canRemoveReplicas(Assignment assignment, Share newOwner) {
     assignment.handoverStartMillis = Math.min(assignment.handoverStartMillis, cluster.nowMillis);
     long handoverMillis =
         2 * cluster.settings.heartbeatInterval().toMillis()
             + cluster.settings.drainTime().toMillis();
-    return !share.placement.isListedReady(share, assignment.partition)
+    return assignment
+            .getSharesExcept(newOwner)
+            .noneMatch(share -> share.placement.isListedReady(share, assignment.partition))
         || cluster.nowMillis - assignment.handoverStartMillis >= handoverMillis;
   }
 

@@ -33,6 +33,9 @@ final class Server {
   /** The process that held this identity before the current one. */
   @Nullable Long previousIncarnation;
 
+  /** Whether the current process has answered a response, which a late heartbeat cannot do. */
+  boolean isIncarnationConfirmed;
+
   long lastHeartbeatMillis;
 
   /** When a heartbeat last showed that the server also receives this leader's responses. */
@@ -132,31 +135,11 @@ final class Server {
   }
 
   void setAvailability(Availability availability) {
-    updateRecord(
-        new ServerRecord(
-            number,
-            id,
-            zone.name,
-            group.index,
-            record.diskId(),
-            record.lookupAddress(),
-            record.httpAddress(),
-            availability,
-            record.membership()));
+    updateRecord(record.withStatus(availability, record.membership()));
   }
 
   void setMembership(Membership membership) {
-    updateRecord(
-        new ServerRecord(
-            number,
-            id,
-            zone.name,
-            group.index,
-            record.diskId(),
-            record.lookupAddress(),
-            record.httpAddress(),
-            record.availability(),
-            membership));
+    updateRecord(record.withStatus(record.availability(), membership));
   }
 
   void setIdentity(ServerIdentity identity) {

@@ -69,7 +69,7 @@ final class ServerOperations {
         server.isDrained =
             getServedAssignments(server)
                 .allMatch(assignment ->
-                    assignment.findCandidate() == null && isServedByOther(assignment, server));
+                    !isBeingCopied(assignment) && isServedByOther(assignment, server));
       }
     }
   }
@@ -82,17 +82,19 @@ final class ServerOperations {
       return;
     }
     for (Assignment assignment : share.getAssignments()) {
-      if (share.equals(assignment.findCandidate())) {
-        assignment.removeCandidate();
-        continue;
-      }
+
       if (assignment.findCandidate() == null) {
         Server target = repairer.findTarget(assignment);
-        assignment.setCandidate(
+        assignment.addCandidate(
             target != null ? target : others.get(assignment.partition % others.size()), true);
       }
-      assignment.promoteCandidate();
+      assignment.removeReplica(share);
     }
+  }
+
+  private static boolean isBeingCopied(Assignment assignment) {
+    Share candidate = assignment.findCandidate();
+    return candidate != null && candidate.server.isEligible();
   }
 
   private static boolean canGroupAbsorb(Server server) {

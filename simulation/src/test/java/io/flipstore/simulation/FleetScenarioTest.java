@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionKind;
@@ -113,6 +114,20 @@ class FleetScenarioTest extends ScenarioFixture {
 
     assertThat(duplicate.rejection).isNull();
     assertThat(server.rejection).contains("is in use by the process at " + duplicate.address);
+  }
+
+  @Test
+  void lateHeartbeatOfAKilledProcessDoesNotDisplaceItsSuccessor() {
+    Heartbeat lateHeartbeat = server.createHeartbeat(Long.MAX_VALUE);
+    server.killProcess();
+    cluster.electLeader();
+    server.startProcess();
+    cluster.scheduler.runFor(10_000);
+
+    getReconciler().processHeartbeat(lateHeartbeat);
+
+    assertThat(cluster.scheduler.runUntil(() -> server.rejection != null, 3_000, 100)).isFalse();
+    assertTwoReplicasInEveryZone();
   }
 
   @Test

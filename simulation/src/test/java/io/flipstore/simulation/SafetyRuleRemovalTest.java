@@ -66,7 +66,7 @@ class SafetyRuleRemovalTest {
         new Removal(
             "reconciler.Rollbacks", "rollBackAutomatically", Body.DO_NOTHING, P4_ZONE_COVERAGE),
         new Removal("reconciler.Repairer", "canKeepPartition", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
-        new Removal("reconciler.Repairer", "canRemoveReplica", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal("reconciler.Repairer", "canRemoveReplicas", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
         new Removal("reconciler.Retirement", "hasDrained", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
         new Removal(
             "reconciler.ServerOperations", "isServedByOther", Body.RETURN_TRUE, P4_ZONE_COVERAGE),

@@ -213,7 +213,7 @@ final class SimulatedServer {
         });
   }
 
-  private Heartbeat createHeartbeat(long nowNanos) {
+  Heartbeat createHeartbeat(long nowNanos) {
     List<VersionReport> versions = new ArrayList<>();
     for (TableRouting table : routing.tables().values()) {
       for (VersionRouting version : table.versions()) {

@@ -29,4 +29,17 @@ public record ServerRecord(
     DRAINING,
     DECOMMISSIONED
   }
+
+  public ServerRecord withStatus(Availability newAvailability, Membership newMembership) {
+    return new ServerRecord(
+        number,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        newAvailability,
+        newMembership);
+  }
 }

@@ -1,0 +1,35 @@
+# Placement, stragglers and repair
+
+**Problem.** The fullest server must be within 10% of the mean, a join or a leave must move at most 1.5 times the
+minimum, and one bad server may add at most 60 s plus its share's copy time to a swap.
+
+**Placement.** Rendezvous or consistent hashing needs no stored state, but was ruled out by arithmetic and not
+built: at 10,000 servers a server holds about 22 partitions, so random assignment has a standard deviation of
+about 21% and the fullest server is far over the limit. Greedy assignment (fewest partitions of the build, then
+fewest bytes) is stored explicitly. It gave 1.001, 1.005 and 1.007 of the mean on 300, 1,000 and 10,000 servers,
+for 1.4 to 3.6 MB of state. A new version ignores where the old one was, since all its files are new anyway.
+
+**Rebalancing** moves a partition only if that evens out both bytes and that table's partition counts. Balancing
+bytes alone would be undone by the table's next swap. A move needs a load gap of 1.5 partition sizes, so nearly
+equal servers do not exchange files. Joins moved 1.003 to 1.005 times the minimum, and leaves 1.000.
+
+**One mechanism for all moves.** Stragglers, repair, drain and rebalancing each give a partition a candidate
+beside its owner. The simulation found four faults in the handover:
+1. The candidate had the file but no lease on a rollback version of the same build, and the owner was removed.
+2. A draining candidate with the only usable copy was replaced because the owner had just reported again.
+3. A new leader presumes that unheard servers hold their files, and promoted a candidate on that presumption.
+4. With owner and candidate both lost, the candidate was always dropped, even if heard from more recently.
+
+Choosing which of two silent servers to drop was tried with two tie-breaks, and left 1 and 2 violations in 200,000
+seeds: the leader cannot know which of them clients still reach. A partition now keeps every replica that is listed
+ready until a replacement serves. That removed the last three cases, and is less code than the heuristics were.
+
+**Stragglers** are judged by net progress (ready plus partial bytes) over time in which they had the turn. Bytes
+downloaded would count a server that downloads the same corrupt file forever as healthy. The reference is the
+zone's median rate, not the configured rate, so that a slow bucket does not make every server a straggler. A file
+that is corrupt at the source makes its owner and candidate stragglers until the rollback; in a small group that
+left repair without a target, so a straggler is now a last resort when the owner has failed.
+
+**Found only on real processes.** Servers between their first and second heartbeat counted as silent, which
+raised false "zone unreachable" warnings when 150 servers started. A `drain` sent just after a failover was
+refused, because the new leader had not yet heard of the other replicas.

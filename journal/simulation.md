@@ -1,0 +1,36 @@
+# The fault simulation
+
+**Problem.** Show that P1 to P4 hold under fault combinations too rare for tests on real processes, and that the
+simulation would notice a missing rule, without shipping switches that turn rules off.
+
+**Removing rules.** Flags or injected strategies would put unsafe code paths in the product. The test instead
+loads a second copy of the classes with one method body replaced through the JDK's class-file API. All 19 removals
+are detected, each within the first 50 seeds. At first two were not detected in 2,000 seeds, and one needed 1,484.
+The models were too kind: clients learned routing with no delay, and no rollback ever came just before the loss of
+the quorum's state. Both were added.
+
+**Speed.** Leader rounds of 500 ms, a 60 s deadline and about a dozen servers give about 20 ms per seed, so
+100,000 seeds take two minutes on 16 threads.
+
+| Seeds run | Violations | Cause |
+|---|---|---|
+| 2,000 | 180 | A rollback set the staged version's outcome before removing it, so it stayed leased past the deadline (P3) |
+| 6,000 | 3 | Handover to a server with no lease on a rollback version; an early forced flip; a checker fault |
+| 8,000 | 2 | A checker fault |
+| 37,000 | 6 | Of the four examined: three early forced flips by a new leader, and a replaced candidate that held the only usable copy |
+| 100,000 | 3 | A zone counted as silent for a whole lease although one heartbeat had renewed its leases; promotion on presumed readiness; another early flip |
+| 100,000 | 1 | Owner and candidate both lost |
+| 100,000 | 0 | |
+| 40,000 new ones | 1 | After two failovers, a lease cut short for lack of witnesses was taken for the true expiry, and a zone flipped early |
+| 60,000 new ones | 1 | Owner and candidate both lost, under a leader that had heard from neither |
+| All 200,000 | 2 | The same, with the opposite tie-break; see placement-and-repair.md |
+| All 200,000 | 0 | |
+
+The first 2,000 seeds exposed only the first of these bugs. The last run repeats the seeds that the fixes were made
+against, so it is not an independent sample. New seeds found about one P4 violation in 50,000, each needing several
+overlapping faults, so more may remain. No run after the first violated P1, P2 or P3.
+
+**The two checker faults.** The identity check counted a process as accepted for 5 s after its last heartbeat,
+which is wrong across a `decommission`; it now requires interleaved acceptances of two processes. The coverage
+check counted a finished download whose report had reached no leader as a serving replica; it now counts only
+replicas that the routing lists as ready. The removal tests for both invariants still fail as they should.

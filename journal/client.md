@@ -32,6 +32,9 @@ Wrong guess: the hedge delay was first capped at 5 ms. On 30 small machines whos
 exceeded the cap often enough to keep the budget empty, so a stalled server cost the whole failover delay. The cap is now
 10 ms, and the last 32 tokens are reserved for lookups that are twice as late. The effect on that network is not yet measured.
 
+A rolling restart on two cores failed two lookups: the restarted server was still in its reconnect backoff of up to 3 s when
+the other replica stopped. A server that the routing returns to rotation is now readmitted at once.
+
 Unexplained: in one of three manual kill tests on an overloaded machine (load average 45 on 32 cores), p99 rose to 217 ms
 and the load generator's own sender was 90 ms late. It did not recur there or on a quiet machine.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.client.ScriptedServer.Lookup;
+import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
 import java.time.Duration;
@@ -185,6 +186,24 @@ class FailoverTest {
       }
       return client.getMetrics().hedgeCount() == hedgeCount;
     });
+  }
+
+  @Test
+  void usesServerThatReturnsToRotationWithoutWaitingForBackoff() {
+    preferred.simulateCrash();
+    cluster.setServerState(0, ServerState.UNAVAILABLE);
+    cluster.publishVersions(1, Map.of("a", 1L));
+    cluster.setLookupHandlers(lookup -> lookup.sendError(ErrorCode.PARTITION_NOT_HELD, 0));
+    FlipstoreClient client = cluster.connectClient();
+    waitUntil(() -> preferred.refusedConnectionCount.get() >= 6);
+    assertThatThrownBy(() -> client.get(TABLE, "key")).isInstanceOf(UnavailableException.class);
+
+    preferred.lookupHandler = Lookup::sendAnswer;
+    preferred.isRefusing = false;
+    cluster.setServerState(0, ServerState.SERVING);
+    cluster.publishVersions(1, Map.of("a", 1L));
+    cluster.waitForRouting(client);
+    assertLookupsSucceed(client, 1);
   }
 
   private FlipstoreClient connectToAllServers() {

@@ -150,6 +150,14 @@ final class ScriptedCluster implements AfterEachCallback {
     return client;
   }
 
+  /** Takes effect with the next routing. */
+  void setServerState(int number, ServerState state) {
+    ServerInfo old = serverInfos.get(number);
+    serverInfos.put(
+        number,
+        new ServerInfo(number, old.id(), old.zone(), old.group(), old.lookupAddress(), "", state));
+  }
+
   private static VersionPhase getPhase(long version, Map<String, Long> activeVersions) {
     if (activeVersions.containsValue(version)) {
       return VersionPhase.ACTIVATED;

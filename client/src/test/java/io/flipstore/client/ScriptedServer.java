@@ -81,6 +81,7 @@ final class ScriptedServer {
   }
 
   final AtomicInteger lookupCount = new AtomicInteger();
+  final AtomicInteger refusedConnectionCount = new AtomicInteger();
   volatile Consumer<Lookup> lookupHandler = Lookup::sendAnswer;
   volatile String clusterId = ScriptedCluster.CLUSTER_ID;
   volatile Set<String> acceptedTokens = Set.of("");
@@ -174,6 +175,7 @@ final class ScriptedServer {
       channel.closeFuture().addListener(closed -> peers.remove(this));
       if (isRefusing) {
         channel.close();
+        refusedConnectionCount.incrementAndGet();
       }
     }
 

@@ -54,7 +54,7 @@ final class ConnectionPool {
     for (ServerInfo server : routing.servers().values()) {
       Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
       endpointsByNumber[server.number()] = endpoint;
-      endpoint.state = server.state();
+      endpoint.applyState(server.state(), nowNanos);
       endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
       endpoint.hasTransferTurn = routing.hasTransferTurn(server);
       endpoint.isPreconnected =

@@ -72,6 +72,19 @@ final class Endpoint {
     return lastFailure;
   }
 
+  /**
+   * Readmits a server that returns to rotation at once, since a rolling restart stops the other
+   * replica next.
+   */
+  void applyState(ServerState newState, long nowNanos) {
+    if (isDown && newState == ServerState.SERVING && state != ServerState.SERVING) {
+      isDown = false;
+      backoffNanos = MIN_BACKOFF_NANOS;
+      acquireConnection(nowNanos);
+    }
+    state = newState;
+  }
+
   void recordHandshake() {
     isDown = false;
     lastFailure = null;

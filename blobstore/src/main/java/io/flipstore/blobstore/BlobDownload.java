@@ -9,8 +9,6 @@ import java.io.InputStream;
  * bytes are left, and makes a blocked read fail.
  */
 public abstract class BlobDownload extends InputStream {
-  /** Returns the size of the whole object. */
-  public abstract long getObjectSizeBytes();
 
   @Override
   public abstract int read(byte[] target, int offset, int length) throws IOException;

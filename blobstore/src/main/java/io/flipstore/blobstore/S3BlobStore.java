@@ -117,8 +117,10 @@ final class S3BlobStore implements BlobStore {
         throw e;
       }
     }
-    return new EmptyDownload(
-        head(key).orElseThrow(() -> new BlobNotFoundException(location.toString())).sizeBytes());
+    if (head(key).isEmpty()) {
+      throw new BlobNotFoundException(location.toString());
+    }
+    return new EmptyDownload();
   }
 
   @Override
@@ -226,17 +228,6 @@ final class S3BlobStore implements BlobStore {
 
   /** A range without bytes, which HTTP cannot express. */
   private static final class EmptyDownload extends BlobDownload {
-    private final long objectSizeBytes;
-
-    EmptyDownload(long objectSizeBytes) {
-      this.objectSizeBytes = objectSizeBytes;
-    }
-
-    @Override
-    public long getObjectSizeBytes() {
-      return objectSizeBytes;
-    }
-
     @Override
     public int read(byte[] target, int offset, int length) {
       return length == 0 ? 0 : -1;

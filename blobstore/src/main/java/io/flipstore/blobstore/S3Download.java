@@ -23,7 +23,6 @@ final class S3Download extends BlobDownload {
 
   private final S3Location location;
   private final ResponseInputStream<GetObjectResponse> body;
-  private final long objectSizeBytes;
   private final Duration progressTimeout;
   private final Future<?> timeoutCheck;
   private long remainingBytes;
@@ -34,12 +33,10 @@ final class S3Download extends BlobDownload {
   private S3Download(
       S3Location location,
       ResponseInputStream<GetObjectResponse> body,
-      long objectSizeBytes,
       long rangeBytes,
       Duration progressTimeout) {
     this.location = location;
     this.body = body;
-    this.objectSizeBytes = objectSizeBytes;
     this.progressTimeout = progressTimeout;
     remainingBytes = rangeBytes;
     long periodNanos = progressTimeout.toNanos() / CHECKS_PER_TIMEOUT;
@@ -76,16 +73,7 @@ final class S3Download extends BlobDownload {
     }
     long objectSizeBytes = Long.parseLong(matcher.group(2));
     return new S3Download(
-        location,
-        body,
-        objectSizeBytes,
-        Math.min(length, objectSizeBytes - offset),
-        progressTimeout);
-  }
-
-  @Override
-  public long getObjectSizeBytes() {
-    return objectSizeBytes;
+        location, body, Math.min(length, objectSizeBytes - offset), progressTimeout);
   }
 
   @Override

@@ -75,10 +75,6 @@ public class InMemoryBlobStore implements BlobStore {
     ByteArrayInputStream range =
         new ByteArrayInputStream(content, start, (int) Math.min(length, content.length - start));
     return new BlobDownload() {
-      @Override
-      public long getObjectSizeBytes() {
-        return content.length;
-      }
 
       @Override
       public int read(byte[] target, int targetOffset, int targetLength) {

@@ -47,11 +47,6 @@ class ListSource implements RecordSource {
   }
 
   @Override
-  public long estimateRecordBytes() {
-    return 0;
-  }
-
-  @Override
   public SplitReader openReader() {
     AtomicInteger nextIndex = new AtomicInteger();
     return new SplitReader() {

@@ -4,15 +4,12 @@ import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.input.row.ColumnSelection;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /** The records of files, directories and s3:// prefixes. */
 public final class FileSource implements RecordSource {
   // Small enough to stay in a core's L2 cache between the passes over a split.
   private static final int SPLIT_BYTES = 480 * 1024;
-  private static final int SAMPLE_SPLIT_COUNT = 8;
 
   private final InputLister lister;
   private final InputSettings settings;
@@ -57,37 +54,10 @@ public final class FileSource implements RecordSource {
     return selection.valueColumns();
   }
 
-  /** Extrapolates from the first splits of the largest file. */
-  @Override
-  public long estimateRecordBytes() throws IOException {
-    InputFile largestFile = Collections.max(files, Comparator.comparingLong(InputFile::sizeBytes));
-    long[] sampleBytes = {0};
-    RecordSink sink =
-        (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
-            sampleBytes[0] += keyLength + valueLength;
-    try (SplitReader reader = openReader(List.of(largestFile))) {
-      int splitCount = 0;
-      while (reader.readNextSplit(sink)) {
-        if (++splitCount >= SAMPLE_SPLIT_COUNT && sampleBytes[0] > 0) {
-          break;
-        }
-      }
-      double consumedBytes = Math.max(1, reader.getProgress() * (double) largestFile.sizeBytes());
-      return Math.round(
-          (double) sampleBytes[0]
-              / consumedBytes
-              * (double) files.stream().mapToLong(InputFile::sizeBytes).sum());
-    }
-  }
-
   @Override
   public SplitReader openReader() {
-    return openReader(files);
-  }
-
-  private SplitReader openReader(List<InputFile> filesToRead) {
     return new FileSplitReader(
-        new FileScheduler(filesToRead, maxOpenFileCount),
+        new FileScheduler(files, maxOpenFileCount),
         new DecoderFactory(settings, splitBytes),
         selection,
         () -> lister.checkUnchanged(files));

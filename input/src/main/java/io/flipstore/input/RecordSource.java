@@ -9,9 +9,6 @@ public interface RecordSource extends AutoCloseable {
 
   List<String> getValueColumns();
 
-  /** Estimates the total size of all keys and values. The same input gives the same estimate. */
-  long estimateRecordBytes() throws IOException;
-
   /** Starts one pass over all records. */
   SplitReader openReader() throws IOException;
 

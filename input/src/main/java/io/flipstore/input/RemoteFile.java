@@ -46,11 +46,6 @@ record RemoteFile(BlobStore store, String name, String key, long sizeBytes, Stri
     }
 
     @Override
-    public long getObjectSizeBytes() {
-      return sizeBytes;
-    }
-
-    @Override
     public void close() {
       download.close();
     }

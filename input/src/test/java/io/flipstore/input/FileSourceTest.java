@@ -7,12 +7,10 @@ import static io.flipstore.input.Inputs.readRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.flipstore.blobstore.BlobDownload;
 import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.input.Inputs.Row;
 import java.io.ByteArrayOutputStream;
@@ -23,8 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,22 +107,6 @@ class FileSourceTest {
   }
 
   @Test
-  void estimatesRecordBytesOfCompressedInput() throws Exception {
-    String rows =
-        new Random(1)
-            .longs(200_000)
-            .mapToObj(value -> "%016x,constant-value-0,unselected\n".formatted(value))
-            .collect(Collectors.joining());
-    Path file =
-        Files.write(directory.resolve("a.csv.gz"), compressText("gz", "key,value,other\n" + rows));
-    try (FileSource source =
-        FileSource.open(
-            List.of(file.toString()), InputSettings.DEFAULTS, BlobStoreSettings.DEFAULTS)) {
-      assertThat(source.estimateRecordBytes()).isCloseTo(200_000 * 32, withinPercentage(15));
-    }
-  }
-
-  @Test
   void readsPrefixAndResumesBrokenDownloads() throws Exception {
     BlobStore store = new DisconnectingStore();
     for (int index = 0; index < 1_100; index++) {
@@ -185,11 +165,6 @@ class FileSourceTest {
             throw new IOException("Connection reset");
           }
           return count;
-        }
-
-        @Override
-        public long getObjectSizeBytes() {
-          return download.getObjectSizeBytes();
         }
 
         @Override

@@ -160,11 +160,6 @@ public final class LookupServer implements AutoCloseable {
     return shared.statistics;
   }
 
-  /** Returns the transport in use, which differs from the configured one after a fallback. */
-  public Transport getTransport() {
-    return transport;
-  }
-
   /**
    * Tells all present and future clients to send their lookups elsewhere. Lookups are still
    * answered.

@@ -40,11 +40,6 @@ final class FaultyBlobStore extends InMemoryBlobStore {
       private long sentBytes;
 
       @Override
-      public long getObjectSizeBytes() {
-        return download.getObjectSizeBytes();
-      }
-
-      @Override
       public int read(byte[] target, int targetOffset, int targetLength) throws IOException {
         if (fault == Fault.TRUNCATE && sentBytes >= TRUNCATED_LENGTH) {
           return -1;

@@ -33,17 +33,6 @@ public final class GeneratedRecordSource implements RecordSource {
   }
 
   @Override
-  public long estimateRecordBytes() throws IOException {
-    AtomicLong sampleBytes = new AtomicLong();
-    long sampleCount = Math.min(SPLIT_RECORD_COUNT, table.getRecordCount());
-    generateRecords(
-        0,
-        sampleCount,
-        (_, _, keyLength, _, _, valueLength, _) -> sampleBytes.addAndGet(keyLength + valueLength));
-    return Math.round((double) sampleBytes.get() / sampleCount * table.getRecordCount());
-  }
-
-  @Override
   public SplitReader openReader() {
     AtomicLong nextRecordIndex = new AtomicLong();
     return new SplitReader() {

@@ -35,10 +35,6 @@ public final class HttpException extends RuntimeException {
     return new HttpException(400, "bad_request", message);
   }
 
-  public static HttpException createNotFound(String message) {
-    return new HttpException(404, "not_found", message);
-  }
-
   public int getStatus() {
     return status;
   }

@@ -28,11 +28,6 @@ record RandomRecordSource(long recordCount) implements RecordSource {
   }
 
   @Override
-  public long estimateRecordBytes() {
-    return recordCount * RECORD_BYTES;
-  }
-
-  @Override
   public SplitReader openReader() {
     AtomicLong remainingCount = new AtomicLong(recordCount);
     return new SplitReader() {

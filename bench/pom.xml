@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-client</artifactId>
+      <artifactId>flipstore-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

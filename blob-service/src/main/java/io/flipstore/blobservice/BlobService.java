@@ -2,11 +2,11 @@ package io.flipstore.blobservice;
 
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.service.CallbackMetrics;
 import io.flipstore.service.ConfigurationException;
 import io.flipstore.service.Errors;
 import io.flipstore.service.NodeContext;
 import io.flipstore.service.TlsSettings;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,11 +44,11 @@ final class BlobService implements Closeable {
     }
     Path rootDirectory =
         prepareDirectories(context.getDataDirectory().toRealPath(), settings.bucket(), syncer);
-    GaugeWithCallback.builder()
-        .name("flipstore_blob_disk_free_bytes")
-        .help("Free space on the data directory's disk")
-        .callback(callback -> callback.call((double) rootDirectory.toFile().getUsableSpace()))
-        .register(context.getMetricsRegistry());
+    new CallbackMetrics(context.getMetricsRegistry(), "flipstore_blob_")
+        .addGauge(
+            "disk_free_bytes",
+            "Free space on the data directory's disk",
+            rootDirectory.toFile()::getUsableSpace);
     DurableBackend backend =
         new DurableBackend(rootDirectory, syncer, context.getMetricsRegistry());
     proxy =

@@ -78,8 +78,7 @@ public final class BlobServiceMain implements Callable<Integer> {
   public Integer call() throws Exception {
     Configuration configuration = Configuration.load(configurationFile).withOverrides(overrides);
     InetSocketAddress address = Addresses.resolveAddress(listenAddress);
-    InetSocketAddress monitoringAddress =
-        new InetSocketAddress(address.getAddress(), address.getPort() + 1);
+    InetSocketAddress monitoringAddress = Addresses.getNextPortAddress(address);
     try (NodeContext context = new NodeContext(id, dataDirectory, configuration, isInsecure);
         BlobService service = new BlobService(context, address, PathSyncer.FSYNC);
         HttpService monitoring = context.createHttpService(monitoringAddress, service::isRunning)) {

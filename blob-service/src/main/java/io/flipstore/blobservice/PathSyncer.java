@@ -1,18 +1,13 @@
 package io.flipstore.blobservice;
 
+import io.flipstore.service.AtomicFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** Makes a file's content or a directory's entries durable. */
 @FunctionalInterface
 interface PathSyncer {
-  PathSyncer FSYNC =
-      path -> {
-        try (FileChannel channel = FileChannel.open(path)) {
-          channel.force(true);
-        }
-      };
+  PathSyncer FSYNC = AtomicFiles::syncPath;
 
   void syncPath(Path path) throws IOException;
 }

@@ -16,6 +16,7 @@ import java.util.Locale;
  */
 public final class BucketLayout {
   public static final String TABLES_PREFIX = "tables/";
+  public static final String MANIFEST_FILE_NAME = "manifest.json";
 
   private BucketLayout() {}
 
@@ -28,11 +29,15 @@ public final class BucketLayout {
   }
 
   public static String getPartitionKey(String table, BuildId buildId, int partition) {
-    return getBuildPrefix(table, buildId) + String.format(Locale.ROOT, "%05d.partition", partition);
+    return getBuildPrefix(table, buildId) + getPartitionFileName(partition);
+  }
+
+  public static String getPartitionFileName(int partition) {
+    return String.format(Locale.ROOT, "%05d.partition", partition);
   }
 
   public static String getManifestKey(String table, BuildId buildId) {
-    return getBuildPrefix(table, buildId) + "manifest.json";
+    return getBuildPrefix(table, buildId) + MANIFEST_FILE_NAME;
   }
 
   public static String getMarkerKey(String table, BuildId buildId) {

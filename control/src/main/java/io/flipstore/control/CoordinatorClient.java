@@ -23,7 +23,6 @@ import io.flipstore.service.Configuration;
 import io.flipstore.service.CoordinatorAddress;
 import io.flipstore.service.Errors;
 import io.flipstore.service.Json;
-import io.flipstore.service.NodeContext;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
@@ -218,6 +217,6 @@ public final class CoordinatorClient {
   }
 
   private static String getServerPath(String serverId) {
-    return CoordinatorApi.SERVERS_PATH + NodeContext.checkName("server id", serverId);
+    return CoordinatorApi.SERVERS_PATH + Limits.checkName("server id", serverId);
   }
 }

@@ -21,8 +21,6 @@ import java.util.List;
  * </pre>
  */
 public final class HeartbeatResponseCodec {
-  /** The JDK's HTTP server keeps, for each connection, a buffer of twice its largest write. */
-  private static final int MAX_WRITE_BYTES = 16 * 1024;
 
   private HeartbeatResponseCodec() {}
 
@@ -37,9 +35,7 @@ public final class HeartbeatResponseCodec {
     output.writeInt(parts.size());
     for (byte[] part : parts) {
       output.writeInt(part.length);
-      for (int offset = 0; offset < part.length; offset += MAX_WRITE_BYTES) {
-        output.write(part, offset, Math.min(MAX_WRITE_BYTES, part.length - offset));
-      }
+      Exchange.writeInChunks(output, part);
     }
     output.flush();
   }

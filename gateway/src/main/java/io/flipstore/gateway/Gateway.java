@@ -3,6 +3,7 @@ package io.flipstore.gateway;
 import io.flipstore.client.UnavailableException;
 import io.flipstore.client.internal.ClientSettings;
 import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.net.TlsFiles;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.NodeContext;
@@ -92,8 +93,7 @@ public final class Gateway implements AutoCloseable {
     if (clientSettings.isWarmUpEnabled()) {
       ProtocolWarmUp.runRequests(protocols);
     }
-    InetSocketAddress respAddress =
-        new InetSocketAddress(httpAddress.getAddress(), httpAddress.getPort() + 1);
+    InetSocketAddress respAddress = Addresses.getNextPortAddress(httpAddress);
     int respPort = listeners.bindAddress(respAddress, protocols::addRespHandlers);
     int httpPort = listeners.bindAddress(httpAddress, protocols::addHttpHandlers);
     LOG.info(

@@ -2,8 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.FlipstoreClient;
-import io.prometheus.metrics.core.metrics.CounterWithCallback;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.flipstore.service.CallbackMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
@@ -31,18 +30,12 @@ record GatewayMetrics(PrometheusRegistry registry, FlipstoreClient client) {
   }
 
   private void addCounter(String name, String help, ToDoubleFunction<ClientMetrics> reader) {
-    CounterWithCallback.builder()
-        .name(PREFIX + name + "_total")
-        .help(help)
-        .callback(sample -> sample.call(reader.applyAsDouble(client.getMetrics())))
-        .register(registry);
+    new CallbackMetrics(registry, PREFIX)
+        .addCounter(name + "_total", help, () -> reader.applyAsDouble(client.getMetrics()));
   }
 
   private void addGauge(String name, String help, ToDoubleFunction<ClientMetrics> reader) {
-    GaugeWithCallback.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .callback(sample -> sample.call(reader.applyAsDouble(client.getMetrics())))
-        .register(registry);
+    new CallbackMetrics(registry, PREFIX)
+        .addGauge(name, help, () -> reader.applyAsDouble(client.getMetrics()));
   }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.flipstore.client.LookupResult;
 import io.flipstore.gateway.ResultDocument.Encoding;
 import io.flipstore.service.Json;
+import io.flipstore.service.auth.BearerTokens;
 import io.flipstore.service.http.HttpException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,7 +29,6 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final String TABLES_PREFIX = "/v1/tables/";
   private static final String KEYS_SEGMENT = "/keys/";
   private static final String BATCH_SEGMENT = "/batch";
-  private static final String BEARER_PREFIX = "Bearer ";
   private static final ObjectReader BATCH_READER =
       Json.MAPPER
           .readerFor(BatchRequest.class)
@@ -95,10 +95,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
               "The request is malformed, or its line or headers are too long");
     }
     browserGuard.checkHeaders(request.headers());
-    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    boolean isBearer =
-        authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-    session.setToken(isBearer ? authorization.substring(BEARER_PREFIX.length()).strip() : "");
+    session.setToken(
+        BearerTokens.parseHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
 
     RequestTarget target = RequestTarget.parse(request.uri());
     String path = target.path();

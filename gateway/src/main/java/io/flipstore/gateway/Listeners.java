@@ -1,12 +1,10 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.internal.ClusterClient;
-import io.flipstore.protocol.net.Addresses;
-import io.flipstore.service.Errors;
+import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.service.RepeatedErrorLog;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -60,7 +58,7 @@ final class Listeners implements AutoCloseable {
    */
   int bindAddress(InetSocketAddress address, BiConsumer<ChannelPipeline, ReplyQueue> protocol)
       throws IOException {
-    ChannelFuture bound =
+    ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(ClusterClient.TRANSPORT.getServerChannelClass())
@@ -71,16 +69,10 @@ final class Listeners implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     initializeConnection(channel, protocol);
                   }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      String text = Addresses.formatAddress(address.getHostString(), address.getPort());
-      throw new IOException(
-          "Cannot listen on " + text + ": " + Errors.describe(bound.cause()), bound.cause());
-    }
-    serverChannels.add(bound.channel());
-    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+                });
+    Channel listener = ServerChannels.bindChannel(bootstrap, address);
+    serverChannels.add(listener);
+    return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   /** Stops accepting, answers the requests already received, and closes every connection. */

@@ -1,8 +1,8 @@
 package io.flipstore.local;
 
 import io.flipstore.local.init.ConfigProfile;
+import io.flipstore.protocol.Limits;
 import io.flipstore.service.Configuration;
-import io.flipstore.service.NodeContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -186,8 +186,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Adds a server with an empty data directory to {@code zone}, and waits until it is ready. */
   public synchronized LocalNode addServer(String zone) throws IOException, InterruptedException {
     definition =
-        definition.withTopology(
-            definition.topology().withServer(NodeContext.checkName("zone", zone)));
+        definition.withTopology(definition.topology().withServer(Limits.checkName("zone", zone)));
     directory.writeDefinition(definition);
     LocalNode server = getNodes().getLast();
     restartNode(server.id());

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -104,31 +104,21 @@ public final class LookupServer implements AutoCloseable {
     }
     ServerBootstrap bootstrap = new ServerBootstrap();
     transport.configureServer(bootstrap);
-    ChannelFuture binding =
-        bootstrap
-            .group(eventLoops)
-            .channel(transport.getServerChannelClass())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, REPLY_BACKLOG)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptConnection(channel);
-                  }
-                })
-            .bind(shared.endpoint.address())
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "Cannot listen for lookups on "
-              + shared.endpoint.address()
-              + ": "
-              + binding.cause().getMessage(),
-          binding.cause());
-    }
-    channels.add(binding.channel());
-    return (InetSocketAddress) binding.channel().localAddress();
+    bootstrap
+        .group(eventLoops)
+        .channel(transport.getServerChannelClass())
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, REPLY_BACKLOG)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                acceptConnection(channel);
+              }
+            });
+    Channel listener = ServerChannels.bindChannel(bootstrap, shared.endpoint.address());
+    channels.add(listener);
+    return (InetSocketAddress) listener.localAddress();
   }
 
   /** Opens a partition file and verifies its index. It blocks, and the caller closes the result. */

@@ -80,7 +80,7 @@ public final class OpenPartition implements Closeable {
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer aligned =
-          arena.allocate(destination.remaining(), /* byteAlignment= */ 4096).asByteBuffer();
+          arena.allocate(destination.remaining(), PartitionIndex.ALIGNMENT_BYTES).asByteBuffer();
       readFully(channel, offset, aligned);
       destination.put(aligned.flip());
     }

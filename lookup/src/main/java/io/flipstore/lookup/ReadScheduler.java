@@ -1,6 +1,7 @@
 package io.flipstore.lookup;
 
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.storage.PartitionIndex;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -23,7 +24,7 @@ final class ReadScheduler implements DiskReader.Listener {
   static final int MAX_QUEUED_BYTES_PER_CONNECTION = 2 << 20;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
   private static final int QUEUED_READ_OVERHEAD_BYTES = 200;
-  private static final int SLOT_BYTES = 4096;
+  private static final int SLOT_BYTES = PartitionIndex.ALIGNMENT_BYTES;
 
   /** Receives the outcome of each scheduled read. */
   interface Listener {

@@ -9,7 +9,7 @@ public final class Limits {
   public static final int MAX_PARTITION_COUNT = 1 << 16;
 
   // Table names appear in object keys, paths, URLs and before the colon of a Redis key.
-  private static final Pattern TABLE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
 
   private Limits() {}
 
@@ -17,12 +17,21 @@ public final class Limits {
    * Returns {@code table}, or throws {@link IllegalArgumentException} if it is not a valid name.
    */
   public static String checkTableName(String table) {
-    if (!TABLE_NAME.matcher(table).matches()) {
+    return checkName("table name", table);
+  }
+
+  /**
+   * Returns {@code name}, or throws {@link IllegalArgumentException} unless it is safe in paths,
+   * URLs and logs.
+   *
+   * @param description the kind of name, for the error message
+   */
+  public static String checkName(String description, String name) {
+    if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
-          "Invalid table name '"
-              + table
-              + "': expected 1 to 128 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit");
+          "Invalid %s '%s': expected 1 to 128 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
+              .formatted(description, name));
     }
-    return table;
+    return name;
   }
 }

@@ -1,5 +1,7 @@
 package io.flipstore.reconciler;
 
+import io.flipstore.control.heartbeat.TransferTurnRules;
+
 /**
  * Tracks the unassigned files on one server's disk. Deleting them slows reads, so it takes turns.
  */
@@ -12,12 +14,12 @@ final class DeletionProgress {
   private boolean needsTurn;
 
   void recordReport(long newSurplusBytes, long nowMillis) {
-    if (Math.abs(newSurplusBytes - surplusBytes) > ServerShares.MIN_TURN_BYTES) {
+    if (Math.abs(newSurplusBytes - surplusBytes) > TransferTurnRules.SMALL_WORK_BYTES) {
       surplusBytes = newSurplusBytes;
       lastChangeMillis = nowMillis;
     }
     needsTurn =
-        newSurplusBytes > ServerShares.MIN_TURN_BYTES
+        newSurplusBytes > TransferTurnRules.SMALL_WORK_BYTES
             && nowMillis - lastChangeMillis < PROGRESS_TIMEOUT_MILLIS;
   }
 

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler;
 
+import io.flipstore.control.heartbeat.TransferTurnRules;
 import io.flipstore.protocol.BuildId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -8,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's shares of all builds, with totals that are recomputed only after a change. */
 final class ServerShares {
-  /** A server downloads without a turn if it lacks less than this of a build. */
-  static final long MIN_TURN_BYTES = 4L << 20;
 
   private final Map<BuildId, Share> shares = new LinkedHashMap<>();
   private boolean areTotalsValid;
@@ -90,7 +89,7 @@ final class ServerShares {
       loadBytes += role.isNewest() ? share.getProjectedBytes() : 0;
       if (role.isServed()) {
         pendingBytes += share.getPendingBytes();
-        needsTurn |= share.getPendingBytes() >= MIN_TURN_BYTES;
+        needsTurn |= share.getPendingBytes() >= TransferTurnRules.SMALL_WORK_BYTES;
       } else if (role.isNewest()) {
         reservedBytes += share.getPendingBytes();
       }

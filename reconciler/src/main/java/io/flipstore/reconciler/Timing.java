@@ -1,5 +1,7 @@
 package io.flipstore.reconciler;
 
+import io.flipstore.control.heartbeat.TransferTurnRules;
+
 /**
  * The durations that follow from {@link SwapSettings}.
  *
@@ -14,7 +16,6 @@ final class Timing {
 
   static final long DISTANT_FUTURE = Long.MAX_VALUE / 4;
 
-  private static final long TURN_START_DELAY_MILLIS = 500;
   private static final long MAX_MARGIN_MILLIS = 60_000;
   private static final double SAFE_BANDWIDTH_FRACTION = 0.9;
 
@@ -42,7 +43,7 @@ final class Timing {
 
   /** Returns the time per turn in which nothing is transferred: the gap and the servers' start. */
   static long getTurnOverheadMillis(long roundTripMillis) {
-    return roundTripMillis + TURN_START_DELAY_MILLIS;
+    return roundTripMillis + TransferTurnRules.START_DELAY_MILLIS;
   }
 
   /** Returns how much of the time until an expiry may be planned for downloads. */

@@ -7,7 +7,6 @@ import io.flipstore.service.Errors;
 import io.flipstore.service.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,7 +135,7 @@ final class DataDirectory {
   /** Gives a verified and synced file its final name, durably. */
   void commitFile(Path partialFile, FileKey file) throws IOException {
     Files.move(partialFile, getFile(file), StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(getBuildDirectory(file.build()));
+    AtomicFiles.syncPath(getBuildDirectory(file.build()));
   }
 
   /** Deletes the directory of a build, with its remaining files, and that of its table if empty. */
@@ -188,13 +187,7 @@ final class DataDirectory {
       Path parent = Objects.requireNonNull(directory.getParent());
       createDirectory(parent);
       Files.createDirectory(directory);
-      syncDirectory(parent);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
+      AtomicFiles.syncPath(parent);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.flipstore.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.control.heartbeat.TransferTurnRules;
 import io.flipstore.lookup.BootClock;
 import io.flipstore.service.RepeatedErrorLog;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class DeletionScheduler {
 
   void scheduleDeletion(boolean hasTurn, long nowNanos) {
     long pendingBytes = files.getBuilds().stream().mapToLong(LocalBuild::getDeletionBytes).sum();
-    if (hasTurn || pendingBytes <= TransferTurns.SMALL_WORK_BYTES) {
+    if (hasTurn || pendingBytes <= TransferTurnRules.SMALL_WORK_BYTES) {
       permittedAtNanos = nowNanos;
     } else if (nowNanos - permittedAtNanos < MAX_DELAY_NANOS) {
       if (running != null) {

@@ -1,5 +1,6 @@
 package io.flipstore.server;
 
+import io.flipstore.control.heartbeat.TransferTurnRules;
 import java.util.Comparator;
 import java.util.List;
 
@@ -15,7 +16,7 @@ final class DownloadOrder {
    */
   record PendingBuild(BuildKey build, long pendingBytes, long deadlineRemainingMillis) {
     boolean isSmall() {
-      return pendingBytes <= TransferTurns.SMALL_WORK_BYTES;
+      return pendingBytes <= TransferTurnRules.SMALL_WORK_BYTES;
     }
 
     /** Sizes within a factor of 8 share a class, so that servers agree on similar builds. */

@@ -1,7 +1,6 @@
 package io.flipstore.server;
 
 import io.flipstore.blobstore.BucketLayout;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 record FileKey(BuildKey build, int partition) {
   static final int MANIFEST = -1;
 
-  private static final String MANIFEST_NAME = "manifest.json";
   private static final Pattern PARTITION_NAME = Pattern.compile("([0-9]{5})\\.partition");
 
   /**
@@ -25,7 +23,7 @@ record FileKey(BuildKey build, int partition) {
     if (matcher.matches()) {
       return new FileKey(build, Integer.parseInt(matcher.group(1)));
     }
-    return fileName.equals(MANIFEST_NAME) ? new FileKey(build, MANIFEST) : null;
+    return fileName.equals(BucketLayout.MANIFEST_FILE_NAME) ? new FileKey(build, MANIFEST) : null;
   }
 
   boolean isManifest() {
@@ -33,13 +31,13 @@ record FileKey(BuildKey build, int partition) {
   }
 
   String getFileName() {
-    return isManifest() ? MANIFEST_NAME : String.format(Locale.ROOT, "%05d.partition", partition);
+    return isManifest()
+        ? BucketLayout.MANIFEST_FILE_NAME
+        : BucketLayout.getPartitionFileName(partition);
   }
 
   String getObjectKey() {
-    return isManifest()
-        ? BucketLayout.getManifestKey(build.table(), build.buildId())
-        : BucketLayout.getPartitionKey(build.table(), build.buildId(), partition);
+    return BucketLayout.getBuildPrefix(build.table(), build.buildId()) + getFileName();
   }
 
   @Override

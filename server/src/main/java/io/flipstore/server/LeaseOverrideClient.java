@@ -1,6 +1,7 @@
 package io.flipstore.server;
 
 import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.service.Configuration;
@@ -46,7 +47,7 @@ public final class LeaseOverrideClient {
     LeaseOverride.checkArguments(duration, reason);
     List<Optional<String>> bootstrapErrors =
         callServers(
-            configuration.getBootstrap().stream().map(ServerAddresses::toHttpAddress).toList(),
+            configuration.getBootstrap().stream().map(Addresses::getNextPortAddress).toList(),
             this::readWitness);
     if (newestRouting.getRouting().revision() == 0) {
       throw new IOException(

@@ -2,6 +2,7 @@ package io.flipstore.server;
 
 import io.flipstore.lookup.DirectFiles;
 import io.flipstore.service.Errors;
+import io.flipstore.storage.PartitionIndex;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes whole files in small chunks, within the transfer budget. Thread-safe. */
 final class PacedDisk {
-  static final int ALIGNMENT_BYTES = 4096;
+  static final int ALIGNMENT_BYTES = PartitionIndex.ALIGNMENT_BYTES;
 
   /** Without direct I/O, this bounds the dirty pages that the kernel writes back at once. */
   private static final long FALLBACK_SYNC_BYTES = 1 << 20;

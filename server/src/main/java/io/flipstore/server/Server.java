@@ -9,6 +9,8 @@ import io.flipstore.lookup.LookupEndpoint;
 import io.flipstore.lookup.LookupServer;
 import io.flipstore.lookup.LookupStatistics;
 import io.flipstore.lookup.OpenPartition;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.service.ByteSize;
 import io.flipstore.service.Configuration;
@@ -157,11 +159,11 @@ public final class Server implements AutoCloseable {
     return new ServerIdentity(
         node.getConfiguration().getClusterId(),
         node.getId(),
-        NodeContext.checkName("zone", zone),
+        Limits.checkName("zone", zone),
         new SecureRandom().nextLong(),
         directory.getDiskId(),
         addresses.getAdvertisedLookupAddress(),
-        ServerAddresses.toHttpAddress(addresses.getAdvertisedLookupAddress()),
+        Addresses.getNextPortAddress(addresses.getAdvertisedLookupAddress()),
         Manifest.FORMAT_VERSION,
         ioSupport.fallbacks());
   }

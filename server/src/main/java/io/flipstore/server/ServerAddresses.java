@@ -34,13 +34,8 @@ public record ServerAddresses(InetSocketAddress lookupAddress, String advertised
         address, advertisedHost == null ? address.getHostString() : advertisedHost);
   }
 
-  static String toHttpAddress(String lookupAddress) {
-    InetSocketAddress address = Addresses.parseAddress(lookupAddress);
-    return Addresses.formatAddress(address.getHostString(), address.getPort() + 1);
-  }
-
   InetSocketAddress getHttpAddress() {
-    return new InetSocketAddress(lookupAddress.getAddress(), lookupAddress.getPort() + 1);
+    return Addresses.getNextPortAddress(lookupAddress);
   }
 
   String getAdvertisedLookupAddress() {

@@ -4,11 +4,10 @@ import io.flipstore.lookup.BootClock;
 import io.flipstore.lookup.LookupStatistics;
 import io.flipstore.lookup.OpenPartition;
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.service.CallbackMetrics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Locale;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Exports the server's counters to Prometheus. Values are computed only for a scrape. */
@@ -16,18 +15,20 @@ final class ServerMetrics {
   private static final String PREFIX = "flipstore_server_";
 
   private final PrometheusRegistry registry;
+  private final CallbackMetrics metrics;
 
   ServerMetrics(PrometheusRegistry registry) {
     this.registry = registry;
+    metrics = new CallbackMetrics(registry, PREFIX);
   }
 
   void addLookupMetrics(LookupStatistics lookups, ResourceMonitor resources) {
-    addCounter("lookups_total", "Lookups received.", lookups::getLookupCount);
-    addCounter(
+    metrics.addCounter("lookups_total", "Lookups received.", lookups::getLookupCount);
+    metrics.addCounter(
         "cache_hits_total", "Lookups answered from the record cache.", lookups::getCacheHitCount);
-    addCounter("disk_reads_total", "Disk reads for lookups.", lookups::getDiskReadCount);
-    addGauge("connections", "Open client connections.", lookups::getConnectionCount);
-    addGauge(
+    metrics.addCounter("disk_reads_total", "Disk reads for lookups.", lookups::getDiskReadCount);
+    metrics.addGauge("connections", "Open client connections.", lookups::getConnectionCount);
+    metrics.addGauge(
         "read_latency_p99_seconds",
         "99th percentile of recent disk reads for lookups.",
         () -> resources.getReadLatency().p99Micros() / 1e6);
@@ -46,63 +47,65 @@ final class ServerMetrics {
 
   void addTransferMetrics(TransferContext context) {
     TransferStatistics statistics = context.statistics();
-    addCounter(
+    metrics.addCounter(
         "downloaded_bytes_total",
         "Bytes received from the blob store and peers.",
         statistics.downloadedBytes::sum);
-    addCounter(
+    metrics.addCounter(
         "peer_downloaded_bytes_total",
         "Bytes received from peers.",
         statistics.peerDownloadedBytes::sum);
-    addCounter(
+    metrics.addCounter(
         "download_seconds_total",
         "Time during which a download was running.",
         () -> statistics.getDownloadMillis() / 1e3);
-    addCounter(
+    metrics.addCounter(
         "download_failures_total",
         "Download attempts that failed.",
         statistics.downloadFailures::sum);
-    addCounter("uploaded_bytes_total", "Bytes sent to peers.", statistics.uploadedBytes::sum);
-    addCounter("scrubbed_bytes_total", "Bytes reread by the scrub.", statistics.scrubbedBytes::sum);
-    addCounter(
+    metrics.addCounter(
+        "uploaded_bytes_total", "Bytes sent to peers.", statistics.uploadedBytes::sum);
+    metrics.addCounter(
+        "scrubbed_bytes_total", "Bytes reread by the scrub.", statistics.scrubbedBytes::sum);
+    metrics.addCounter(
         "damaged_files_total", "Local files discarded as damaged.", statistics.damagedFiles::sum);
-    addGauge(
+    metrics.addGauge(
         "transfer_limit_bytes_per_second",
         "Present rate of the transfer budget.",
         context.budget()::getBytesPerSecond);
   }
 
   void addStateMetrics(ServingState state, DataDirectory directory) {
-    addGauge(
+    metrics.addGauge(
         "disk_used_bytes", "Size of all partition files.", () -> state.getInventory().usedBytes());
-    addGauge(
+    metrics.addGauge(
         "disk_free_bytes",
         "Space for more partition files.",
         () -> directory.getFreeBytes(state.getInventory().usedBytes()));
-    addGauge("partitions", "Open partition files.", () -> streamPartitions(state).count());
-    addGauge(
+    metrics.addGauge("partitions", "Open partition files.", () -> streamPartitions(state).count());
+    metrics.addGauge(
         "index_memory_bytes",
         "Memory of the block indexes.",
         () ->
             streamPartitions(state)
                 .mapToLong(partition -> partition.getIndex().getMemoryBytes())
                 .sum());
-    addGauge(
+    metrics.addGauge(
         "builds_with_problems",
         "Builds with an unresolved download or integrity failure.",
         () ->
             state.getInventory().builds().values().stream()
                 .filter(files -> files.problem() != null)
                 .count());
-    addGauge(
+    metrics.addGauge(
         "lease_remaining_seconds",
         "Time left on the shortest lease of an active version; +Inf with none.",
         () -> getLeaseRemainingSeconds(state.getView()));
-    addGauge(
+    metrics.addGauge(
         "lease_override_remaining_seconds",
         "Time left on the operator's lease override.",
         () -> state.getView().leases().getOverrideRemainingMillis(BootClock.readNanos()) / 1e3);
-    addGauge(
+    metrics.addGauge(
         "heartbeat_age_seconds",
         "Time since the last accepted heartbeat; +Inf with none.",
         () -> getHeartbeatAgeSeconds(state.getView()));
@@ -130,21 +133,5 @@ final class ServerMetrics {
     return confirmedAtNanos == null
         ? Double.POSITIVE_INFINITY
         : (BootClock.readNanos() - confirmedAtNanos) / 1e9;
-  }
-
-  private void addCounter(String name, String help, Supplier<Number> value) {
-    CounterWithCallback.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .callback(callback -> callback.call(value.get().doubleValue()))
-        .register(registry);
-  }
-
-  private void addGauge(String name, String help, Supplier<Number> value) {
-    GaugeWithCallback.builder()
-        .name(PREFIX + name)
-        .help(help)
-        .callback(callback -> callback.call(value.get().doubleValue()))
-        .register(registry);
   }
 }

@@ -2,17 +2,14 @@ package io.flipstore.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.flipstore.control.heartbeat.TransferTurnRules;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a server may use its disk for large transfers. Not thread-safe. */
 final class TransferTurns {
-  /** The time for clients to learn of a new turn and move their lookups to the other group. */
-  static final long START_DELAY_NANOS = MILLISECONDS.toNanos(500);
-
-  /** Work of at most this size is too short to show in the latency tail, and needs no turn. */
-  static final long SMALL_WORK_BYTES = 4 << 20;
+  static final long START_DELAY_NANOS = MILLISECONDS.toNanos(TransferTurnRules.START_DELAY_MILLIS);
 
   /** Which large transfers may run. */
   enum Permission {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -105,7 +106,7 @@ final class TestServer {
     return new ServiceClient(fixture.createConfiguration(right))
         .sendRequest(
             "GET",
-            ServerAddresses.toHttpAddress(getLookupAddress()),
+            Addresses.getNextPortAddress(getLookupAddress()),
             path,
             null,
             Duration.ofSeconds(30));

@@ -36,7 +36,12 @@ public final class AtomicFiles {
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
+    syncPath(directory);
+  }
+
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }
   }

@@ -1,5 +1,6 @@
 package io.flipstore.service;
 
+import io.flipstore.protocol.Limits;
 import io.flipstore.service.auth.TokenStore;
 import io.flipstore.service.http.HttpService;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -11,14 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 
 /**
  * What every service process has: an identity, a locked data directory, the configuration, the
  * accepted tokens and a metrics registry. Thread-safe.
  */
 public final class NodeContext implements AutoCloseable {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
 
   private final String id;
   private final Path dataDirectory;
@@ -35,7 +34,7 @@ public final class NodeContext implements AutoCloseable {
    */
   public NodeContext(String id, Path dataDirectory, Configuration configuration, boolean isInsecure)
       throws IOException {
-    this.id = checkName("node id", id);
+    this.id = Limits.checkName("node id", id);
     this.dataDirectory = Files.createDirectories(dataDirectory).toAbsolutePath();
     this.configuration = configuration;
     this.isInsecure = isInsecure;
@@ -47,16 +46,6 @@ public final class NodeContext implements AutoCloseable {
       lockFile.close();
       throw e;
     }
-  }
-
-  /** Returns {@code name}, a node id, zone or token name, if it is safe in paths, URLs and logs. */
-  public static String checkName(String description, String name) {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "Invalid %s '%s': expected 1 to 128 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
-              .formatted(description, name));
-    }
-    return name;
   }
 
   public String getId() {

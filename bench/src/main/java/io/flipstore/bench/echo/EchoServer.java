@@ -1,10 +1,10 @@
 package io.flipstore.bench.echo;
 
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.protocol.net.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -22,19 +22,17 @@ public final class EchoServer implements AutoCloseable {
   private final Channel listener;
 
   public EchoServer(InetSocketAddress address) throws IOException {
-    ChannelFuture bind =
+    ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(group)
             .channel(TRANSPORT.getServerChannelClass())
-            .childHandler(new EchoHandler())
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!bind.isSuccess()) {
+            .childHandler(new EchoHandler());
+    try {
+      listener = ServerChannels.bindChannel(bootstrap, address);
+    } catch (IOException e) {
       close();
-      throw new IOException(
-          "Cannot listen on " + address + ": " + bind.cause().getMessage(), bind.cause());
+      throw e;
     }
-    listener = bind.channel();
   }
 
   /** Returns the bound address as {@code host:port}. */

@@ -2,15 +2,13 @@ package io.flipstore.bench.load;
 
 import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.FlipstoreClient;
-import io.flipstore.client.FlipstoreClientBuilder;
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.internal.ClientSettings;
+import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.service.Configuration;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletionException;
 
 /** Sends requests through one instance of the Java client. */
@@ -25,33 +23,21 @@ public final class ClientTarget implements LoadTarget {
 
   /** Connects {@code clientsPerZone} clients in each zone, or in the configuration's if none. */
   public static List<LoadTarget> connectClients(
-      Configuration configuration, List<String> zones, int clientsPerZone) throws IOException {
-    // The client parses its own file, which would not include command-line overrides.
-    Path clientFile = Files.createTempFile("flipstore-client-", ".yaml");
+      Configuration configuration, List<String> zones, int clientsPerZone) {
     List<LoadTarget> targets = new ArrayList<>();
     try {
-      Configuration.createEmpty()
-          .withSetting("bootstrap", configuration.getBootstrap())
-          .withSetting("client", configuration.findValue("client", Object.class).orElse(Map.of()))
-          .write(clientFile);
-      FlipstoreClientBuilder builder = FlipstoreClient.builder().configFile(clientFile);
-      configuration.findPath("token_file").ifPresent(builder::tokenFile);
-      configuration.findPath("tls.ca_file").ifPresent(builder::caFile);
       for (String zone :
           zones.isEmpty() ? List.of(configuration.findZone().orElse(NO_ZONE)) : zones) {
-        if (!zone.equals(NO_ZONE)) {
-          builder.zone(zone);
-        }
+        ClientSettings settings =
+            ClientConfigurations.createSettings(configuration, zone.equals(NO_ZONE) ? null : zone);
         for (int index = 0; index < clientsPerZone; index++) {
-          targets.add(new ClientTarget(zone, builder.build()));
+          targets.add(new ClientTarget(zone, ClusterClient.connect(settings)));
         }
       }
       return targets;
     } catch (RuntimeException e) {
       targets.forEach(LoadTarget::close);
       throw e;
-    } finally {
-      Files.delete(clientFile);
     }
   }
 

@@ -2,10 +2,10 @@ package io.flipstore.cli.server;
 
 import io.flipstore.cli.NodeOptions;
 import io.flipstore.cli.UsageException;
+import io.flipstore.protocol.Limits;
 import io.flipstore.server.Server;
 import io.flipstore.server.ServerAddresses;
 import io.flipstore.service.Errors;
-import io.flipstore.service.NodeContext;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +40,7 @@ final class ServerCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     ServerAddresses addresses;
     try {
-      NodeContext.checkName("zone", zone);
+      Limits.checkName("zone", zone);
       addresses = ServerAddresses.parse(listenAddress, advertisedHost);
     } catch (IllegalArgumentException e) {
       throw new UsageException(Errors.describe(e));

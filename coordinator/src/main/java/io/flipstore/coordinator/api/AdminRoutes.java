@@ -11,7 +11,6 @@ import io.flipstore.coordinator.leader.TablePolicies;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.service.Json;
-import io.flipstore.service.NodeContext;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
 import java.util.Map;
@@ -54,7 +53,7 @@ final class AdminRoutes {
         "POST",
         CoordinatorApi.SERVERS_PATH + "{id}/" + action,
         exchange -> {
-          String id = NodeContext.checkName("server id", exchange.getPathParameter("id"));
+          String id = Limits.checkName("server id", exchange.getPathParameter("id"));
           return runCommand(exchange, Change.createForNode(action, id, Map.of()), command);
         });
   }

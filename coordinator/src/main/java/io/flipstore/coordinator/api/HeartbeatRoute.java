@@ -6,8 +6,8 @@ import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.net.Addresses;
-import io.flipstore.service.NodeContext;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
 import io.flipstore.service.http.HttpException;
@@ -76,8 +76,8 @@ final class HeartbeatRoute {
         identity.lookupAddress(),
         identity.httpAddress(),
         identity.fallbacks());
-    NodeContext.checkName("server id", identity.id());
-    NodeContext.checkName("zone", identity.zone());
+    Limits.checkName("server id", identity.id());
+    Limits.checkName("zone", identity.zone());
     Addresses.parseAddress(identity.lookupAddress());
     Addresses.parseAddress(identity.httpAddress());
     for (BuildReport build : heartbeat.builds()) {

@@ -9,7 +9,6 @@ import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.service.Json;
-import io.flipstore.service.NodeContext;
 import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
@@ -84,7 +83,7 @@ final class StatusRoutes {
 
   private ServerStatus getServerStatus(Exchange exchange) throws IOException {
     requireAnyRight(exchange, Principal.ALL_TABLES);
-    String id = NodeContext.checkName("server id", exchange.getPathParameter("id"));
+    String id = Limits.checkName("server id", exchange.getPathParameter("id"));
     return queryLeader(
         exchange,
         CoordinatorApi.SERVERS_PATH + id,

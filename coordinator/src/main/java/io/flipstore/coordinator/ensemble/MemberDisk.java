@@ -4,7 +4,6 @@ import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.service.AtomicFiles;
 import io.flipstore.service.ConfigurationException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -71,14 +70,14 @@ public final class MemberDisk {
     FileUtils.deleteDirectory(newDirectory.toFile());
     MemberDatabase.decodeImage(image).writeDirectory(newDirectory);
     writeEpochs(newDirectory, image.summary().currentEpoch(), image.summary().acceptedEpoch());
-    syncDirectory(newDirectory);
+    AtomicFiles.syncPath(newDirectory);
     if (Files.exists(directory)) {
       Path previousDirectory = dataDirectory.resolve("zookeeper.previous");
       FileUtils.deleteDirectory(previousDirectory.toFile());
       Files.move(directory, previousDirectory, StandardCopyOption.ATOMIC_MOVE);
     }
     Files.move(newDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(dataDirectory);
+    AtomicFiles.syncPath(dataDirectory);
   }
 
   /** Makes a stopped member refuse leaders below {@code acceptedEpoch}, and propose above it. */
@@ -138,11 +137,5 @@ public final class MemberDisk {
         files.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME), Long.toString(acceptedEpoch));
     AtomicFiles.writeString(
         files.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), Long.toString(currentEpoch));
-  }
-
-  private static void syncDirectory(Path target) throws IOException {
-    try (FileChannel channel = FileChannel.open(target)) {
-      channel.force(true);
-    }
   }
 }

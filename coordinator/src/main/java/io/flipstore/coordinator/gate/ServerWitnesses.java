@@ -12,7 +12,6 @@ import io.flipstore.service.Configuration;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -50,7 +49,7 @@ final class ServerWitnesses {
     clusterId = configuration.getClusterId();
     bootstrapAddresses =
         configuration.getNames().contains("bootstrap")
-            ? configuration.getBootstrap().stream().map(ServerWitnesses::toHttpAddress).toList()
+            ? configuration.getBootstrap().stream().map(Addresses::getNextPortAddress).toList()
             : List.of();
   }
 
@@ -98,10 +97,5 @@ final class ServerWitnesses {
     } catch (IOException | HttpException | ProtocolException e) {
       return false;
     }
-  }
-
-  private static String toHttpAddress(String lookupAddress) {
-    InetSocketAddress address = Addresses.parseAddress(lookupAddress);
-    return Addresses.formatAddress(address.getHostString(), address.getPort() + 1);
   }
 }

@@ -29,6 +29,17 @@ public final class Addresses {
     return new InetSocketAddress(parsed.getHostString(), parsed.getPort());
   }
 
+  /** Returns the address of the second port of a process whose first port is at {@code address}. */
+  public static String getNextPortAddress(String address) {
+    InetSocketAddress parsed = parseAddress(address);
+    return formatAddress(parsed.getHostString(), parsed.getPort() + 1);
+  }
+
+  /** As {@link #getNextPortAddress(String)}, for a resolved {@code address}. */
+  public static InetSocketAddress getNextPortAddress(InetSocketAddress address) {
+    return new InetSocketAddress(address.getAddress(), address.getPort() + 1);
+  }
+
   public static String formatAddress(String host, int port) {
     return NetUtil.toSocketAddressString(host, port);
   }

@@ -1,7 +1,6 @@
 package io.flipstore.service.auth;
 
 import io.flipstore.protocol.Limits;
-import io.flipstore.service.NodeContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -19,7 +18,7 @@ public record Principal(String name, String sha256, List<Right> rights, List<Str
   private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
 
   public Principal {
-    NodeContext.checkName("token name", Objects.requireNonNull(name, "name is required"));
+    Limits.checkName("token name", Objects.requireNonNull(name, "name is required"));
     if (!SHA256.matcher(Objects.requireNonNull(sha256, "sha256 is required")).matches()) {
       throw new IllegalArgumentException("sha256 must be 64 lower-case hexadecimal digits");
     }

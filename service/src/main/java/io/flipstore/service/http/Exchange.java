@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.sun.net.httpserver.HttpExchange;
 import io.flipstore.service.Errors;
 import io.flipstore.service.Json;
+import io.flipstore.service.auth.BearerTokens;
 import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.auth.TokenSet;
@@ -23,7 +24,6 @@ public final class Exchange {
 
   private static final int MAX_JSON_BYTES = 16 << 20;
   private static final int MAX_WRITE_BYTES = 16 << 10;
-  private static final String BEARER_PREFIX = "Bearer ";
 
   private final HttpExchange exchange;
   private final TokenSet tokens;
@@ -61,12 +61,8 @@ public final class Exchange {
 
   /** Returns the holder of the request's bearer token, or fails with status 401. */
   public Principal authenticate() {
-    Optional<String> token =
-        findHeader("Authorization")
-            .filter(
-                header -> header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()))
-            .map(header -> header.substring(BEARER_PREFIX.length()).strip());
-    Optional<Principal> principal = token.flatMap(tokens::authenticate);
+    String token = BearerTokens.parseHeader(findHeader("Authorization").orElse(null));
+    Optional<Principal> principal = token.isEmpty() ? Optional.empty() : tokens.authenticate(token);
     if (principal.isEmpty()) {
       setResponseHeader("WWW-Authenticate", "Bearer");
       throw new HttpException(
@@ -130,8 +126,14 @@ public final class Exchange {
   }
 
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {
-    OutputStream output = startResponse(status, contentType, body.length);
-    // The JDK server keeps a buffer of twice the largest write for the life of the connection.
+    writeInChunks(startResponse(status, contentType, body.length), body);
+  }
+
+  /**
+   * Writes {@code body} in small pieces, because the JDK server keeps a buffer of twice the largest
+   * write for the life of the connection.
+   */
+  public static void writeInChunks(OutputStream output, byte[] body) throws IOException {
     for (int offset = 0; offset < body.length; offset += MAX_WRITE_BYTES) {
       output.write(body, offset, Math.min(MAX_WRITE_BYTES, body.length - offset));
     }

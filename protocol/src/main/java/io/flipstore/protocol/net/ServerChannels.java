@@ -1,0 +1,29 @@
+package io.flipstore.protocol.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+
+/** Opens listening sockets. */
+public final class ServerChannels {
+  private ServerChannels() {}
+
+  /**
+   * Blocks until {@code bootstrap} listens on {@code address}, and returns the listening channel.
+   */
+  public static Channel bindChannel(ServerBootstrap bootstrap, InetSocketAddress address)
+      throws IOException {
+    ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on %s: %s"
+              .formatted(
+                  Addresses.formatAddress(address.getHostString(), address.getPort()),
+                  binding.cause().getMessage()),
+          binding.cause());
+    }
+    return binding.channel();
+  }
+}

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The main job: checked lookups in every zone while all tables are swapped.
+ * Sends checked lookups in every zone while all tables are swapped.
  *
  * @param steadyTime the minimum time without a swap before, between and after the steps
  * @param echoTime the duration of the echo baseline on loopback; zero omits it

@@ -1,5 +1,6 @@
 package io.flipstore.cli;
 
+import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.ConfigurationException;
 import java.nio.file.Files;
@@ -52,5 +53,9 @@ public final class ConfigOptions {
     Configuration configuration = Configuration.load(getConfigFile()).withOverrides(overrides);
     configuration.checkNames();
     return configuration;
+  }
+
+  public BlobStoreSettings loadStoreSettings() {
+    return loadConfiguration().getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
   }
 }

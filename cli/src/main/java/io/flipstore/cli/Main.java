@@ -14,14 +14,11 @@ import io.flipstore.service.Logging;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
-import picocli.CommandLine.TypeConversionException;
 
 /** The {@code flipstore} command. Exit codes: 0 success, 1 failure, 2 wrong usage. */
 public final class Main {
@@ -52,9 +49,9 @@ public final class Main {
     addHelpOptions(commandLine);
     ErrorHandler errorHandler = new ErrorHandler();
     return commandLine
-        .registerConverter(Duration.class, createConverter(Durations::parseNonNegative))
-        .registerConverter(ByteSize.class, createConverter(ByteSize::parse))
-        .registerConverter(BuildId.class, createConverter(BuildId::parse))
+        .registerConverter(Duration.class, new ParsingConverter<>(Durations::parseNonNegative))
+        .registerConverter(ByteSize.class, new ParsingConverter<>(ByteSize::parse))
+        .registerConverter(BuildId.class, new ParsingConverter<>(BuildId::parse))
         .setExpandAtFiles(false) // A key may start with '@'.
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
@@ -105,15 +102,5 @@ public final class Main {
               .build());
     }
     command.getSubcommands().values().forEach(Main::addHelpOptions);
-  }
-
-  private static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
-    return text -> {
-      try {
-        return parser.apply(text);
-      } catch (IllegalArgumentException e) {
-        throw new TypeConversionException(e.getMessage());
-      }
-    };
   }
 }

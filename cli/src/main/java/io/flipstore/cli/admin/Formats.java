@@ -11,10 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class Formats {
   private Formats() {}
 
-  static String formatEnum(Enum<?> value) {
-    return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-  }
-
   /** Rounds up to seconds or, from one hour, down to minutes. Null gives a dash. */
   static String formatMillis(@Nullable Long millis) {
     if (millis == null) {

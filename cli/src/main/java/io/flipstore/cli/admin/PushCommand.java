@@ -1,6 +1,5 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.build.BuildOptions;
 import io.flipstore.cli.build.BuildSummary;
 import io.flipstore.control.CoordinatorClient;
@@ -29,11 +28,7 @@ final class PushCommand extends AdminCommand {
       buildId = earlier.get().buildId();
       output.printProgress("Skipped the build: the idempotency key belongs to build " + buildId);
     } else {
-      BlobStoreSettings store =
-          config
-              .loadConfiguration()
-              .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
-      Manifest manifest = build.runBuild(store);
+      Manifest manifest = build.runBuild(config.loadStoreSettings());
       buildId = manifest.buildId();
       output.printProgress(BuildSummary.of(manifest).formatText());
     }

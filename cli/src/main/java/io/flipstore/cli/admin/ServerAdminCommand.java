@@ -1,5 +1,6 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.cli.EnumNames;
 import io.flipstore.control.status.ServerStatus;
 import picocli.CommandLine.Parameters;
 
@@ -10,6 +11,6 @@ abstract class ServerAdminCommand extends AdminCommand {
 
   final void printHealth(ServerStatus status) {
     output.printResult(
-        status, () -> "Server %s is %s".formatted(serverId, Formats.formatEnum(status.health())));
+        status, () -> "Server %s is %s".formatted(serverId, EnumNames.formatName(status.health())));
   }
 }

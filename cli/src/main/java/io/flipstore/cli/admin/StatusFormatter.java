@@ -1,5 +1,6 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.cli.EnumNames;
 import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.control.status.ClusterStatus;
@@ -50,7 +51,7 @@ final class StatusFormatter {
     TextTable text = new TextTable("COORDINATOR", "ADDRESS", "ROLE", "");
     for (CoordinatorStatus member : coordinators) {
       text.addRow(
-          member.id(), member.address(), Formats.formatEnum(member.role()), member.reason());
+          member.id(), member.address(), EnumNames.formatName(member.role()), member.reason());
     }
     return text.toString();
   }
@@ -135,7 +136,7 @@ final class StatusFormatter {
           server.id(),
           server.zone(),
           server.group(),
-          Formats.formatEnum(server.health()) + (server.isStraggler() ? ", straggler" : ""),
+          EnumNames.formatName(server.health()) + (server.isStraggler() ? ", straggler" : ""),
           ByteSize.format(server.assignedBytes()),
           ByteSize.format(server.pendingBytes()),
           Formats.formatMillis(server.leaseRemainingMillis()),

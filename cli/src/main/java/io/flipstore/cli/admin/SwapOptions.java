@@ -7,7 +7,6 @@ import io.flipstore.control.SwapWaiter;
 import io.flipstore.control.admin.IdempotencyKey;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.VersionStatus;
-import io.flipstore.service.Errors;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +31,7 @@ final class SwapOptions {
     try {
       return new IdempotencyKey(table, idempotencyKey);
     } catch (IllegalArgumentException e) {
-      throw new UsageException(Errors.describe(e));
+      throw new UsageException(e);
     }
   }
 

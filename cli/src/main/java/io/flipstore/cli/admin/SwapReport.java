@@ -1,5 +1,6 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.control.SwapWaiter;
 import io.flipstore.control.status.PublishResult;
@@ -56,7 +57,7 @@ record SwapReport(
     String predicate =
         outcome == SwapOutcome.PENDING
             ? " is still pending at the timeout"
-            : " was " + Formats.formatEnum(outcome);
+            : " was " + EnumNames.formatName(outcome);
     throw AdminCommand.createFailure(subject + predicate + (reason == null ? "" : ": " + reason));
   }
 }

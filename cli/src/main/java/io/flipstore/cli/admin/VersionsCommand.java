@@ -1,5 +1,6 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.cli.EnumNames;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.status.TableStatus;
 import io.flipstore.control.status.VersionStatus;
@@ -30,9 +31,9 @@ final class VersionsCommand extends TableCommand {
       text.addRow(
           version.version(),
           version.buildId(),
-          Formats.formatEnum(version.kind()),
-          version.isPurged() ? "purged" : Formats.formatEnum(version.stage()),
-          Formats.formatEnum(version.outcome()),
+          EnumNames.formatName(version.kind()),
+          version.isPurged() ? "purged" : EnumNames.formatName(version.stage()),
+          EnumNames.formatName(version.outcome()),
           Formats.formatCount(version.recordCount()),
           ByteSize.format(version.sizeBytes()),
           Formats.formatTime(version.timings().publishedAtMillis()),

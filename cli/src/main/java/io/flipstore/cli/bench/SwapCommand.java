@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "swap",
     sortOptions = false,
     description = {
-      "Run the main job: swap tables under checked load, and report latency per window and zone.",
+      "Swap tables under checked load, and report latency per window and zone.",
       "Starts its own local cluster unless --config is given. Exits with 1 on a violation, a failed swap, or 0.01%% of errors."
     })
 final class SwapCommand implements Callable<Integer> {

@@ -1,16 +1,10 @@
 package io.flipstore.cli.bench;
 
 import io.flipstore.bench.SwapStep;
-import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.TypeConversionException;
+import io.flipstore.cli.ParsingConverter;
 
-final class SwapStepConverter implements ITypeConverter<SwapStep> {
-  @Override
-  public SwapStep convert(String text) {
-    try {
-      return SwapStep.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw new TypeConversionException(e.getMessage());
-    }
+final class SwapStepConverter extends ParsingConverter<SwapStep> {
+  SwapStepConverter() {
+    super(SwapStep::parse);
   }
 }

@@ -16,7 +16,7 @@ final class BuildCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    BuildSummary summary = BuildSummary.of(build.runBuild(BuildCommands.loadStoreSettings(config)));
+    BuildSummary summary = BuildSummary.of(build.runBuild(config.loadStoreSettings()));
     output.printResult(summary, summary::formatText);
     return ExitCode.OK;
   }

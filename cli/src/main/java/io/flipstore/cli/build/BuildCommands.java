@@ -1,7 +1,5 @@
 package io.flipstore.cli.build;
 
-import io.flipstore.blobstore.BlobStoreSettings;
-import io.flipstore.cli.ConfigOptions;
 import java.util.List;
 
 /** The top-level commands of this package. */
@@ -10,10 +8,4 @@ public final class BuildCommands {
       List.of(BuildCommand.class, VerifyCommand.class, InspectCommand.class);
 
   private BuildCommands() {}
-
-  static BlobStoreSettings loadStoreSettings(ConfigOptions config) {
-    return config
-        .loadConfiguration()
-        .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
-  }
 }

@@ -95,7 +95,7 @@ public final class BuildOptions {
           hashSeed,
           buildId);
     } catch (IllegalArgumentException e) {
-      throw new UsageException(String.valueOf(e.getMessage()));
+      throw new UsageException(e);
     }
   }
 }

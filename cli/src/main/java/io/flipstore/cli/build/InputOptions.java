@@ -86,7 +86,7 @@ public final class InputOptions {
               columnNames);
       return new InputSettings(keyColumn, valueColumns, format, encoding, skippedLineCount, csv);
     } catch (IllegalArgumentException e) {
-      throw new UsageException(String.valueOf(e.getMessage()));
+      throw new UsageException(e);
     }
   }
 

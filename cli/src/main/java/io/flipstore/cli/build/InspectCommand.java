@@ -21,7 +21,7 @@ final class InspectCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (BlobStore store = BlobStore.open(BuildCommands.loadStoreSettings(config))) {
+    try (BlobStore store = BlobStore.open(config.loadStoreSettings())) {
       Manifest manifest = selection.readManifest(store);
       Inspection inspection =
           Inspection.of(manifest, new BuildInspector(store, manifest).readStatistics());

@@ -1,6 +1,7 @@
 package io.flipstore.cli.build;
 
 import io.flipstore.builder.BuildProgress;
+import io.flipstore.cli.EnumNames;
 import io.flipstore.service.Durations;
 import java.io.Console;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ final class ProgressPrinter implements BuildProgress, AutoCloseable {
       currentPhase = phase;
       phaseStartNanos = nowNanos;
     }
-    String label = phase.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    String label = EnumNames.formatName(phase);
     String status = formatStatus(fraction, nowNanos - phaseStartNanos);
     if (isTerminal) {
       int filledWidth = Math.clamp((long) (fraction * BAR_WIDTH), 0, BAR_WIDTH);

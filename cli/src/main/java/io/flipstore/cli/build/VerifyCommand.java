@@ -47,7 +47,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private Result verifyBuild() throws IOException {
-    try (BlobStore store = BlobStore.open(BuildCommands.loadStoreSettings(config));
+    try (BlobStore store = BlobStore.open(config.loadStoreSettings());
         ProgressPrinter progress = ProgressPrinter.create(command)) {
       Manifest manifest = selection.readManifest(store);
       List<String> problems = new BuildInspector(store, manifest).verifyPartitions(progress);

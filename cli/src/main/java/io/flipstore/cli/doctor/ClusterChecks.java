@@ -2,6 +2,7 @@ package io.flipstore.cli.doctor;
 
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.cli.EnumNames;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.control.admin.CoordinatorStatus;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -60,7 +60,10 @@ final class ClusterChecks {
       hasLeader |= coordinator.role() == CoordinatorRole.LEADER;
       String state =
           "%s (%s) is %s"
-              .formatted(coordinator.id(), coordinator.address(), toLowerCase(coordinator.role()));
+              .formatted(
+                  coordinator.id(),
+                  coordinator.address(),
+                  EnumNames.formatName(coordinator.role()));
       switch (coordinator.role()) {
         case LEADER, FOLLOWER -> findings.addOk(state);
         default ->
@@ -106,7 +109,7 @@ final class ClusterChecks {
       List<String> problems = new ArrayList<>(server.fallbacks());
       problems.addAll(server.problems());
       if (server.health() != ServerHealth.SERVING) {
-        problems.add(toLowerCase(server.health()));
+        problems.add(EnumNames.formatName(server.health()));
       }
       problems.forEach(problem ->
           serversByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(server.id()));
@@ -137,9 +140,5 @@ final class ClusterChecks {
     return omittedCount <= 0
         ? String.join(", ", names)
         : String.join(", ", names.subList(0, MAX_LISTED_NAMES)) + " and " + omittedCount + " more";
-  }
-
-  private static String toLowerCase(Enum<?> value) {
-    return value.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -102,7 +102,7 @@ final class GetCommand implements Callable<Integer> {
       return ResultDocument.create(
           table, keys, client.getAll(table, keyBytes, minVersion), encoding);
     } catch (IllegalArgumentException e) {
-      throw new UsageException(String.valueOf(e.getMessage()));
+      throw new UsageException(e);
     }
   }
 

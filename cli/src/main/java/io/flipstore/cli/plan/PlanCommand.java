@@ -1,5 +1,6 @@
 package io.flipstore.cli.plan;
 
+import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
 import io.flipstore.reconciler.FleetSizing;
@@ -7,7 +8,6 @@ import io.flipstore.reconciler.SizingInput;
 import io.flipstore.service.ByteSize;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -176,10 +176,7 @@ final class PlanCommand implements Callable<Integer> {
   private static String formatSizing(FleetSizing sizing) {
     String minimums =
         sizing.minServerCounts().entrySet().stream()
-            .map(entry ->
-                entry.getKey().name().toLowerCase(Locale.ROOT).replace('_', ' ')
-                    + " "
-                    + entry.getValue())
+            .map(entry -> EnumNames.formatName(entry.getKey()) + " " + entry.getValue())
             .collect(Collectors.joining(", "));
     return """
     Servers            %d (minimum for %s)

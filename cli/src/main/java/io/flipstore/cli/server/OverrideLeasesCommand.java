@@ -7,7 +7,6 @@ import io.flipstore.server.LeaseOverride;
 import io.flipstore.server.LeaseOverrideClient;
 import io.flipstore.server.LeaseOverrideClient.ServerOutcome;
 import io.flipstore.service.Durations;
-import io.flipstore.service.Errors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +46,7 @@ final class OverrideLeasesCommand implements Callable<Integer> {
     try {
       LeaseOverride.checkArguments(duration, reason);
     } catch (IllegalArgumentException e) {
-      throw new UsageException(Errors.describe(e));
+      throw new UsageException(e);
     }
     List<ServerOutcome> servers =
         new LeaseOverrideClient(configOptions.loadConfiguration()).overrideLeases(duration, reason);

@@ -5,7 +5,6 @@ import io.flipstore.cli.UsageException;
 import io.flipstore.protocol.Limits;
 import io.flipstore.server.Server;
 import io.flipstore.server.ServerAddresses;
-import io.flipstore.service.Errors;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,7 +42,7 @@ final class ServerCommand implements Callable<Integer> {
       Limits.checkName("zone", zone);
       addresses = ServerAddresses.parse(listenAddress, advertisedHost);
     } catch (IllegalArgumentException e) {
-      throw new UsageException(Errors.describe(e));
+      throw new UsageException(e);
     }
     nodeOptions.runService(node -> Server.start(node, zone, addresses));
     return 0;

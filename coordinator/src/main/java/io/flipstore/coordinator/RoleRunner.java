@@ -7,6 +7,7 @@ import io.flipstore.coordinator.api.LeaderTerm;
 import io.flipstore.coordinator.api.RoleSource;
 import io.flipstore.coordinator.bucket.BucketCleaner;
 import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.coordinator.bucket.DropRecorder;
 import io.flipstore.coordinator.bucket.PublishRecordWriter;
 import io.flipstore.coordinator.bucket.PublishService;
 import io.flipstore.coordinator.ensemble.Ensemble;
@@ -155,13 +156,14 @@ final class RoleRunner implements RoleSource {
   private void runTerm(EnsembleMember running) throws InterruptedException {
     try (StateStore store = running.startTerm()) {
       LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, store, metrics);
+      DropRecorder drops = new DropRecorder(loop, bucket);
       BucketCleaner cleaner = new BucketCleaner(loop, blobStore, bucket);
       Thread.ofVirtual()
           .name("bucket-cleaner")
           .start(() ->
               cleaner.runUntilTermEnds(
-                  settings.cleanupInterval(), settings.unpublishedBuildRetention()));
-      term = new LeaderTerm(loop, new PublishService(loop, blobStore, cleaner), cleaner);
+                  drops, settings.cleanupInterval(), settings.unpublishedBuildRetention()));
+      term = new LeaderTerm(loop, new PublishService(loop, blobStore, cleaner), cleaner, drops);
       LOG.info("Started the term of epoch {}", store.getEpoch());
       try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
         loop.runCycles(() -> running.isLeader() && !gate.isDiskDamaged(), records);

@@ -75,7 +75,7 @@ final class AdminRoutes {
     // A term that started after the drop has no committed transaction id until its first write.
     LeaderTerm term = leader.requireTerm();
     term.loop().runCommand(_ -> {});
-    term.cleaner().confirmDrop(change.target());
+    term.drops().confirmDrop(change.target());
     return result;
   }
 

@@ -4,13 +4,11 @@ import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.StoredBuild;
-import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.TablePolicies;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.service.Errors;
 import io.flipstore.service.RepeatedErrorLog;
 import io.flipstore.storage.CorruptFileException;
@@ -27,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -49,10 +46,7 @@ public final class BucketCleaner {
 
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final DeletionClaims claims = new DeletionClaims();
-  private final Set<TableRecord> recordedDrops = ConcurrentHashMap.newKeySet();
   private final BackgroundCalls<String, List<BuildId>> purges =
-      new BackgroundCalls<>(Duration.ZERO);
-  private final BackgroundCalls<TableRecord, TableRecord> dropWrites =
       new BackgroundCalls<>(Duration.ZERO);
   private final LeaderLoop loop;
   private final BlobStore store;
@@ -66,8 +60,12 @@ public final class BucketCleaner {
     repository = new BuildRepository(store);
   }
 
-  /** Cleans up until the term ends, listing the bucket every {@code scanInterval}. */
-  public void runUntilTermEnds(Duration scanInterval, Duration unpublishedRetention) {
+  /**
+   * Cleans up until the term ends, listing the bucket every {@code scanInterval}. Each pass first
+   * writes the missing records of {@code drops}.
+   */
+  public void runUntilTermEnds(
+      DropRecorder drops, Duration scanInterval, Duration unpublishedRetention) {
     long nextScanNanos = System.nanoTime();
     boolean isStateChecked = false;
     while (!loop.isEnded()) {
@@ -76,7 +74,7 @@ public final class BucketCleaner {
           loop.checkRecordedVersions(witness.readHighestVersions());
           isStateChecked = true;
         }
-        recordDrops();
+        drops.recordDrops();
         if (System.nanoTime() - nextScanNanos >= 0) {
           deleteUnpublishedBuilds(unpublishedRetention);
           nextScanNanos = System.nanoTime() + scanInterval.toNanos();
@@ -99,30 +97,8 @@ public final class BucketCleaner {
         .orElseGet(() -> new PurgeResult(List.of(), false));
   }
 
-  /**
-   * Returns once the bucket records the committed drop of {@code table}.
-   *
-   * @throws AdminException if the record is not written yet
-   */
-  public void confirmDrop(String table) {
-    String summary =
-        "Table '%s' is no longer served, but the drop is not final until the bucket records it. Repeat the drop"
-            .formatted(table);
-    for (TableRecord record : findUnrecordedDrops()) {
-      if (record.name().equals(table) && !pollDropWrite(record, summary)) {
-        throw new AdminException(AdminException.Code.UNAVAILABLE, summary);
-      }
-    }
-  }
-
   DeletionClaims getClaims() {
     return claims;
-  }
-
-  void recordDrops() throws IOException {
-    for (TableRecord table : findUnrecordedDrops()) {
-      recordDrop(table);
-    }
   }
 
   void deleteExpiredBuilds() throws IOException {
@@ -153,32 +129,6 @@ public final class BucketCleaner {
                       && build.lastModified().plus(MIN_AGE_FOR_COUNT_LIMIT).isBefore(now));
       deleteBuilds(table, builds, isOld, now);
     }
-  }
-
-  private List<TableRecord> findUnrecordedDrops() {
-    return loop.getCommittedState().tables().stream()
-        .filter(table -> table.isDropped() && !recordedDrops.contains(table))
-        .toList();
-  }
-
-  private boolean pollDropWrite(TableRecord table, String failureSummary) {
-    try {
-      return dropWrites
-          .pollResult(
-              table,
-              () -> {
-                recordDrop(table);
-                return table;
-              })
-          .isPresent();
-    } catch (AdminException e) {
-      throw new AdminException(e.getCode(), failureSummary + ". " + e.getMessage());
-    }
-  }
-
-  private void recordDrop(TableRecord table) throws IOException {
-    witness.writeDropRecord(table.name(), table.highestVersion(), loop.getCommittedZxid());
-    recordedDrops.add(table);
   }
 
   private List<BuildId> deleteOldBuilds(String table) throws IOException {

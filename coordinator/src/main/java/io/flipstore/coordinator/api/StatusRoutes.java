@@ -13,8 +13,6 @@ import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -45,21 +43,7 @@ final class StatusRoutes {
     ClusterStatus status =
         queryLeader(
             exchange, CoordinatorApi.STATUS_PATH, ClusterStatus.class, Reconciler::getStatus);
-    if (hasAnyRight(principal, Principal.ALL_TABLES)) {
-      return status;
-    }
-    // Events and the servers' problems name other tables.
-    return new ClusterStatus(
-        status.clusterId(),
-        status.revision(),
-        status.isRepairSuspended(),
-        status.zones(),
-        status.tables().stream().filter(table -> hasAnyRight(principal, table.name())).toList(),
-        List.of(),
-        status.waitingPublishes().stream()
-            .filter(publish -> hasAnyRight(principal, publish.table()))
-            .toList(),
-        List.of());
+    return StatusVisibility.filterStatus(status, principal);
   }
 
   private TableStatus getTableStatus(Exchange exchange) throws IOException {
@@ -107,12 +91,8 @@ final class StatusRoutes {
   }
 
   private static void requireAnyRight(Exchange exchange, String table) {
-    if (!hasAnyRight(exchange.authenticate(), table)) {
+    if (!StatusVisibility.hasAnyRight(exchange.authenticate(), table)) {
       exchange.requireRight(Right.READ, table);
     }
-  }
-
-  private static boolean hasAnyRight(Principal principal, String table) {
-    return Arrays.stream(Right.values()).anyMatch(right -> principal.hasRight(right, table));
   }
 }

@@ -3,7 +3,9 @@ package io.flipstore.coordinator.console;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.coordinator.api.StatusVisibility;
 import io.flipstore.service.Errors;
+import io.flipstore.service.auth.Principal;
 import io.flipstore.service.http.Exchange;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.HttpService;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -41,21 +44,21 @@ public record ConsoleRoutes(
     for (String script : SCRIPTS) {
       addFile(service, "/console/" + script, script, "text/javascript");
     }
-    addDocument(service, "/console/status", statusSource);
-    addDocument(service, "/console/coordinators", coordinatorsSource);
+    addDocument(service, "/console/status", statusSource, StatusVisibility::filterStatus);
+    addDocument(service, "/console/coordinators", coordinatorsSource, (roles, _) -> roles);
   }
 
-  private void addDocument(HttpService service, String path, Supplier<?> source) {
+  private <T> void addDocument(
+      HttpService service, String path, Supplier<T> source, BiFunction<T, Principal, T> filter) {
     service.addJsonRoute(
         "GET",
         path,
         exchange -> {
-          if (isTokenAlwaysRequired || !isLocalRequest(exchange)) {
-            exchange.authenticate();
-          }
+          Principal principal =
+              isTokenAlwaysRequired || !isLocalRequest(exchange) ? exchange.authenticate() : null;
           exchange.setResponseHeader("Cache-Control", "no-store");
           try {
-            return source.get();
+            return principal == null ? source.get() : filter.apply(source.get(), principal);
           } catch (AdminException e) {
             throw new HttpException(503, "unavailable", Errors.describe(e));
           }

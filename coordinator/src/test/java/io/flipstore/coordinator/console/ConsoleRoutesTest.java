@@ -1,0 +1,62 @@
+package io.flipstore.coordinator.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.auth.TokenSet;
+import io.flipstore.service.auth.TokenStore;
+import io.flipstore.service.http.HttpService;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ConsoleRoutesTest {
+  @Test
+  void tokenOfOneTableSeesOnlyThatTable() throws IOException {
+    ClusterStatus status =
+        new ClusterStatus(
+            "test",
+            1,
+            false,
+            List.of(),
+            List.of(createTable("visible"), createTable("hidden")),
+            List.of(),
+            List.of(),
+            List.of(new ClusterEvent(1, 0, false, "Dropped table hidden")));
+    TokenSet tokens =
+        TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("visible"));
+    try (HttpService service =
+        new HttpService(new InetSocketAddress("127.0.0.1", 0), null, new TokenStore(tokens))) {
+      new ConsoleRoutes(() -> status, List::of, /* isTokenAlwaysRequired= */ true).addTo(service);
+      service.start();
+
+      try (InputStream body =
+          new ServiceClient(Configuration.createEmpty())
+              .openStream(
+                  "127.0.0.1:" + service.getAddress().getPort(),
+                  "/console/status",
+                  Map.of("Authorization", "Bearer secret"),
+                  Duration.ofSeconds(30))) {
+        assertThat(new String(body.readAllBytes(), UTF_8))
+            .contains("visible")
+            .doesNotContain("hidden");
+      }
+    }
+  }
+
+  private static TableStatus createTable(String name) {
+    return new TableStatus(
+        name, false, false, TablePolicy.DEFAULTS, Map.of(), null, List.of(), List.of(), List.of());
+  }
+}

@@ -25,8 +25,7 @@ final class Repairer {
       }
     }
     for (Server server : cluster.fleet.getServers()) {
-      if (server.zone.isReachable
-          && (server.hasFailed || server.isDraining() || server.progress.isStraggler)) {
+      if (server.zone.isReachable && isFaulty(server)) {
         for (Share share : server.shares.getAll()) {
           if (share.placement.getRole().isServed() && share.getProjectedCount() > 0) {
             addCandidates(share);

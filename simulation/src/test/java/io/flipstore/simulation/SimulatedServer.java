@@ -4,6 +4,7 @@ import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.ServerResources;
+import io.flipstore.control.heartbeat.TransferTurnRules;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
@@ -23,7 +24,6 @@ import java.util.function.Consumer;
 /** A model of a server's heartbeats and downloads, around its real {@link LeaseTable}. */
 final class SimulatedServer {
   private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
-  private static final long TURN_START_DELAY_MILLIS = 500;
   private static final long MAX_ROUTING_AGE_MILLIS = 15_000;
 
   /** The lookups that a test attributes to one version. */
@@ -297,7 +297,8 @@ final class SimulatedServer {
     number = self.number();
     turnStartMillis =
         routing.hasTransferTurn(self)
-            ? Math.min(turnStartMillis, cluster.getNowMillis() + TURN_START_DELAY_MILLIS)
+            ? Math.min(
+                turnStartMillis, cluster.getNowMillis() + TransferTurnRules.START_DELAY_MILLIS)
             : Long.MAX_VALUE;
     Map<BuildId, List<Integer>> assignedPartitions = new HashMap<>();
     missingFiles.clear();
@@ -345,7 +346,7 @@ final class SimulatedServer {
                 .map(PartitionFile::partition)
                 .distinct()
                 .toList())
-        <= 4 << 20;
+        <= TransferTurnRules.SMALL_WORK_BYTES;
   }
 
   private boolean canDownload(PartitionFile file) {

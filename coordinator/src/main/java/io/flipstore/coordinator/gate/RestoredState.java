@@ -52,16 +52,7 @@ record RestoredState(ClusterState state, long highestEpoch) {
   }
 
   private static ServerRecord markUnavailable(ServerRecord server) {
-    return new ServerRecord(
-        server.number(),
-        server.id(),
-        server.zone(),
-        server.group(),
-        server.diskId(),
-        server.lookupAddress(),
-        server.httpAddress(),
-        ServerRecord.Availability.UNAVAILABLE,
-        server.membership());
+    return server.withStatus(ServerRecord.Availability.UNAVAILABLE, server.membership());
   }
 
   List<String> getTableNames() {

@@ -15,6 +15,7 @@ import io.flipstore.service.http.HttpService;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,10 @@ class ConsoleRoutesTest {
     TokenSet tokens =
         TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("visible"));
     try (HttpService service =
-        new HttpService(new InetSocketAddress("127.0.0.1", 0), null, new TokenStore(tokens))) {
+        new HttpService(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            new TokenStore(tokens))) {
       new ConsoleRoutes(() -> status, List::of, /* isTokenAlwaysRequired= */ true).addTo(service);
       service.start();
 

@@ -45,7 +45,7 @@ These were judged from the source, not timed. `DurabilityTest` checks the order 
 - MinIO lists incomplete multipart uploads only for a whole key, so deleting a build does not abort them there. Only files
   over 5 GB use multipart, so this stays.
 
-The main job on MinIO (6 servers, 2 million keys, 5,000 lookups/s, two swaps and a rollback) checked 336,899 answers with
+`bench swap` on MinIO (6 servers, 2 million keys, 5,000 lookups/s, two swaps and a rollback) checked 336,899 answers with
 no wrong answer, regression or error. To repeat the client test against a server that has the bucket `bucket` and the
 credentials `access` and `test-secret`:
 `bin/maven -pl blob-service -am package -Dtest=BlobStoreContractTest -Dflipstore.test.s3.endpoint=URL`.

@@ -66,11 +66,11 @@ final class LeaderConnection {
           || failures.values().stream().allMatch(ConnectException.class::isInstance)) {
         throw createUnavailableError(failures);
       }
-      sleep(RETRY_DELAY);
+      sleepBeforeRetry(RETRY_DELAY);
     }
   }
 
-  static void sleep(Duration duration) {
+  static void sleepBeforeRetry(Duration duration) {
     try {
       Thread.sleep(duration);
     } catch (InterruptedException e) {

@@ -75,7 +75,7 @@ public final class SwapWaiter {
         onWaitReason.accept("no coordinator leader answers");
       }
       long elapsedMillis = Duration.ofNanos(System.nanoTime() - firstCallNanos).toMillis();
-      LeaderConnection.sleep(
+      LeaderConnection.sleepBeforeRetry(
           Duration.ofMillis(Math.clamp(elapsedMillis / 20, MIN_POLL_MILLIS, MAX_POLL_MILLIS)));
     }
   }

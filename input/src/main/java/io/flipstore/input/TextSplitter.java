@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * assumption (a line break inside quotes) costs a second scan, never a wrong boundary.
  */
 final class TextSplitter {
-  /** Leaves room for a value of the maximum size in which every byte is escaped. */
+  /** Fits a value of the maximum size in which every byte is escaped. */
   static final int MAX_RECORD_BYTES = 40 * 1024 * 1024;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

@@ -97,7 +97,7 @@ final class NodeProcesses {
           "Not all of the processes " + processes.values() + " exited after SIGKILL");
     }
     waitForPortRelease(List.copyOf(processes.keySet()));
-    forgetExitedProcesses(topology, nodes);
+    removeExitedPids(topology, nodes);
   }
 
   /**
@@ -129,7 +129,7 @@ final class NodeProcesses {
     return builder.redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor() == 0;
   }
 
-  private synchronized void forgetExitedProcesses(Topology topology, List<LocalNode> nodes)
+  private synchronized void removeExitedPids(Topology topology, List<LocalNode> nodes)
       throws IOException {
     try (var _ = directory.acquireLock()) {
       Map<LocalNode, ProcessHandle> processes = findProcesses(nodes);

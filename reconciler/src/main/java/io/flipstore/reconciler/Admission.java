@@ -28,7 +28,7 @@ final class Admission {
   }
 
   /**
-   * Judges a request without changing anything.
+   * Evaluates a request without changing anything.
    *
    * @param earlierRequests the answers to the requests that have waited longer than this one
    */
@@ -67,7 +67,7 @@ final class Admission {
                 "downloading %s per server takes about %d s at the servers' transfer rate, but the swap deadline allows %d s; add servers, or raise the rate or swap.deadline"
                     .formatted(
                         ByteSize.format(bytesPerServer), aloneMillis / 1000, budgetMillis / 1000))
-            : judgePlan(plan, aloneMillis, totalMillis, earlierRequests);
+            : evaluatePlan(plan, aloneMillis, totalMillis, earlierRequests);
     return new Decision(
         new PublishResult(
             request.table(),
@@ -81,7 +81,7 @@ final class Admission {
         plan);
   }
 
-  private Verdict judgePlan(
+  private Verdict evaluatePlan(
       CapacityPlan plan, long aloneMillis, long totalMillis, List<PublishResult> earlierRequests) {
     String table = plan.placement().table;
     String wait = findTableWait(table, totalMillis);

@@ -47,7 +47,7 @@ final class CapacityPlanner {
   void applyPlan(CapacityPlan plan) {
     for (Version version : plan.evictedVersions()) {
       version.setStage(VersionStage.REMOVED);
-      cluster.events.addInfo("Evicted the files of %s to make room", version);
+      cluster.events.addInfo("Evicted the files of %s to free disk space", version);
     }
     for (ReplicaGroup group : plan.fullGroups()) {
       cluster.events.addWarning(

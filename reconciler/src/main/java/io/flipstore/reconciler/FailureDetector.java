@@ -124,7 +124,7 @@ final class FailureDetector {
             && server.hasFailed
             && getSilenceMillis(server, trustedSinceMillis)
                 > cluster.settings.repairGracePeriod().toMillis();
-    // A server whose leases ran out while a neighbor kept reporting serves nothing, whatever the
+    // A server whose leases ran out while its zone kept reporting serves nothing, whatever the
     // cause.
     boolean areLeasesOver =
         getSilenceMillis(server, zone.lastSilentMillis)

@@ -8,8 +8,8 @@ import java.util.TreeMap;
  * The fleet that a {@link SizingInput} needs. An extrapolation from sizes and rates.
  *
  * @param minServerCounts the smallest fleet that each resource allows
- * @param minDiskBytesPerServer room for the live versions and the swap
- * @param recommendedDiskBytesPerServer room for each table's rollback version too, with headroom
+ * @param minDiskBytesPerServer space for the live versions and the swap
+ * @param recommendedDiskBytesPerServer space for each table's rollback version too, with headroom
  * @param worstLookupsPerSecondPerServer with one zone down and one group of each other transferring
  * @param blobStoreBytesPerSecond the blob store's output while every zone transfers at full rate
  */

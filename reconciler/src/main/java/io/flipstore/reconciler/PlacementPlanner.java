@@ -44,7 +44,7 @@ final class PlacementPlanner {
     Server[] owners = new Server[placement.getPartitionCount()];
     for (int partition : shufflePartitions(placement, group)) {
       long sizeBytes = placement.getPartitionBytes(partition);
-      // Hash partitions are nearly equal in size, so a server without room for one is full.
+      // Hash partitions are nearly equal in size, so a server without space for one is full.
       Target target = targets.poll();
       while (target != null && target.freeBytes() < sizeBytes) {
         target = targets.poll();

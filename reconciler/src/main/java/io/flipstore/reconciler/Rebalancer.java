@@ -35,7 +35,7 @@ final class Rebalancer {
         List<Server> servers = group.getPlacementTargets();
         if (zone.isReachable && !servers.isEmpty()) {
           addMissingCopies(group);
-          levelLoads(group, servers);
+          balanceLoads(group, servers);
         }
       }
     }
@@ -53,7 +53,7 @@ final class Rebalancer {
     }
   }
 
-  private void levelLoads(ReplicaGroup group, List<Server> servers) {
+  private void balanceLoads(ReplicaGroup group, List<Server> servers) {
     LongSummaryStatistics loads =
         servers.stream().mapToLong(server -> server.shares.getLoadBytes()).summaryStatistics();
     double meanBytes = loads.getAverage();
@@ -89,7 +89,7 @@ final class Rebalancer {
     }
   }
 
-  /** Returns a partition whose move evens out both the bytes and one table's partition counts. */
+  /** Returns a partition whose move balances both the bytes and one table's partition counts. */
   private static @Nullable Assignment findMove(Server source, Server target, double meanBytes) {
     long sourceBytes = source.shares.getLoadBytes();
     long targetBytes = target.shares.getLoadBytes();

@@ -232,7 +232,7 @@ public final class Reconciler {
     serverOperations.undrainServer(cluster.fleet.getServer(id));
   }
 
-  /** Removes a drained or unavailable server for good. */
+  /** Removes a drained or unavailable server permanently. */
   public void decommissionServer(String id) {
     cluster.readClock();
     serverOperations.decommissionServer(id);

@@ -37,7 +37,7 @@ final class Repairer {
 
   /**
    * Returns the best server to take over a partition, other than its owner and its candidate, or
-   * null if none is eligible and has room.
+   * null if none is eligible and has disk space.
    */
   @Nullable Server findTarget(Assignment assignment) {
     Share owner = assignment.getOwner();

@@ -87,11 +87,13 @@ final class Rollbacks {
             .formatted(cause, target.number, number);
     for (Version version : table.getPlacedVersions()) {
       // A build that failed to stage was never judged, so a later rollback may still choose it.
-      boolean isLeft =
+      boolean isAbandoned =
           kind == VersionKind.ROLLBACK
               ? version.isServed()
               : version.getStage() == VersionStage.ACTIVE;
-      if (isLeft && version.number > target.number && !version.buildId.equals(target.buildId)) {
+      if (isAbandoned
+          && version.number > target.number
+          && !version.buildId.equals(target.buildId)) {
         version.addFlag(Flag.ABANDONED);
         version.finishSwap(SwapOutcome.ROLLED_BACK, reason, epochMillis);
       }

@@ -24,12 +24,12 @@ final class ServerOperations {
       throw new AdminException(
           AdminException.Code.UNAVAILABLE, "The leader is still waiting for servers to report");
     }
-    if (!canGroupAbsorb(server)
+    if (!hasSpaceInGroup(server)
         && !getServedAssignments(server)
             .allMatch(assignment -> isServedByOther(assignment, server))) {
       throw new AdminException(
           AdminException.Code.REJECTED,
-          "Draining server '%s' would leave partitions without a replica in zone '%s': no other server of its group has room for them, and no other group serves them all"
+          "Draining server '%s' would leave partitions without a replica in zone '%s': no other server of its group has disk space for them, and no other group serves them all"
               .formatted(server.id, server.zone.name));
     }
     server.setMembership(Membership.DRAINING);
@@ -97,7 +97,7 @@ final class ServerOperations {
     return candidate != null && candidate.server.isEligible();
   }
 
-  private static boolean canGroupAbsorb(Server server) {
+  private static boolean hasSpaceInGroup(Server server) {
     long freeBytes =
         server.group.servers.stream()
             .filter(other -> !other.equals(server) && other.isEligible())

@@ -75,7 +75,7 @@ final class SwapProgress {
       if (!version.table.isActiveIn(version, zone) && !coverage.isComplete()) {
         return coverage.isPlaced()
             ? "waiting for the servers of zone " + zone.name + " to report the version"
-            : "zone " + zone.name + " has no replica group with room for a copy";
+            : "zone " + zone.name + " has no replica group with disk space for a copy";
       }
     }
     return cluster.fleet.getZones().stream()

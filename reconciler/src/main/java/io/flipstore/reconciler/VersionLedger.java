@@ -50,7 +50,7 @@ final class VersionLedger {
     }
   }
 
-  /** Gives up on a publish record. A version that is only reserved loses its number for good. */
+  /** Abandons a publish record. A reserved version is rejected; its number is never reused. */
   void rejectRecord(Version version, String reason) {
     version.addFlag(Flag.RECORDED);
     if (version.getStage() == VersionStage.RESERVED) {

@@ -29,7 +29,7 @@ class PublishScenarioTest extends ScenarioFixture {
     "1000, id, value, key column changed",
     "1000, key, score, value columns changed"
   })
-  void suspiciousBuildIsRefusedUnlessForced(
+  void buildThatFailsChecksIsRefusedUnlessForced(
       long recordCount, String keyColumn, String valueColumn, String expectedReason) {
 
     swapTo(createSmallBuild());

@@ -127,7 +127,7 @@ final class StatusFormatter {
 
   private static String formatServers(List<ServerStatus> servers, boolean listsAll) {
     List<ServerStatus> selected =
-        servers.stream().filter(server -> listsAll || needsAttention(server)).toList();
+        servers.stream().filter(server -> listsAll || hasProblem(server)).toList();
     int shownCount = listsAll ? selected.size() : Math.min(selected.size(), MAX_SERVER_COUNT);
     TextTable text =
         new TextTable("SERVER", "ZONE", "GROUP", "HEALTH", "DATA", "PENDING", "LEASE", "PROBLEMS");
@@ -147,7 +147,7 @@ final class StatusFormatter {
     return selected.isEmpty() ? "" : text + note;
   }
 
-  private static boolean needsAttention(ServerStatus server) {
+  private static boolean hasProblem(ServerStatus server) {
     return server.health() != ServerHealth.SERVING
         || server.isStraggler()
         || !server.problems().isEmpty();

@@ -171,7 +171,7 @@ public final class StartGate {
   }
 
   private GateDecision decide(List<MemberReport> reports) {
-    return GateDecision.decide(ensemble.members().size(), reports, this::askWitnesses);
+    return GateDecision.decide(ensemble.members().size(), reports, this::collectWitnesses);
   }
 
   private DiskSummary catchUp(DiskSummary local, MemberReport source) throws IOException {
@@ -189,7 +189,7 @@ public final class StartGate {
     return image.summary();
   }
 
-  private WitnessReport askWitnesses(DiskSummary newest) {
+  private WitnessReport collectWitnesses(DiskSummary newest) {
     WitnessReport report = readWitnesses(newest);
     if (report.gap() == null || !ignoresMissingWitnesses || newest.isEmpty()) {
       return report;

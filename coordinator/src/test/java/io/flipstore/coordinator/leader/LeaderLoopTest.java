@@ -67,7 +67,7 @@ class LeaderLoopTest {
   }
 
   @Test
-  void failedCommitEndsTheTermForGood() {
+  void failedCommitEndsTheTermPermanently() {
     running.commitHook = LeaderLoopTest::failCommit;
     assertThatThrownBy(
             () -> loop.runCommand(reconciler -> reconciler.setPolicy("t", TablePolicy.DEFAULTS)))

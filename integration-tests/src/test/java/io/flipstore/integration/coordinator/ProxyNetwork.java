@@ -46,7 +46,7 @@ final class ProxyNetwork implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
   private final Map<String, String> proxyHostsBySender = new HashMap<>();
-  private volatile boolean holdsPutRequests;
+  private volatile boolean blocksPutRequests;
 
   /** A process customizer for {@link LocalClusterOptions}. */
   synchronized void connectNode(LocalNode node, ProcessBuilder process) {
@@ -98,7 +98,7 @@ final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  /** Holds back the bytes from {@code sender} to {@code receiver}, whichever of them connected. */
+  /** Delays the bytes from {@code sender} to {@code receiver}, whichever of them connected. */
   void blockLink(String sender, String receiver) {
     blockedLinks.add(new Link(sender, receiver));
   }
@@ -111,8 +111,8 @@ final class ProxyNetwork implements AutoCloseable {
     blockedLinks.clear();
   }
 
-  void setHoldsPutRequests(boolean holdsPutRequests) {
-    this.holdsPutRequests = holdsPutRequests;
+  void setBlocksPutRequests(boolean blocksPutRequests) {
+    this.blocksPutRequests = blocksPutRequests;
   }
 
   @Override
@@ -151,7 +151,7 @@ final class ProxyNetwork implements AutoCloseable {
       while (true) {
         int byteCount = source.getInputStream().read(buffer);
         boolean isPut = byteCount > 4 && new String(buffer, 0, 4, UTF_8).equals("PUT ");
-        while (blockedLinks.contains(link) || (isPut && holdsPutRequests)) {
+        while (blockedLinks.contains(link) || (isPut && blocksPutRequests)) {
           Thread.sleep(20);
         }
         if (byteCount < 0) {

@@ -10,7 +10,7 @@ import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStatus;
 import java.time.Duration;
 
-/** Takes the leader away at each step of a swap, and expects the next leader to finish it. */
+/** Makes the leader fail at each step of a swap, and expects the next leader to finish it. */
 abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
   private enum Step {
     /** The number is reserved, and the publish record is on its way to the bucket. */
@@ -33,12 +33,12 @@ abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
       version++;
       String leaderId = cluster.waitForFullQuorum();
       PublishRequest request = createRequest(version);
-      setHold(step, true);
+      setStepBlocked(step, true);
       advanceToStep(step, request, version);
 
       fault.applyTo(leaderId);
       cluster.waitForLeader(CoordinatorCluster.getOtherIds(leaderId));
-      setHold(step, false);
+      setStepBlocked(step, false);
 
       assertThat(createWaiter().publish(request).version()).as("%s", step).isEqualTo(version);
       assertThat(waitForOutcome(version)).as("%s", step).isEqualTo(SwapOutcome.LIVE);
@@ -46,17 +46,17 @@ abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
     }
   }
 
-  private void setHold(Step step, boolean isHeld) {
+  private void setStepBlocked(Step step, boolean isBlocked) {
     switch (step) {
-      case RESERVED -> cluster.network.setHoldsPutRequests(isHeld);
+      case RESERVED -> cluster.network.setBlocksPutRequests(isBlocked);
       case STAGING -> {
-        if (isHeld) {
+        if (isBlocked) {
           cluster.network.blockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);
         } else {
           cluster.network.unblockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);
         }
       }
-      case FLIPPING -> cluster.setSoakTime(Duration.ofMinutes(isHeld ? 5 : 0));
+      case FLIPPING -> cluster.setSoakTime(Duration.ofMinutes(isBlocked ? 5 : 0));
       case RETIRING -> {} // swap.drain_time holds it.
     }
   }

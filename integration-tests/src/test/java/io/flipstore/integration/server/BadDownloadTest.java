@@ -42,7 +42,7 @@ class BadDownloadTest extends MaskedFaultFixture {
   }
 
   @Test
-  void swapCompletesWithoutStuckServer() throws Exception {
+  void swapCompletesWithoutStalledServer() throws Exception {
     cluster.nodes.restartNode(SERVER, "server.progress_timeout=1h");
     cluster.getBlobProxy(SERVER).setFault(Fault.STALL);
 

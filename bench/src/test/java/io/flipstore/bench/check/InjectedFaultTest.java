@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the load generator and the checker against a store that gives one wrong answer. */
-class PlantedFaultTest {
+class InjectedFaultTest {
   private static final Dataset DATASET = Dataset.ofTable("t", 1000);
   private static final Map<ByteBuffer, byte[]> FIRST = generateRecords(1);
   private static final Map<ByteBuffer, byte[]> SECOND = generateRecords(2);

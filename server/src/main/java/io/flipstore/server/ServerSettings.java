@@ -62,13 +62,23 @@ public record ServerSettings(
   public enum Pacing {
     /** At most {@code transferRate}; less while lookups are slow and the deadlines allow. */
     ADAPTIVE,
-    /** Always {@code transferRate}. */
+    /**
+     * Always {@code transferRate}, which makes the swap time predictable. Off because it ignores
+     * slow lookups; turn it on to measure at a known rate. See journal/swap-tail-latency.md.
+     */
     FIXED,
-    /** As fast as the source and the disk allow. A control for benchmarks. */
+    /**
+     * As fast as the source and the disk allow. Off because a saturated disk delays lookups; turn
+     * it on as the control of a benchmark. See journal/swap-tail-latency.md.
+     */
     NONE
   }
 
-  /** The Linux scheduling policy of transfer threads. */
+  /**
+   * The Linux scheduling policy of transfer threads. NORMAL and IDLE are off because neither
+   * measured better than BATCH. On a nearly saturated CPU, NORMAL favors transfers and IDLE favors
+   * lookups. See journal/server-transfers.md.
+   */
   public enum TransferPriority {
     NORMAL,
     /** SCHED_BATCH: a normal share of the CPU, but waking up never preempts a lookup. */

@@ -85,9 +85,8 @@ public final class ClusterClient implements FlipstoreClient {
     }
     if (state.settings.isWarmUpEnabled()) {
       checkArguments("warm-up", ANY_VERSION);
-      WarmUp.runOnce(() ->
-          awaitResult(
-              submitKey(WarmUp.TABLE, new byte[16], ANY_VERSION), state.settings.timeout()));
+      WarmUp.runOnce(
+          key -> awaitResult(submitKey(WarmUp.TABLE, key, ANY_VERSION), state.settings.timeout()));
       state.resetCounters();
     }
   }

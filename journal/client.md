@@ -55,7 +55,8 @@ single keys only:
   until their timeout (2,005 ms, against 1.6 ms with that server dead). The client now waits only for a server whose routing
   exists and advances, and tries a named successor first.
 - The token of a delivered staged successor was refused. Trusting such tokens would let any caller read a version before its
-  flip, so the client requests the predecessor and follows only an expiry error.
+  flip, so the client requests the predecessor and follows only an expiry error. The first form of this fix
+  missed an activation that arrived during that request, and waited until the timeout; the repeated check caught it.
 
 ## Warm-up
 Warming up with real keys would count as misses in the hit rate that decides a rollback. The warm-up instead looks up a

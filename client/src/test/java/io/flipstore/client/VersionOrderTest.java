@@ -194,6 +194,26 @@ class VersionOrderTest {
     assertThat(cluster.connectClient().get(TABLE, "key", token).valueAsString()).isEqualTo("key@2");
   }
 
+  @Test
+  void requestsTokenVersionThatIsActivatedWhileItsPredecessorIsInFlight() {
+    cluster.publishVersions(2, Map.of("a", 1L));
+    CompletableFuture<Lookup> held = new CompletableFuture<>();
+    cluster.setLookupHandlers(lookup -> {
+      if (!held.complete(lookup)) {
+        lookup.sendAnswer();
+      }
+    });
+    FlipstoreClient client = cluster.connectClient();
+    CompletableFuture<LookupResult> future = client.getAsync(TABLE, "key", 2);
+    Lookup predecessorLookup = held.join();
+
+    cluster.publishVersions(2, Map.of("a", 1L, "b", 2L));
+    cluster.waitForRouting(client);
+    predecessorLookup.sendAnswer();
+
+    assertThat(future.join().valueAsString()).isEqualTo("key@2");
+  }
+
   private static void refuseFirstVersion(Lookup lookup, ErrorCode code) {
     if (lookup.version == 1) {
       lookup.sendError(code, 2);

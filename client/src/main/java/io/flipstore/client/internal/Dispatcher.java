@@ -119,8 +119,11 @@ final class Dispatcher {
       hedgePolicy.batchDelay.recordTimelyReply();
     }
     if (lookup.version < request.minVersion) {
-      // The predecessor of the token's staging version is still served; see selectVersion.
-      requestsAwaitingRouting.add(request);
+      // The predecessor of the token's version is still served; see selectVersion. The activation
+      // may have arrived while the lookup was in flight.
+      if (findTableOrReroute(lookup, nowNanos) != null) {
+        requestsAwaitingRouting.add(request);
+      }
     } else if (state.floorMode == FloorMode.NONE
         || state.getVersionRule(request.table).tryDeliver(lookup.version)) {
       releaseRequest(request);

@@ -66,7 +66,7 @@ record NodeSizing(int coreCount, long memoryBytes, int serverCount) {
 
   private long getHeapBytes(NodeRole role) {
     return role == NodeRole.SERVER
-        ? Math.clamp(memoryBytes / 4 / serverCount, 48 * MIB, 1024 * MIB)
+        ? Math.clamp(memoryBytes / 4 / serverCount, 64 * MIB, 1024 * MIB)
         : Math.clamp(memoryBytes / 32, 256 * MIB, 1024 * MIB);
   }
 

@@ -11,6 +11,12 @@ public final class Histograms {
   /** Gives an error below 1%, and a few hundred bytes per histogram. */
   public static final int SIGNIFICANT_DIGITS = 2;
 
+  /**
+   * One hour. The range is fixed because a histogram that several threads resize can be encoded
+   * with a smaller range than its values have.
+   */
+  public static final long MAX_MICROS = 3_600_000_000L;
+
   private Histograms() {}
 
   public static String encodeHistogram(Histogram histogram) {
@@ -21,7 +27,8 @@ public final class Histograms {
 
   public static Histogram decodeHistogram(String text) {
     try {
-      return Histogram.fromString(text);
+      return Histogram.decodeFromCompressedByteBuffer(
+          ByteBuffer.wrap(Base64.getDecoder().decode(text)), MAX_MICROS);
     } catch (DataFormatException e) {
       throw new IllegalArgumentException("Corrupt latency histogram: " + e.getMessage(), e);
     }

@@ -16,7 +16,8 @@ import org.HdrHistogram.Recorder;
 final class ZoneRecorder {
   private final String zone;
   private final List<LoadTarget> targets;
-  private final Recorder latencyMicros = new Recorder(Histograms.SIGNIFICANT_DIGITS);
+  private final Recorder latencyMicros =
+      new Recorder(Histograms.MAX_MICROS, Histograms.SIGNIFICANT_DIGITS);
   private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
   private final AtomicLong pendingCount = new AtomicLong();
   private final AtomicLong answerCount = new AtomicLong();
@@ -43,7 +44,7 @@ final class ZoneRecorder {
   }
 
   void recordSuccess(long latencyNanos, int keyCount, int absentKeyCount) {
-    latencyMicros.recordValue(Math.ceilDiv(latencyNanos, 1000));
+    latencyMicros.recordValue(Math.min(Math.ceilDiv(latencyNanos, 1000), Histograms.MAX_MICROS));
     answerCount.addAndGet(keyCount);
     absentCount.addAndGet(absentKeyCount);
     pendingCount.decrementAndGet();

@@ -111,6 +111,12 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <!-- ZooKeeper declares an older version, with which commons-compress cannot read gzip. -->
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.20.0</version>
+      </dependency>
+      <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.5.7-28</version>

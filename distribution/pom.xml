@@ -47,6 +47,23 @@
   <build>
     <plugins>
       <plugin>
+        <!-- Modules share one class path here, so none may get an older library than it needs. -->
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.7.0</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <rules>
+                <requireUpperBoundDeps/>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <!-- Unlinks the old jars. Overwriting them in place would crash running processes. -->
         <artifactId>maven-clean-plugin</artifactId>
         <version>3.5.0</version>

@@ -1,9 +1,11 @@
 package io.flipstore.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdOutputStream;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BucketLayout;
@@ -12,10 +14,12 @@ import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,20 @@ class BuildCommandsTest {
     store.put(key, damaged);
     assertThat(CLUSTER.runCommand("verify", "intact", buildId).assertExitCode(1).stdout())
         .contains(key, "damaged: 2 of 3");
+  }
+
+  @Test
+  void installedLibrariesDecompressGzipAndZstd() throws Exception {
+    try (OutputStream gzip =
+            new GZIPOutputStream(Files.newOutputStream(directory.resolve("a.csv.gz")));
+        OutputStream zstd =
+            new ZstdOutputStream(Files.newOutputStream(directory.resolve("b.jsonl.zst")))) {
+      gzip.write("key,value\na,1\n".getBytes(UTF_8));
+      zstd.write("{\"key\": \"b\", \"value\": \"2\"}\n".getBytes(UTF_8));
+    }
+
+    assertThat(CLUSTER.runCommand("build", "compressed", directory).assertSuccess().stdout())
+        .contains("records: 2;");
   }
 
   @Test

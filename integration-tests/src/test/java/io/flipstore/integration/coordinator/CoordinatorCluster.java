@@ -5,21 +5,21 @@ import static org.awaitility.Awaitility.await;
 
 import io.flipstore.bench.BenchDriver;
 import io.flipstore.bench.check.CheckReport;
-import io.flipstore.bench.data.Dataset;
 import io.flipstore.bench.load.LoadGenerator;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.PublishRecord;
+import io.flipstore.builder.BuildSettings;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.status.VersionStatus;
+import io.flipstore.integration.support.CheckedTables;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.local.LocalCluster;
 import io.flipstore.service.CoordinatorAddress;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +42,7 @@ final class CoordinatorCluster implements AutoCloseable {
   final LocalCluster nodes;
   final CoordinatorClient client;
 
-  private int tableCount;
-  private BenchDriver driver;
+  private final CheckedTables tables;
   private LoadGenerator load;
 
   CoordinatorCluster(String name) throws IOException, InterruptedException {
@@ -59,6 +58,7 @@ final class CoordinatorCluster implements AutoCloseable {
                     .addOverrides("swap.settle_time=300ms", "swap.drain_time=1s")
                     .processCustomizer(network::connectNode));
     nodes = testCluster.getLocalCluster();
+    tables = new CheckedTables(nodes, KEY_COUNT, BuildSettings.DEFAULTS);
     client = CoordinatorClient.create(nodes.loadConfiguration(), Duration.ofMinutes(2));
   }
 
@@ -69,12 +69,7 @@ final class CoordinatorCluster implements AutoCloseable {
 
   /** Pushes generation 1 of a new table, and starts checked lookups of it in every zone. */
   BenchDriver startTable() throws IOException {
-    tableCount++;
-    driver =
-        new BenchDriver(
-            nodes.loadConfiguration().withOverrides(List.of("client.timeout=10s")),
-            Dataset.ofTable(getTable(), KEY_COUNT),
-            Files.createTempDirectory(nodes.getDirectory(), "history"));
+    BenchDriver driver = tables.createTable();
     setSoakTime(Duration.ZERO);
     driver.pushGeneration(1);
     load = driver.startLoad(nodes.getZones(), LOOKUPS_PER_SECOND);
@@ -84,16 +79,13 @@ final class CoordinatorCluster implements AutoCloseable {
 
   /** Stops the lookups, and asserts that all were answered correctly. */
   void finishTable() throws IOException {
-    try (BenchDriver finished = driver) {
-      CheckReport report = finished.stopAndCheck();
-      assertThat(report.isCorrect()).as("%s", report).isTrue();
-      assertThat(report.errorCount()).as("%s", report).isZero();
-    }
+    CheckReport report = tables.stopAndCheck();
+    assertThat(report.errorCount()).as("%s", report).isZero();
     assertBucketAgreesOnVersions();
   }
 
   String getTable() {
-    return "table-" + tableCount;
+    return tables.getDataset().name();
   }
 
   void setSoakTime(Duration soakTime) {
@@ -147,9 +139,7 @@ final class CoordinatorCluster implements AutoCloseable {
   public void close() throws IOException {
     try (network;
         testCluster) {
-      if (driver != null) {
-        driver.close();
-      }
+      tables.close();
     }
   }
 

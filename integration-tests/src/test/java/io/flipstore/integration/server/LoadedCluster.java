@@ -10,6 +10,7 @@ import io.flipstore.bench.load.LoadGenerator;
 import io.flipstore.builder.BuildSettings;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.status.ServerHealth;
+import io.flipstore.integration.support.CheckedTables;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.local.LocalCluster;
 import io.flipstore.local.LocalNode;
@@ -45,8 +46,7 @@ final class LoadedCluster implements AutoCloseable {
   final CoordinatorClient coordinator;
   private final Map<String, FaultyProxy> blobProxiesByServer = new ConcurrentHashMap<>();
   private volatile int blobServicePort;
-  private int tableCount;
-  private BenchDriver driver;
+  private final CheckedTables tables;
   private LoadGenerator load;
 
   LoadedCluster(int groupsPerZone, String... settings) throws IOException, InterruptedException {
@@ -74,6 +74,9 @@ final class LoadedCluster implements AutoCloseable {
                         "-XX:NativeMemoryTracking=summary")
                     .processCustomizer(this::connectToProxy));
     nodes = testCluster.getLocalCluster();
+    tables =
+        new CheckedTables(
+            nodes, KEY_COUNT, BuildSettings.DEFAULTS.withPartitionCount(PARTITION_COUNT));
     blobServicePort = nodes.getNode(BLOB_SERVICE).port();
     coordinator = CoordinatorClient.create(nodes.loadConfiguration());
   }
@@ -97,13 +100,7 @@ final class LoadedCluster implements AutoCloseable {
 
   /** Pushes generation 1 of a new table, and starts checked lookups of it in every zone. */
   BenchDriver startTable() throws IOException {
-    tableCount++;
-    driver =
-        new BenchDriver(
-            nodes.loadConfiguration().withOverrides(List.of("client.timeout=10s")),
-            getDataset(),
-            BuildSettings.DEFAULTS.withPartitionCount(PARTITION_COUNT),
-            Files.createTempDirectory(nodes.getDirectory(), "history"));
+    BenchDriver driver = tables.createTable();
     driver.pushGeneration(1);
     waitForAllCopies();
     load = driver.startLoad(nodes.getZones(), LOOKUPS_PER_SECOND);
@@ -112,13 +109,10 @@ final class LoadedCluster implements AutoCloseable {
 
   /** Stops the lookups, asserts that every answer was right, and drops the table. */
   CheckReport finishTable() throws IOException {
-    try (BenchDriver finished = driver) {
-      CheckReport report = finished.stopAndCheck();
-      coordinator.dropTable(getTable());
-      assertThat(report.isCorrect()).as("%s", report).isTrue();
-      assertThat(report.answerCount()).isPositive();
-      return report;
-    }
+    CheckReport report = tables.stopAndCheck();
+    coordinator.dropTable(getTable());
+    assertThat(report.answerCount()).isPositive();
+    return report;
   }
 
   CheckReport finishTableWithoutErrors() throws IOException {
@@ -128,11 +122,11 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   String getTable() {
-    return "table-" + tableCount;
+    return tables.getDataset().name();
   }
 
   Dataset getDataset() {
-    return Dataset.ofTable(getTable(), KEY_COUNT);
+    return tables.getDataset();
   }
 
   List<String> getServerIds() {
@@ -182,9 +176,7 @@ final class LoadedCluster implements AutoCloseable {
       for (FaultyProxy proxy : blobProxiesByServer.values()) {
         proxy.close();
       }
-      if (driver != null) {
-        driver.close();
-      }
+      tables.close();
     }
   }
 

@@ -54,8 +54,7 @@ final class ClusterStarter {
         processes.startNodes(topology, topology.getNodes(NodeRole.GATEWAY), List.of()),
         HealthWaiter.READY);
 
-    // A cluster that is not detached may belong to a benchmark, which background work would
-    // disturb.
+    // An attached cluster may belong to a benchmark, which background work would disturb.
     if (missingArchive.isPresent() && !sizing.isOversubscribed() && options.isDetached) {
       missingArchive.get().startCreation();
     }

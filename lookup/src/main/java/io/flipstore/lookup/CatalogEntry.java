@@ -24,8 +24,7 @@ final class CatalogEntry {
     served
         .partitions()
         .forEach((index, partition) -> {
-          // A search in a file with another seed or hash range would answer "absent" for a present
-          // key.
+          // A file with another seed or hash range would answer "absent" for a present key.
           PartitionSpec expected =
               new PartitionSpec(
                   served.buildId(), served.hashSeed(), index, served.partitionCount());

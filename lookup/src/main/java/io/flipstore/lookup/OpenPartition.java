@@ -74,8 +74,7 @@ public final class OpenPartition implements Closeable {
     }
   }
 
-  // Given a heap buffer, a direct FileChannel of JDK 25 leaks the cached native buffer of the
-  // thread.
+  // Given a heap buffer, a direct FileChannel of JDK 25 leaks the thread's cached native buffer.
   private static void readIntoHeap(FileChannel channel, long offset, ByteBuffer destination)
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {

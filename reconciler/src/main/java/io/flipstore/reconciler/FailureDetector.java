@@ -124,8 +124,7 @@ final class FailureDetector {
             && server.hasFailed
             && getSilenceMillis(server, trustedSinceMillis)
                 > cluster.settings.repairGracePeriod().toMillis();
-    // A server whose leases ran out while its zone kept reporting serves nothing, whatever the
-    // cause.
+    // A server whose leases ran out while its zone kept reporting certainly serves nothing.
     boolean areLeasesOver =
         getSilenceMillis(server, zone.lastSilentMillis)
             > Math.max(cluster.timing.leaseMillis, cluster.settings.repairGracePeriod().toMillis());

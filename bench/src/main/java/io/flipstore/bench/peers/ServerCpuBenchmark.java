@@ -68,8 +68,7 @@ public record ServerCpuBenchmark(
     }
   }
 
-  // On loopback the sender pays for waking the receiver, which a server with remote clients does
-  // not.
+  // On loopback the sender pays for waking the receiver, unlike with remote clients.
   private static void pollContinuously(EventExecutor eventLoop) {
     if (!eventLoop.isShuttingDown()) {
       eventLoop.schedule(() -> pollContinuously(eventLoop), 1, TimeUnit.NANOSECONDS);

@@ -34,6 +34,9 @@ final class Cluster {
   /** The revision of the current routing. Changes made now appear in a higher one. */
   long revision;
 
+  /** When {@link #revision} was created. */
+  long revisionMillis;
+
   /** Whether this leader has listened for long enough to act on a server's silence. */
   boolean isSoftStateRebuilt;
 
@@ -49,6 +52,7 @@ final class Cluster {
     termStartMillis = clock.getMonotonicMillis();
     nowMillis = termStartMillis;
     revision = Routing.createRevision(epoch, 0);
+    revisionMillis = termStartMillis;
     fleet = new Fleet(state.servers(), termStartMillis);
     for (PlacementRecord record : state.placements()) {
       placements.put(record.buildId(), Placement.fromRecord(record, fleet));

@@ -65,20 +65,23 @@ final class HeartbeatProcessor {
     if (previous == null) {
       server.setIdentity(heartbeat.identity());
       server.isIncarnationConfirmed = false;
-      server.sentAfterMillis = Timing.DISTANT_PAST;
+
     } else if (heartbeat.sequence() <= previous.sequence()) {
       return;
     } else if (heartbeat.routingRevision() >= server.expectedRevision) {
       recordAcknowledgement(server);
-      if (heartbeat.routingRevision() > previous.routingRevision()) {
-        // Only the response to the previous heartbeat can have carried this revision.
-        server.sentAfterMillis = server.lastHeartbeatMillis;
-      }
     }
+    // The order of arrival proves nothing about the time of sending: two heartbeats of a killed
+    // process can both arrive late. A revision cannot be reported before it exists.
+    server.sentAfterMillis =
+        heartbeat.routingRevision() >= server.expectedRevision
+            ? server.expectedRevisionMillis
+            : Timing.DISTANT_PAST;
     server.heartbeat = heartbeat;
     server.lastHeartbeatMillis = cluster.nowMillis;
     server.zone.lastHeartbeatMillis = cluster.nowMillis;
     server.expectedRevision = cluster.revision;
+    server.expectedRevisionMillis = cluster.revisionMillis;
     applyBuildReports(server, heartbeat);
     applyVersionReports(server, heartbeat, previous == null);
   }

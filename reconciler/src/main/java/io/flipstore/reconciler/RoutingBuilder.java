@@ -58,6 +58,7 @@ final class RoutingBuilder {
         || !transferGroups.equals(routing.transferGroups())
         || !tables.equals(routing.tables())) {
       routing = new Routing(cluster.id, ++cluster.revision, servers, transferGroups, tables);
+      cluster.revisionMillis = cluster.nowMillis;
     }
   }
 

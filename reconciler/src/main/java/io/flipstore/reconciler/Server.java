@@ -44,6 +44,9 @@ final class Server {
   /** The routing revision that the response to {@link #heartbeat} carries, at least. */
   long expectedRevision;
 
+  /** When {@link #expectedRevision} was created. */
+  long expectedRevisionMillis = Timing.DISTANT_PAST;
+
   /** A time that is known to precede the sending of {@link #heartbeat}. */
   long sentAfterMillis = Timing.DISTANT_PAST;
 

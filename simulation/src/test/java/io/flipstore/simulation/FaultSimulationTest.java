@@ -27,6 +27,11 @@ class FaultSimulationTest {
   }
 
   @Test
+  void lateHeartbeatsOfAKilledProcessExtendNoLease() {
+    assertThat(new FaultSimulation().apply(1_054_665)).isEmpty();
+  }
+
+  @Test
   void sameSeedGivesSameHistory() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordRoutings(seed)).hasSizeGreaterThan(10).isEqualTo(recordRoutings(seed));

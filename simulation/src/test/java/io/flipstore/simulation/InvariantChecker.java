@@ -48,7 +48,7 @@ final class InvariantChecker {
         continue;
       }
       table.versions().forEach(version -> recordPublish(table.name(), version));
-      if (previous != null && !prefersErrors(table.name())) {
+      if (previous != null) {
         previous.activeVersions().keySet().stream()
             .filter(table.activeVersions()::containsKey)
             .forEach(zone -> checkZoneCoverage(zone, previous, table, next));
@@ -128,6 +128,7 @@ final class InvariantChecker {
       if (isFirstFlip
           && isFirstPublishOfBuild(after.name(), version)
           && isConnected(zone)
+          && !(prefersErrors(after.name()) && isDeadlineNear(after.name(), previous))
           && !isCovered(next, after.name(), version, zone)) {
         throw Invariant.P4_ZONE_COVERAGE.createViolation(
             "version "

@@ -96,7 +96,14 @@ final class RandomOperator {
 
   private void drainServer() {
     SimulatedServer server = cluster.chooseRandomly(cluster.servers);
-    cluster.getReconciler().drainServer(server.id);
+    try {
+      cluster.getReconciler().drainServer(server.id);
+    } catch (AdminException refusal) {
+      if (refusal.getCode() == AdminException.Code.UNAVAILABLE) {
+        return; // A new leader defers a drain until the servers have reported.
+      }
+      throw refusal;
+    }
     cluster.scheduler.scheduleOnce(
         Math.min(cluster.random.nextLong(30_000), endMillis - cluster.getNowMillis()),
         () ->
@@ -132,10 +139,7 @@ final class RandomOperator {
       operation.run();
     } catch (AdminException refusal) {
       assertThat(refusal.getCode())
-          .isIn(
-              AdminException.Code.REJECTED,
-              AdminException.Code.NOT_FOUND,
-              AdminException.Code.UNAVAILABLE);
+          .isIn(AdminException.Code.REJECTED, AdminException.Code.NOT_FOUND);
     }
   }
 }

@@ -120,6 +120,9 @@ class AdminCommandsTest {
     assertThat(runCommand("status").stdout()).contains("frozen (frozen)");
     runCommand("unfreeze").assertSuccess();
     assertThat(getField(pushValue("frozen", "third"), "version")).isEqualTo("2");
+    runCommand("freeze frozen").assertSuccess();
+    runCommand("unfreeze frozen").assertSuccess();
+    assertThat(getField(pushValue("frozen", "fourth"), "version")).isEqualTo("3");
     assertThat(CLUSTER.getLocalCluster().getDataDirectory(COORDINATOR).resolve("audit.log"))
         .content()
         .containsSubsequence(

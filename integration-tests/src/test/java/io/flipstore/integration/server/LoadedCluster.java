@@ -83,7 +83,7 @@ final class LoadedCluster implements AutoCloseable {
 
   static void waitUntil(ThrowingRunnable assertion) {
     await()
-        .atMost(Duration.ofMinutes(2))
+        .atMost(Duration.ofMinutes(1))
         .ignoreExceptionsMatching(
             e -> e instanceof IOException || e instanceof UncheckedIOException)
         .untilAsserted(assertion);

@@ -6,7 +6,10 @@ import io.flipstore.input.RecordScanner.Boundary;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +26,21 @@ final class TextSplitter {
   /** Fits a value of the maximum size in which every byte is escaped. */
   static final int MAX_RECORD_BYTES = 40 * 1024 * 1024;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record IncompleteRecord(byte[] text, long line) {}
+  private record IncompleteRecord(List<byte[]> chunks, int length, long line) {
+    IncompleteRecord(long line) {
+      this(List.of(), 0, line);
+    }
+
+    IncompleteRecord appendChunk(byte[] text, int start, int end) {
+      List<byte[]> allChunks = new ArrayList<>(chunks);
+      allChunks.add(Arrays.copyOfRange(text, start, end));
+      return new IncompleteRecord(allChunks, length + end - start, line);
+    }
+
+    void copyText(byte[] destination, int offset) {
+      chunks.forEach(ByteBuffer.wrap(destination, offset, length)::put);
+    }
+  }
 
   private final FileContent content;
   private final InputFile file;
@@ -45,8 +61,7 @@ final class TextSplitter {
     TextStream text = TextStream.open(content, settings);
     nextOffset = new AtomicLong(text.fileOffset());
     lastHandoff =
-        CompletableFuture.completedFuture(
-            new IncompleteRecord(new byte[0], settings.skippedLineCount() + 1L));
+        CompletableFuture.completedFuture(new IncompleteRecord(settings.skippedLineCount() + 1L));
     if (text.fileOffset() >= 0 && file.sizeBytes() > buffers.getSplitBytes()) {
       sequentialStream = null;
       content.close();
@@ -100,13 +115,18 @@ final class TextSplitter {
       return prependRecord(previousHandoff.join(), buffer, length);
     }
     int bufferEnd = HEADROOM_BYTES + length;
-    int assumedStart =
-        Lines.skipLineBreak(
-            buffer, Lines.findLineBreak(buffer, HEADROOM_BYTES, bufferEnd), bufferEnd);
+    int firstLineBreak = Lines.findLineBreak(buffer, HEADROOM_BYTES, bufferEnd);
+    int assumedStart = Lines.skipLineBreak(buffer, firstLineBreak, bufferEnd);
     Boundary assumed = scanner.findLastBoundary(buffer, assumedStart, bufferEnd);
     // The step runs on whichever thread is ready last, so the chain never waits for a wake-up.
     return previousHandoff
         .thenApply(record -> {
+          if (firstLineBreak == bufferEnd) {
+            // Joining and scanning a long record at each of its ranges would take quadratic time.
+            checkLength(record);
+            handoff.complete(record.appendChunk(buffer, HEADROOM_BYTES, bufferEnd));
+            return new TextSplit(buffer, bufferEnd, bufferEnd, record.line());
+          }
           TextSplit range = prependRecord(record, buffer, length);
           int shift = range.end() - bufferEnd;
           Boundary last =
@@ -115,9 +135,8 @@ final class TextSplitter {
                   assumedStart + shift,
                   new Boundary(assumed.index() + shift, assumed.lineCount()));
           handoff.complete(
-              new IncompleteRecord(
-                  Arrays.copyOfRange(range.text(), last.index(), range.end()),
-                  range.firstLine() + last.lineCount()));
+              new IncompleteRecord(range.firstLine() + last.lineCount())
+                  .appendChunk(range.text(), last.index(), range.end()));
           return new TextSplit(range.text(), range.start(), last.index(), range.firstLine());
         })
         .join();
@@ -131,9 +150,8 @@ final class TextSplitter {
         : scanner.findLastBoundary(range.text(), range.start(), range.end());
   }
 
-  private TextSplit prependRecord(IncompleteRecord record, byte[] buffer, int length) {
-    int prefixLength = record.text().length;
-    if (prefixLength > MAX_RECORD_BYTES) {
+  private void checkLength(IncompleteRecord record) {
+    if (record.length() > MAX_RECORD_BYTES) {
       throw new UncheckedIOException(
           new InputException(
               file.name()
@@ -143,12 +161,18 @@ final class TextSplitter {
                   + MAX_RECORD_BYTES
                   + " bytes, or a quote is not closed"));
     }
+  }
+
+  private TextSplit prependRecord(IncompleteRecord record, byte[] buffer, int length) {
+    checkLength(record);
+    int prefixLength = record.length();
     if (prefixLength <= HEADROOM_BYTES) {
-      System.arraycopy(record.text(), 0, buffer, HEADROOM_BYTES - prefixLength, prefixLength);
+      record.copyText(buffer, HEADROOM_BYTES - prefixLength);
       return new TextSplit(
           buffer, HEADROOM_BYTES - prefixLength, HEADROOM_BYTES + length, record.line());
     }
-    byte[] text = Arrays.copyOf(record.text(), prefixLength + length);
+    byte[] text = new byte[prefixLength + length];
+    record.copyText(text, 0);
     System.arraycopy(buffer, HEADROOM_BYTES, text, prefixLength, length);
     buffers.releaseBuffer(buffer);
     return new TextSplit(text, 0, text.length, record.line());

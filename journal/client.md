@@ -32,6 +32,13 @@ Wrong guess: the hedge delay was first capped at 5 ms. On 30 small machines whos
 exceeded the cap often enough to keep the budget empty, so a stalled server cost the whole failover delay. The cap is now
 10 ms, and the last 32 tokens are reserved for lookups that are twice as late. The effect on that network is not yet measured.
 
+Batches of over 16 keys used the single-key delay without contributing samples to it, so ordinary batches looked late and spent
+the whole budget. They now have their own delay, with one sample per batch. In one side-by-side run, hedges fell from 3.99% to
+0.67% for 1,000 keys (p99 11.5 and 10.5 ms) and from 0.30% to 0.17% for 100 keys (p99 3.0 and 3.2 ms).
+
+With one group per zone and no fault, 0.000% of 134,584 single-key answers crossed zones. When batches overloaded the same
+machine (p90 62 ms, above the failover delay), 0.56% did.
+
 A rolling restart on two cores failed two lookups: the restarted server was still in its reconnect backoff of up to 3 s when
 the other replica stopped. A server that the routing returns to rotation is now readmitted at once.
 
@@ -63,3 +70,6 @@ Warming up with real keys would count as misses in the hit rate that decides a r
 synthetic table whose requests travel as pings. In single runs on a busy machine the first lookup took 12.7 ms without it
 and 8.3 ms with it, and the next seven 0.5 to 2.4 ms against 0.3 to 1.3 ms. Argument validation, which the warm-up had skipped,
 was then added to it, which gave 4.3 ms.
+
+With every server killed, the first `UnavailableException` took 9.5 ms against a limit of 5 ms, and later ones 0.6 ms. The
+warm-up now ends with a failing lookup. In three runs of 1,000 errors the first took 0.8, 0.9 and 2.7 ms, and the slowest 4.4 ms.

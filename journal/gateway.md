@@ -44,6 +44,25 @@ CPU-second and 0.2 ms added at p99. In the two undisturbed runs of `deploy/measu
 | RESP | 295,000; 275,000 | 0.17; 0.14 | 0.42; 0.22 |
 | HTTP | 174,000; 176,000 | 0.19; 0.17 | 0.34; 0.52 |
 
-The latency goal is missed. Processing takes 3 to 6 µs of the added time at saturation; we attribute most of the rest to two
-more socket hops and two wake-ups of the gateway's thread on a virtual machine. Busy polling would avoid the wake-ups, at a
-whole core on every application host, and was not built.
+The latency goal is missed. A pipelined lookup costs 3 to 6 µs of CPU. At 10,000 unpipelined lookups/s on an overloaded virtual
+machine, with the profiler running, it cost 86 µs: 70% in the kernel (`sendto` 44%, `epoll_pwait2` 13%, `recvfrom` 8%), 27% in Java code and
+under 1% in the JVM's runtime.
+
+Three runs of `deploy/measure-gateway-latency` at commit 5b5e510, on a 32-core machine shared with other work (load
+average 14 to 38), with 64 connections unless stated:
+
+| Path | p50, ms | p99, ms |
+|---|---|---|
+| TCP echo | 0.21, 0.17, 0.17 | 2.1, 0.5, 2.9 |
+| Java client | 0.28, 0.24, 0.28 | 0.9, 1.5, 3.6 |
+| RESP | 0.45, 0.44, 0.56 | 1.8, 3.6, 4.7 |
+| HTTP | 0.40, 0.41, 0.43 | 1.0, 3.8, 5.3 |
+| RESP, polling for 0.5 ms after each event | 0.25, 0.33, 0.37 | 0.6, 3.8, 3.5 |
+| HTTP, polling | 0.38, 0.53, 0.95 | 5.9, 5.4, 5.7 |
+| RESP, 4 threads | 0.51, 0.63, 0.90 | 2.9, 6.5, 6.4 |
+| RESP, 8 connections | 0.33, 0.51, 0.58 | 0.8, 4.2, 4.0 |
+
+At p50 the gateway adds 0.11 to 0.28 ms, about one echo round trip, so the extra socket hop is the likely cost. The p99 column is
+mostly noise, as the echo row shows. Polling helped RESP's median but not HTTP's, showed no gain at p99 and occupies a core
+of every application host, so it was removed; 5b5e510 has it as `gateway.busy_poll`. Four threads were slower than one.
+None of the variants has been measured on an idle machine.

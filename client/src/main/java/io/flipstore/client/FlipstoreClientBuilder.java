@@ -80,7 +80,8 @@ public final class FlipstoreClientBuilder {
 
   /**
    * Sets how long a server may stay silent before its lookups move to any other replica, in any
-   * zone and regardless of the hedge budget. The default is 20 milliseconds.
+   * zone and regardless of the hedge budget. The default is 20 milliseconds. The client waits
+   * longer while answers are slow.
    */
   public FlipstoreClientBuilder failoverDelay(Duration delay) {
     return setOverride("client.failover_delay", delay);

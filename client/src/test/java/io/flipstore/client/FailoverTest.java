@@ -88,6 +88,21 @@ class FailoverTest {
   }
 
   @Test
+  void stopsFailingOverWhenEveryServerAnswersLate() {
+    cluster.setLookupHandlers(lookup -> lookup.sendAnswerAfter(30));
+    FlipstoreClient client =
+        cluster.connectClient(builder ->
+            builder.minHedgeDelay(SHORT_DELAY).failoverDelay(SHORT_DELAY).hedgeBudget(0));
+
+    // With a fixed failover delay, every lookup would go to all three servers.
+    waitUntil(() -> {
+      long hedgeCount = client.getMetrics().hedgeCount();
+      assertLookupsSucceed(client, 5);
+      return client.getMetrics().hedgeCount() == hedgeCount;
+    });
+  }
+
+  @Test
   void limitsHedgesToBudgetWhenAllServersAreSlow() {
     cluster.setLookupHandlers(lookup -> lookup.sendAnswerAfter(100));
     FlipstoreClient client =

@@ -43,7 +43,7 @@ final class Dispatcher {
   private final ReplicaSelector selector;
   private final AtomicInteger pendingKeyCount;
   private final long timeoutNanos;
-  private final long failoverDelayNanos;
+  private final FailoverDelay failoverDelay;
 
   private final TimerQueue<Request<?>> timeoutQueue = new TimerQueue<>();
   private final TimerQueue<KeyLookup> hedgeQueue = new TimerQueue<>();
@@ -58,9 +58,9 @@ final class Dispatcher {
     this.pool = pool;
     this.hedgePolicy = hedgePolicy;
     this.pendingKeyCount = pendingKeyCount;
-    selector = new ReplicaSelector(pool, hedgePolicy);
+    failoverDelay = new FailoverDelay(state.settings, System.nanoTime());
+    selector = new ReplicaSelector(pool, hedgePolicy, failoverDelay);
     timeoutNanos = state.settings.timeout().toNanos();
-    failoverDelayNanos = state.settings.failoverDelay().toNanos();
   }
 
   /** Adopts the client's newest routing, which any of its event loops may have received. */
@@ -90,7 +90,8 @@ final class Dispatcher {
 
   void handleAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
-    if (nowNanos - attempt.sentNanos < failoverDelayNanos) {
+    failoverDelay.recordAnswer(nowNanos - attempt.sentNanos, nowNanos);
+    if (nowNanos - attempt.sentNanos < failoverDelay.getNanos()) {
       attempt.endpoint.health.clearStalls();
     }
     if (lookup.isDone) {
@@ -162,7 +163,7 @@ final class Dispatcher {
             batchHedgeQueue.getRemainingNanos(hedgePolicy.batchDelay.getNanos(), nowNanos));
     return Math.min(
         timeoutQueue.getRemainingNanos(timeoutNanos, nowNanos),
-        Math.min(hedgeNanos, failoverQueue.getRemainingNanos(failoverDelayNanos, nowNanos)));
+        Math.min(hedgeNanos, failoverQueue.getRemainingNanos(failoverDelay.getNanos(), nowNanos)));
   }
 
   void expireTimers(long nowNanos) {
@@ -173,7 +174,7 @@ final class Dispatcher {
     expireHedgeTimers(hedgeQueue, hedgePolicy.keyDelay.getNanos(), nowNanos);
     expireHedgeTimers(batchHedgeQueue, hedgePolicy.batchDelay.getNanos(), nowNanos);
     KeyLookup lookup;
-    while ((lookup = failoverQueue.pollExpired(failoverDelayNanos, nowNanos)) != null) {
+    while ((lookup = failoverQueue.pollExpired(failoverDelay.getNanos(), nowNanos)) != null) {
       failoverQueue.startTimer(lookup, nowNanos);
       failOverLookup(lookup, nowNanos);
     }
@@ -318,7 +319,7 @@ final class Dispatcher {
       if (lookup.successorVersion != 0) {
         tryStartSuccessor(lookup, table, nowNanos);
       }
-    } else if (isSilent(current.endpoint, failoverDelayNanos, nowNanos)
+    } else if (isSilent(current.endpoint, failoverDelay.getNanos(), nowNanos)
         || hedgePolicy.tryAcquireHedge()
         || nowNanos - current.sentNanos > timeoutNanos / 4) {
       state.hedgeCount.increment();

@@ -31,12 +31,12 @@ final class ReplicaSelector {
 
   private final ConnectionPool pool;
   private final HedgePolicy hedgePolicy;
-  private final long failoverDelayNanos;
+  private final FailoverDelay failoverDelay;
 
-  ReplicaSelector(ConnectionPool pool, HedgePolicy hedgePolicy) {
+  ReplicaSelector(ConnectionPool pool, HedgePolicy hedgePolicy, FailoverDelay failoverDelay) {
     this.pool = pool;
     this.hedgePolicy = hedgePolicy;
-    failoverDelayNanos = pool.state.settings.failoverDelay().toNanos();
+    this.failoverDelay = failoverDelay;
   }
 
   @Nullable Endpoint selectReplica(
@@ -81,7 +81,7 @@ final class ReplicaSelector {
     if (endpoint.state != ServerState.SERVING || (connection != null && connection.isGoingAway())) {
       penalty |= OUT_OF_ROTATION;
     }
-    if (silenceNanos > failoverDelayNanos || endpoint.health.isStalled(nowNanos)) {
+    if (silenceNanos > failoverDelay.getNanos() || endpoint.health.isStalled(nowNanos)) {
       penalty |= UNRESPONSIVE;
     }
     return penalty;

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * and clients have had time to learn so.
  */
 final class Repairer {
+  /** Fewer servers than this may well be stuck for reasons of their own. */
+  private static final int MIN_COPIES_TO_SUSPECT_BLOB_STORE = 4;
+
   private final Cluster cluster;
 
   Repairer(Cluster cluster) {
@@ -75,19 +78,37 @@ final class Repairer {
     }
   }
 
-  private static boolean needsCandidate(Assignment assignment) {
+  private boolean needsCandidate(Assignment assignment) {
     Share owner = assignment.getOwner();
     Server server = owner.server;
     if (!server.isExpected()) {
       return true;
     }
     if (!server.hasFailed) {
-      return !owner.isReady(assignment.partition);
+      return !owner.isReady(assignment.partition) && !isWaitingForBlobStore(assignment);
     }
     // During the grace period, a failed server keeps everything that no swap is waiting for.
     return owner.placement.getRole().isSwapping()
         && (!owner.isReady(assignment.partition)
             || !hasHealthyOwnerInZone(owner, assignment.partition));
+  }
+
+  /**
+   * Returns whether none of many replicas has the partition yet. The blob store is then the likely
+   * bottleneck, and a candidate would only take bandwidth from the running downloads.
+   */
+  private boolean isWaitingForBlobStore(Assignment assignment) {
+    int copyCount = 0;
+    for (Zone zone : cluster.fleet.getZones()) {
+      for (List<Assignment> copy : assignment.getOwner().placement.getCopies(zone)) {
+        Assignment replica = copy.get(assignment.partition);
+        if (replica.isServedBy(_ -> true)) {
+          return false;
+        }
+        copyCount += replica.getOwner().server.isEligible() ? 1 : 0;
+      }
+    }
+    return copyCount >= MIN_COPIES_TO_SUSPECT_BLOB_STORE;
   }
 
   private static boolean hasHealthyOwnerInZone(Share share, int partition) {

@@ -155,6 +155,21 @@ final class Assignment {
     return peers;
   }
 
+  /**
+   * Returns whether another server is the seeder of a partition file: the one replica that keeps
+   * downloading it from a slow blob store. Servers with the same routing choose the same one.
+   */
+  boolean hasOtherSeeder(FileKey file) {
+    List<ServerInfo> servers =
+        getVersions(file.build()).stream()
+            .flatMap(version -> version.routing().partitions().get(file.partition()).stream())
+            .map(replica -> routing.servers().get(replica.serverNumber()))
+            .filter(server -> server != null && server.state() == ServerState.SERVING)
+            .distinct()
+            .toList();
+    return !servers.isEmpty() && !servers.get(file.partition() % servers.size()).equals(self);
+  }
+
   private TableRouting getTable(AssignedVersion version) {
     return Objects.requireNonNull(routing.tables().get(version.build().table()));
   }

@@ -29,6 +29,7 @@ final class FileSources {
   private static final String BLOB_STORE_NAME = "the blob store";
   private static final long MIN_PENALTY_NANOS = SECONDS.toNanos(5);
   private static final long MAX_PENALTY_NANOS = SECONDS.toNanos(60);
+  private static final int PEER_WAIT_TIMEOUT_COUNT = 6;
   private static final Logger LOG = LoggerFactory.getLogger(FileSources.class);
 
   /** Consumes a stream. It throws {@link SourceException} for a fault of the source. */
@@ -90,14 +91,27 @@ final class FileSources {
   final class RemoteFile {
     private final Map<String, Integer> failureCounts = new HashMap<>();
     private final FileKey file;
+    private long peerWaitEndNanos = System.nanoTime();
 
     private RemoteFile(FileKey file) {
       this.file = file;
     }
 
+    /**
+     * Returns whether to leave a slow blob store to the file's seeder. If all replicas shared its
+     * bandwidth, none would finish early enough to supply the others.
+     */
+    boolean isWaitingForPeer() {
+      Assignment assignment = view.get().assignment();
+      return System.nanoTime() - peerWaitEndNanos < 0
+          && assignment.hasOtherSeeder(file)
+          && assignment.findPeers(file).isEmpty();
+    }
+
     /** Passes the best source's bytes from {@code offset} to {@code reader}. */
     void readFrom(long offset, StreamReader reader) throws IOException {
       for (Source source : rankSources()) {
+        long startNanos = System.nanoTime();
         try (SourceStream stream = openStream(source, offset)) {
           if (stream != null) {
             reader.readStream(stream);
@@ -106,6 +120,9 @@ final class FileSources {
           }
         } catch (SourceException e) {
           recordFailure(source);
+          if (source.peer() == null) {
+            startPeerWaitIfSlow(startNanos);
+          }
           throw new IOException("Download from " + source.name() + " failed: " + e.getMessage(), e);
         }
       }
@@ -144,6 +161,13 @@ final class FileSources {
         throw new SourceException(e);
       } catch (IOException e) {
         throw new SourceException(e);
+      }
+    }
+
+    private void startPeerWaitIfSlow(long attemptStartNanos) {
+      long timeoutNanos = context.settings().progressTimeout().toNanos();
+      if (System.nanoTime() - attemptStartNanos >= timeoutNanos) {
+        peerWaitEndNanos = System.nanoTime() + PEER_WAIT_TIMEOUT_COUNT * timeoutNanos;
       }
     }
 

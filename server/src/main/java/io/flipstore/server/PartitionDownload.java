@@ -63,6 +63,11 @@ final class PartitionDownload extends Transfer {
   }
 
   @Override
+  boolean isRetryDeferred() {
+    return remoteFile.isWaitingForPeer();
+  }
+
+  @Override
   void runAttempt() throws IOException {
     if (Files.notExists(partialFile)) {
       resetProgress();

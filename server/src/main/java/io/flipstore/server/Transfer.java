@@ -26,6 +26,11 @@ abstract class Transfer {
     return false;
   }
 
+  /** Returns whether a failed attempt should wait for longer than the retry delay. */
+  boolean isRetryDeferred() {
+    return false;
+  }
+
   final void requestPause() {
     isPauseRequested = true;
   }
@@ -39,7 +44,9 @@ abstract class Transfer {
   }
 
   final boolean isAwaitingRetry(long nowNanos) {
-    return !isRunning && retryDelayNanos > 0 && nowNanos - failedAtNanos < retryDelayNanos;
+    return !isRunning
+        && retryDelayNanos > 0
+        && (nowNanos - failedAtNanos < retryDelayNanos || isRetryDeferred());
   }
 
   final void beginAttempt() {

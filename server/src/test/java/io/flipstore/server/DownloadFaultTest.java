@@ -47,6 +47,23 @@ class DownloadFaultTest extends ServerFixture {
   }
 
   @Test
+  void leavesSlowBlobStoreToTheSeederAndCopiesFromIt() throws IOException {
+    TestServer seeder = startServer("server.progress_timeout=300ms");
+    TestServer server = startServer("server.progress_timeout=3s");
+    Manifest build = uploadBuild(1, 500_000);
+    blobStore.fault = Fault.TRICKLE;
+    coordinator.putVersion(1, build, VersionPhase.STAGING, false, 0, 1);
+    waitUntil(() -> assertThat(server.getReport(build).problem()).contains("expected at least"));
+
+    blobStore.fault = Fault.NONE;
+    seeder.waitUntilReady(build);
+    coordinator.putVersion(1, build, VersionPhase.STAGING, 0, 1);
+
+    server.waitUntilReady(build);
+    assertThat(server.readMetric("peer_downloaded_bytes_total")).isPositive();
+  }
+
+  @Test
   void preferredPeerSuppliesFilesExceptOneThatIsCorrupt() throws IOException {
     TestServer peer = startServer();
     TestServer server = startServer("server.prefer_peers=true");

@@ -73,8 +73,13 @@ final class FakeCoordinator {
   /** Assigns every partition to each of {@code serverNumbers}, and marks the replicas ready. */
   synchronized void putVersion(
       long version, Manifest build, VersionPhase phase, int... serverNumbers) {
+    putVersion(version, build, phase, true, serverNumbers);
+  }
+
+  synchronized void putVersion(
+      long version, Manifest build, VersionPhase phase, boolean isReady, int... serverNumbers) {
     List<Replica> replicas =
-        Arrays.stream(serverNumbers).mapToObj(number -> new Replica(number, true)).toList();
+        Arrays.stream(serverNumbers).mapToObj(number -> new Replica(number, isReady)).toList();
     versions.put(
         version,
         new VersionRouting(

@@ -52,6 +52,26 @@ class FleetScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void partitionThatNoReplicaCanDownloadGetsNoCandidate() {
+    cluster.startSwap(TABLE, createCorruptBuild());
+
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(getReconciler().getStatus().servers()).anyMatch(status -> status.isStraggler());
+    assertThat(
+            getReconciler()
+                .getRouting()
+                .tables()
+                .get(TABLE)
+                .versions()
+                .getLast()
+                .partitions()
+                .getFirst())
+        .hasSize(6)
+        .noneMatch(replica -> replica.isReady());
+  }
+
+  @Test
   void newServerTakesItsShareAndNothingElseMoves() {
     long fairShareBytes = initialDownloadedBytes / 6 / 3;
     SimulatedServer added = cluster.addServer("b");

@@ -2,8 +2,8 @@ package io.flipstore.local;
 
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.local.init.ConfigProfile;
+import io.flipstore.protocol.Durations;
 import io.flipstore.service.Configuration;
-import io.flipstore.service.Durations;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.flipstore.local;
 
 import io.flipstore.local.init.Deployment;
+import io.flipstore.protocol.Durations;
 import io.flipstore.service.Configuration;
-import io.flipstore.service.Durations;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.flipstore.server;
 
-import io.flipstore.service.Durations;
+import io.flipstore.protocol.Durations;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.regex.Pattern;

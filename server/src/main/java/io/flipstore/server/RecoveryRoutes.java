@@ -2,7 +2,7 @@ package io.flipstore.server;
 
 import io.flipstore.control.witness.ServerWitness;
 import io.flipstore.lookup.BootClock;
-import io.flipstore.service.Durations;
+import io.flipstore.protocol.Durations;
 import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;

@@ -1,7 +1,7 @@
 package io.flipstore.server;
 
+import io.flipstore.protocol.Durations;
 import io.flipstore.service.ByteSize;
-import io.flipstore.service.Durations;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

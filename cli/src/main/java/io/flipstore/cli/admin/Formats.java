@@ -1,6 +1,6 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.service.Durations;
+import io.flipstore.protocol.Durations;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

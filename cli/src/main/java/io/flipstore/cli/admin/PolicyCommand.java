@@ -2,7 +2,7 @@ package io.flipstore.cli.admin;
 
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.status.TablePolicy;
-import io.flipstore.service.Durations;
+import io.flipstore.protocol.Durations;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;

@@ -2,7 +2,7 @@ package io.flipstore.cli.build;
 
 import io.flipstore.builder.BuildProgress;
 import io.flipstore.cli.EnumNames;
-import io.flipstore.service.Durations;
+import io.flipstore.protocol.Durations;
 import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;

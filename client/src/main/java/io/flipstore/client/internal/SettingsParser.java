@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.protocol.Durations;
 import io.flipstore.protocol.net.Addresses;
 import java.io.IOException;
 import java.io.Reader;
@@ -11,8 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.LoaderOptions;
@@ -23,7 +22,6 @@ import org.yaml.snakeyaml.error.YAMLException;
 
 /** Builds {@link ClientSettings} from a configuration document and overrides with dotted names. */
 public final class SettingsParser {
-  private static final Pattern DURATION = Pattern.compile("([0-9]+(?:\\.[0-9]+)?) ?(us|ms|s|m)");
   private static final Duration MAX_DURATION = Duration.ofDays(1);
   private static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofNanos(500_000);
   private static final Duration DEFAULT_MAX_HEDGE_DELAY = Duration.ofMillis(10);
@@ -178,18 +176,11 @@ public final class SettingsParser {
   }
 
   private static Duration parseDuration(String name, Object value) {
-    Matcher matcher = DURATION.matcher(value.toString());
-    if (!matcher.matches()) {
+    try {
+      return Durations.parse(value.toString());
+    } catch (IllegalArgumentException e) {
       throw createError(name, value, "a duration such as 500us, 20ms or 1s");
     }
-    double unitNanos =
-        switch (matcher.group(2)) {
-          case "us" -> 1e3;
-          case "ms" -> 1e6;
-          case "s" -> 1e9;
-          default -> 60e9;
-        };
-    return Duration.ofNanos(Math.round(Double.parseDouble(matcher.group(1)) * unitNanos));
   }
 
   private static IllegalArgumentException createError(String name, Object value, String expected) {

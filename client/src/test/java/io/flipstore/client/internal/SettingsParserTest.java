@@ -25,14 +25,14 @@ class SettingsParserTest {
             token_file: secrets/token
             tls: {ca_file: ca.pem}
             server: {unrelated: 1}
-            client: {timeout: 50ms, min_hedge_delay: 0.25ms, hedge_budget: 0}
+            client: {timeout: 1m30s, min_hedge_delay: 0.25ms, hedge_budget: 0}
             """);
     ClientSettings settings = SettingsParser.parseFile(file, Map.of("zone", "b"));
     assertThat(settings.bootstrap()).containsExactly("one:1", "two:2", "[::1]:3");
     assertThat(settings.zone()).isEqualTo("b");
     assertThat(settings.tokenFile()).isEqualTo(directory.resolve("secrets/token"));
     assertThat(settings.caFile()).isEqualTo(directory.resolve("ca.pem"));
-    assertThat(settings.timeout()).hasMillis(50);
+    assertThat(settings.timeout()).hasSeconds(90);
     assertThat(settings.minHedgeDelay()).hasNanos(250_000);
     assertThat(settings.hedgeBudget()).isZero();
   }

@@ -1,8 +1,8 @@
 package io.flipstore.coordinator.leader;
 
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.protocol.Durations;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.service.Durations;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package io.flipstore.service;
+package io.flipstore.protocol;
 
 import java.math.BigDecimal;
 import java.time.Duration;

@@ -1,0 +1,53 @@
+# The fleet run
+
+Sizes: 30, then 99, then 1,000 virtual machines, whose network is a user-space tunnel. docs/scale.md has the results. This
+entry has the plan's wrong guesses and the two failures that only the largest size showed.
+
+## Rehearsals
+- **Faults that missed the swap.** The first schedule stalled a blob host and then published. The publisher lists every blob
+  endpoint, so it waited out the stall, and no download met a fault. The run looked like a pass; only the absence of
+  download warnings showed it. Faults now start at a given time after the publishes.
+- **Echo before the load is not enough.** One zone's steady p50 drifted from 1.8 to 8 ms for minutes. The echo baseline now
+  runs beside the lookups, at a low rate and with the same fan-out. It then shares the machines' congestion, so it shows what
+  Flipstore adds to the network at that moment, not what an idle network gives.
+- **Load machines.** With 4 cores, one sent 52,000 lookups/s to 7 servers without errors. With 2 cores and 27 servers the
+  echo's steady p99 was 13-21 ms at 5,000/s. I sized the large run from the first figure and ignored fan-out: with 302
+  servers per zone, 4-core machines had a p90 of 15 ms at 8,300/s.
+- **JVM options for 1-core servers**, one per zone, in the same two swaps on 81 servers. Worst window p99: G1 28 and 30 ms,
+  Serial 28 and 25 ms, Serial with C1 only 22 and 30 ms. No winner, so the scenario keeps the launcher's default.
+- **Deletion without a turn.** CPU time per thread showed servers of the group that was taking the lookups spending 55-70
+  ms/s in transfer threads just after a publish, when p99 peaked. Deletion now needs a transfer turn.
+
+## A retry storm (commit eb29663)
+With default client settings, 71% of 500,000 lookups/s failed, and the echo's p50 was 3.6 s. There were seven hedges per
+answer. After 20 ms of silence the client sent a lookup to one more replica, outside the hedge budget. That rule assumes
+that a silent server is dead. With 302 servers per zone a connection carries a few requests a second, so every late reply
+looks like silence. Once the load machines' tunnels queued for 20 ms, each lookup went to all six replicas, over connections to 604
+more servers, and the queues never drained.
+
+| Option | Result |
+|---|---|
+| Fixed delay of 500 ms | Measured on the same machines: no error up to 1.4 million lookups/s. Other things changed too: fewer client instances, less echo load and a slower ramp. As a default, it would make leaving a dead zone take 500 ms |
+| A token budget for failovers | Not built. A batch with thousands of keys on a paused server needs a burst that is itself a storm when 2,000 clients spend it together |
+| **Raise the delay while answers are slow** | Chosen. A dead server sends no slow answers, so it still costs 20 ms. Under congestion the delay reaches a third of the timeout in about 130 ms |
+
+## One slow blob host stalls every table (commit eb29663)
+Objects are spread over the blob endpoints by hash, so each table has files on each. One of 30 hosts sent 78-137 MB/s. The
+other 29 finished, and 15 tables were still incomplete after 280 s, most above 95%.
+
+My first guess was that aborting downloads under `min_download_rate` wasted the bandwidth. The numbers did not support it:
+the host had about 100 files, three zones were transferring, each straggler had a candidate, and 78 MB/s over those 600
+connections is 130 KB/s, which is about what servers reported. The host had sent over 20 GB for 3.4 GB of files. All copies
+of a file advanced together, so none finished and `prefer_peers` had no peer to prefer. The coordinator saw the waiting servers as
+stragglers (2,383 warnings in the run) and doubled the demand.
+
+Two changes: after a slow failure only one replica per partition stays on the blob store, and a partition that no replica
+has yet gets no candidate. The others wait for 30 s at most, so a stuck seeder costs time only. Replicating objects over
+endpoints would also work, but is a job for a real object store.
+
+## Not fixed
+- Two killed servers held both copies of a partition of one zone. Its lookups crossed zones without errors, but the copy was
+  restored only after the 2-minute repair grace period. A partition with no copy left in a zone could skip that wait.
+- A new leader reports every partition as uncovered until the first heartbeats arrive, about 2 s.
+- The leader used 1.1-1.5 cores throughout the swap, with a status request every second. It was not profiled.
+- While downloads trickled, `status` estimated days to finish.

@@ -16,8 +16,8 @@ One run each, on a busy 32-core machine. Private memory is `Anonymous` in `/proc
 The wrong guess was that the archive alone would share the classes. The JVM relocates it to a random address, which makes
 most of its pages private. Fixing the address weakens address randomization, so only large local clusters do it.
 
-The next limit is threads: 23 per idle server, against a default `kernel.pid_max` of 32,768. A download added 7 with three
-download threads, so large clusters use one. docs/cli.md has the results for whole clusters.
+The next limit is threads: 23 per idle server, against a default `kernel.pid_max` of 32,768. A server's first download added 7.
+The guess was the download threads, but five belonged to the AWS SDK's timer pool, which is now one shared thread. docs/cli.md has the results for whole clusters.
 
 ## Start-up of commands
 
@@ -46,3 +46,22 @@ Dumping it takes 6 to 12 s of CPU, and its class list must come from running nod
 
 On two cores the background dump competed with the first commands: `local start` took 30 s and the next three pushes
 7.4, 5.9 and 5.5 s, against 20 s and 3.0 to 3.6 s once the archive existed.
+
+## 1,000 servers with clients
+
+docs/scale-one-machine.md has the figures. The first attempt, 999 servers with 2,028 clients, saturated the machine: the run queue
+stayed near or above 100 on 32 cores, so its flip and failover times mostly measure scheduling delay. The two dimensions were
+then run separately, and each met the control plane's goals. That does not show that both together would on real machines.
+
+Observed and not resolved:
+
+- Under overload, client processes ran out of descriptors although each had about 2,500 to spare. The likely cause is failover
+  connections to other zones.
+- One node exited in the first attempt, and its log was not kept. The minimum server heap went from 48 to 64 MiB on the guess
+  that it ran out. The run was not repeated at that size.
+- With 999 servers downloading from one blob service, the leader marked hundreds of them as stragglers, and lookups took seconds
+  during swaps while the cores were not saturated on average. All servers share one disk; that cause was not isolated.
+- The leader logged three "zone is unreachable" warnings in each run with 999 servers, none of them after a failover. With 150
+  servers the same warning appeared once while servers first joined.
+- The run with 150 servers ended before the full restart because `jcmd` could not attach to a client process. The script now
+  continues without the heap figure.

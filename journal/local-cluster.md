@@ -61,7 +61,7 @@ Observed and not resolved:
   that it ran out. The run was not repeated at that size.
 - With 999 servers downloading from one blob service, the leader marked hundreds of them as stragglers, and lookups took seconds
   during swaps while the cores were not saturated on average. All servers share one disk; that cause was not isolated.
-- The leader logged three "zone is unreachable" warnings in each run with 999 servers, none of them after a failover. With 150
+- The leader logged three "zone is unreachable" warnings in each run with 999 servers, none within 15 s of a failover. With 150
   servers the same warning appeared once while servers first joined.
 - The run with 150 servers ended before the full restart because `jcmd` could not attach to a client process. The script now
   continues without the heap figure.

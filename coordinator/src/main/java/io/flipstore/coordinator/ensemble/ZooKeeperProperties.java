@@ -74,6 +74,9 @@ final class ZooKeeperProperties {
     System.setProperty("zookeeper.authProvider.x509", X509AuthenticationProvider.class.getName());
     // The client port is on loopback, which the certificate need not name.
     System.setProperty("zookeeper.ssl.hostnameVerification", "false");
+    // A connecting peer is identified by the cluster's CA. Its reverse DNS name may differ from
+    // the name in its certificate.
+    System.setProperty("zookeeper.ssl.quorum.clientHostnameVerification", "false");
   }
 
   private static void setDefault(String name, Object value) {

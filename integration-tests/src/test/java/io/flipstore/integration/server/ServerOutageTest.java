@@ -73,6 +73,8 @@ class ServerOutageTest {
             .extracting(VersionStatus::kind, VersionStatus::outcome)
             .containsExactly(VersionKind.AUTOMATIC_ROLLBACK, SwapOutcome.LIVE));
     cluster.waitForAnswers();
+    // The cleanup drops the table, and a drop is final only once the bucket records it.
+    cluster.nodes.restartNode(BLOB_SERVICE);
     cluster.finishTableWithoutErrors();
   }
 

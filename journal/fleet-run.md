@@ -14,7 +14,7 @@ entry has the plan's wrong guesses and the two failures that only the largest si
   echo's steady p99 was 13-21 ms at 5,000/s. I sized the large run from the first figure and ignored fan-out: with 302
   servers per zone, 4-core machines had a p90 of 15 ms at 8,300/s.
 - **JVM options for 1-core servers**, one per zone, in the same two swaps on 81 servers. Worst window p99: G1 28 and 30 ms,
-  Serial 28 and 25 ms, Serial with C1 only 22 and 30 ms. No winner, so the scenario keeps the launcher's default.
+  Serial 28 and 25 ms, Serial with C1 only 22 and 30 ms. No winner, so the scenario keeps G1.
 - **Deletion without a turn.** CPU time per thread showed servers of the group that was taking the lookups spending 55-70
   ms/s in transfer threads just after a publish, when p99 peaked. Deletion now needs a transfer turn.
 
@@ -45,7 +45,20 @@ Two changes: after a slow failure only one replica per partition stays on the bl
 has yet gets no candidate. The others wait for 30 s at most, so a stuck seeder costs time only. Replicating objects over
 endpoints would also work, but is a job for a real object store.
 
+## The second run (commit e88862d, 211 machines)
+It was meant to confirm both changes, and does so only in part.
+
+- With default settings and an echo p90 of 41 ms, twice the configured failover delay, 500,000 lookups/s had no error in
+  steady state. Fan-out was 49 servers per zone, not 302, and the old client was not run beside it.
+- I undersized the fleet. A transfer turn doubles the load on the other group, and 6,800 lookups/s per 1-core server gave 42%
+  errors. I had taken 7,400/s from the first rehearsal, where each server had one client instead of 52. At half the rate,
+  one sampled server had no idle time, and its lookup thread used 10% of the core; the tunnel and the kernel used much of the rest.
+- Under that overload there were 0.8 hedges per answer, against 7 before. That is bounded, but it still adds load.
+- The swap completed in 309 s, through a stalled and a corrupt blob host. No blob host trickled, so the seeder rule has met
+  that case only in `DownloadFaultTest`, and the candidate rule only in the simulation.
+
 ## Not fixed
+- Failover still has no budget: at the longest delay, a lookup can go to two more replicas.
 - Two killed servers held both copies of a partition of one zone. Its lookups crossed zones without errors, but the copy was
   restored only after the 2-minute repair grace period. A partition with no copy left in a zone could skip that wait.
 - A new leader reports every partition as uncovered until the first heartbeats arrive, about 2 s.

@@ -4,6 +4,6 @@
 dataset_options=(--keys 2000000000 --tables 20)
 build_options=()
 settings=()
-server_java_options="-Xms512m -Xmx512m"
+server_java_options="-XX:+UseG1GC -XX:MaxGCPauseMillis=2 -Xms512m -Xmx512m"
 load_java_options="-Xms1g -Xmx1g -XX:+AlwaysPreTouch"
 clients_per_host=1

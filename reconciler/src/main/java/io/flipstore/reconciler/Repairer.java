@@ -138,14 +138,20 @@ final class Repairer {
     }
   }
 
-  /** A rollback gives a build a second version, and a replica must be able to answer both. */
+  /**
+   * A rollback gives a build a second version, and a replica must be able to answer both. Its
+   * leases must not be about to end: under a new leader, those of the replica that it replaces can
+   * last longer.
+   */
   private boolean canKeepPartition(Share share, int partition) {
     return share.server.isEligible()
         && share.isReady(partition)
         && cluster.getTable(share.placement.table).getPlacedVersions().stream()
             .filter(
                 version -> version.isServed() && version.buildId.equals(share.placement.buildId))
-            .allMatch(share.server::hasLease);
+            .allMatch(version ->
+                share.server.hasLeaseUntil(
+                    version, cluster.nowMillis + cluster.timing.rollbackMarginMillis));
   }
 
   private void replaceCandidate(Assignment assignment, Share candidate) {

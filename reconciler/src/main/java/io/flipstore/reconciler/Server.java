@@ -110,6 +110,15 @@ final class Server {
     return versionReports.containsKey(version);
   }
 
+  /**
+   * Returns whether the reported lease lasts until {@code endMillis}, ignoring the heartbeat's
+   * delay.
+   */
+  boolean hasLeaseUntil(Version version, long endMillis) {
+    VersionReport report = versionReports.get(version);
+    return report != null && lastHeartbeatMillis + report.leaseRemainingMillis() >= endMillis;
+  }
+
   ServerHealth getHealth() {
     if (record.availability() != Availability.AVAILABLE) {
       return isLost() ? ServerHealth.LOST : ServerHealth.UNAVAILABLE;

@@ -32,6 +32,12 @@ class FaultSimulationTest {
   }
 
   @Test
+  void noPartitionIsHandedToAReplicaWhoseLeaseIsEnding() {
+    assertThat(LongStream.of(2_059_794, 2_122_450, 2_224_298).mapToObj(new FaultSimulation()))
+        .containsOnly(Optional.empty());
+  }
+
+  @Test
   void sameSeedGivesSameHistory() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordRoutings(seed)).hasSizeGreaterThan(10).isEqualTo(recordRoutings(seed));

@@ -25,10 +25,12 @@ the quorum's state. Both were added.
 | 60,000 new ones | 1 | Owner and candidate both lost, under a leader that had heard from neither |
 | All 200,000 | 2 | The same, with the opposite tie-break; see placement-and-repair.md |
 | All 200,000 | 0 | |
+| 100,000 new ones, from 1,000,000 | 1 | P3: a new leader dated a lease report by the arrival of the previous heartbeat. Inferred from the trace: two late heartbeats of a killed process. It now dates a report by the routing revision in it |
+| 300,000 new ones, from 2,000,000 | 3 | Handover to a replica whose lease, cut short by a new leader, ended before the old owner's |
+| 100,000 new ones, from 3,000,000 | 0 | |
 
-The first 2,000 seeds exposed only the first of these bugs. The last run repeats the seeds that the fixes were made
-against, so it is not an independent sample. New seeds found about one P4 violation in 50,000, each needing several
-overlapping faults, so more may remain. No run after the first violated P1, P2 or P3.
+The first 2,000 seeds exposed only the first of these bugs. The last run is an independent sample, but earlier samples
+found about one violation in 100,000 seeds, each needing several overlapping faults, so more may remain.
 
 **The two checker faults.** The identity check counted a process as accepted for 5 s after its last heartbeat,
 which is wrong across a `decommission`; it now requires interleaved acceptances of two processes. The coverage

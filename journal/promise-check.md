@@ -22,3 +22,5 @@ A second model read every change to an existing fault test and found five that w
 timeout, a dropped `unfreeze TABLE` case and an exemption in the checker itself. All five were restored.
 
 The check does not cover latency limits, TLS, power loss, full disks, clock jumps, overload or leaks.
+
+**Last run.** Commit `650ff97`: all 13 scenarios pass, with 1,611,481 answers and 287 faults. With no usable replica, errors took 3.0 to 4.8 ms at p99.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of one event loop: one per bootstrap address and per server in the routing. */
@@ -18,15 +19,24 @@ final class ConnectionPool {
   final ClientState state;
   final EventLoop eventLoop;
   final ConnectionListener listener;
+  final Connection.Factory connectionFactory;
+  final SplittableRandom random;
 
   private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
   private Map<String, Endpoint> endpointsByAddress = new HashMap<>();
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
 
-  ConnectionPool(ClientState state, EventLoop eventLoop, ConnectionListener listener) {
+  ConnectionPool(
+      ClientState state,
+      EventLoop eventLoop,
+      ConnectionListener listener,
+      Connection.Factory connectionFactory,
+      SplittableRandom random) {
     this.state = state;
     this.eventLoop = eventLoop;
     this.listener = listener;
+    this.connectionFactory = connectionFactory;
+    this.random = random;
   }
 
   @Nullable Endpoint findEndpoint(int serverNumber) {

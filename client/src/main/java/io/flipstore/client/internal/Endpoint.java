@@ -1,7 +1,6 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.protocol.routing.ServerState;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ final class Endpoint {
   final String address;
   final ServerHealth health;
   private final ConnectionPool pool;
-  private final long pingIntervalNanos = applyJitter(MAX_PING_INTERVAL_NANOS);
+  private final long pingIntervalNanos;
 
   // Derived from routing by the pool.
   ServerState state = ServerState.SERVING;
@@ -40,6 +39,7 @@ final class Endpoint {
   Endpoint(String address, ConnectionPool pool, long nowNanos) {
     this.address = address;
     this.pool = pool;
+    pingIntervalNanos = applyJitter(MAX_PING_INTERVAL_NANOS);
     health = new ServerHealth(nowNanos);
     lastUseNanos = nowNanos;
   }
@@ -52,8 +52,7 @@ final class Endpoint {
   Connection acquireConnection(long nowNanos) {
     lastUseNanos = nowNanos;
     if (connection == null) {
-      connection = new Connection(this, pool, nowNanos);
-      connection.openChannel();
+      connection = pool.connectionFactory.openConnection(this, pool, nowNanos);
     }
     return connection;
   }
@@ -153,7 +152,7 @@ final class Endpoint {
     }
   }
 
-  private static long applyJitter(long maxNanos) {
-    return ThreadLocalRandom.current().nextLong(maxNanos / 2, maxNanos);
+  private long applyJitter(long maxNanos) {
+    return pool.random.nextLong(maxNanos / 2, maxNanos);
   }
 }

@@ -9,6 +9,7 @@ import io.flipstore.protocol.wire.RoutingPush;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -55,9 +56,11 @@ final class IoWorker implements ConnectionListener {
   IoWorker(ClientState state, EventLoop eventLoop) {
     this.state = state;
     this.eventLoop = eventLoop;
-    pool = new ConnectionPool(state, eventLoop, this);
+    pool =
+        new ConnectionPool(
+            state, eventLoop, this, SocketConnection::openConnection, new SplittableRandom());
     hedgePolicy = new HedgePolicy(state.settings);
-    dispatcher = new Dispatcher(pool, hedgePolicy, pendingKeyCount);
+    dispatcher = new Dispatcher(pool, hedgePolicy, pendingKeyCount, System.nanoTime());
     subscription = new RoutingSubscription(pool);
   }
 

@@ -3,7 +3,6 @@ package io.flipstore.client.internal;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.ServerState;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,7 @@ final class ReplicaSelector {
       }
       tieCount = penalty < bestPenalty ? 1 : tieCount + 1;
       bestPenalty = penalty;
-      if (tieCount == 1 || ThreadLocalRandom.current().nextInt(tieCount) == 0) {
+      if (tieCount == 1 || pool.random.nextInt(tieCount) == 0) {
         best = endpoint;
       }
     }

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.FlipstoreClient;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.TableRouting;
@@ -14,12 +15,30 @@ import org.jspecify.annotations.Nullable;
 final class TableView {
   final TableRouting routing;
   final VersionRule versionRule;
+  private final @Nullable String zone;
   private @Nullable KeyHasher hasher;
   private long hashSeed;
 
-  TableView(TableRouting routing, VersionRule versionRule) {
+  TableView(TableRouting routing, VersionRule versionRule, @Nullable String zone) {
     this.routing = routing;
     this.versionRule = versionRule;
+    this.zone = zone;
+  }
+
+  /**
+   * Returns the version to request. A token that names a staging version is valid only once the
+   * leases on the activated version have expired, so that one is requested, for the error that
+   * names its successor. Its answers are never delivered.
+   */
+  @Nullable VersionRouting selectVersion(long minVersion) {
+    VersionRouting version = selectDeliverableVersion(minVersion);
+    return version == null && isStaging(minVersion)
+        ? selectDeliverableVersion(FlipstoreClient.ANY_VERSION)
+        : version;
+  }
+
+  @Nullable VersionRouting selectDeliverableVersion(long minVersion) {
+    return versionRule.selectVersion(routing, zone, minVersion);
   }
 
   int computePartition(VersionRouting version, byte[] key) {
@@ -36,7 +55,7 @@ final class TableView {
     return version == null ? List.of() : version.partitions().get(lookup.partition);
   }
 
-  boolean isStaging(long versionNumber) {
+  private boolean isStaging(long versionNumber) {
     VersionRouting version = routing.findVersion(versionNumber);
     return version != null && version.phase() == VersionPhase.STAGING;
   }

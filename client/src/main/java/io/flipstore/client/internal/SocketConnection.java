@@ -1,0 +1,337 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.ProtocolException;
+import io.flipstore.protocol.wire.RoutingPush;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A connection over TCP, with TLS if it is configured. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach exceptionCaught or channelInactive.
+final class SocketConnection extends ByteToMessageDecoder implements Connection {
+  private final Endpoint endpoint;
+  private final ConnectionPool pool;
+  private final InFlightTable inFlight = new InFlightTable();
+
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf output;
+  private String presentedToken = "";
+  private boolean isConnected;
+  private boolean isEstablished;
+  private boolean isGoingAway;
+  private boolean isClosed;
+  private boolean isAwaitingInput = true;
+  private long awaitingSinceNanos;
+  private long lastInputNanos;
+
+  private SocketConnection(Endpoint endpoint, ConnectionPool pool, long nowNanos) {
+    this.endpoint = endpoint;
+    this.pool = pool;
+    awaitingSinceNanos = nowNanos;
+    lastInputNanos = nowNanos;
+  }
+
+  /** Implements {@link Connection.Factory}. */
+  static Connection openConnection(Endpoint endpoint, ConnectionPool pool, long nowNanos) {
+    SocketConnection connection = new SocketConnection(endpoint, pool, nowNanos);
+    connection.openChannel();
+    return connection;
+  }
+
+  private void openChannel() {
+    CompletableFuture.supplyAsync(
+            () -> {
+              pool.state.credentials.reloadToken();
+              return Addresses.resolveAddress(endpoint.address);
+            },
+            SharedThreads.BLOCKING_EXECUTOR)
+        .thenAcceptAsync(this::connectChannel, pool.eventLoop)
+        .exceptionallyAsync(
+            failure -> {
+              close(describeFailure(Objects.requireNonNullElse(failure.getCause(), failure)));
+              return null;
+            },
+            pool.eventLoop);
+  }
+
+  @Override
+  public boolean isEstablished() {
+    return isEstablished;
+  }
+
+  @Override
+  public boolean isGoingAway() {
+    return isGoingAway;
+  }
+
+  @Override
+  public boolean isFull() {
+    return inFlight.isFull();
+  }
+
+  @Override
+  public long getSilenceNanos(long nowNanos) {
+    return isAwaitingInput ? nowNanos - awaitingSinceNanos : 0;
+  }
+
+  @Override
+  public long getNanosSinceInput(long nowNanos) {
+    return nowNanos - lastInputNanos;
+  }
+
+  @Override
+  public void writeLookup(Attempt attempt) {
+    inFlight.addAttempt(attempt);
+    KeyLookup lookup = attempt.lookup;
+    byte[] key = lookup.request.keys[lookup.keyIndex];
+    if (lookup.version == WarmUp.VERSION) {
+      Frames.writeHeader(getOutput(), FrameType.PING, attempt.requestId, 0);
+    } else {
+      Frames.writeLookup(getOutput(), attempt.requestId, lookup.version, lookup.buildId, key);
+    }
+    expectInput(attempt.sentNanos);
+  }
+
+  @Override
+  public void writePing(long nowNanos) {
+    Frames.writeHeader(getOutput(), FrameType.PING, Frames.CONNECTION_REQUEST_ID, 0);
+    expectInput(nowNanos);
+  }
+
+  @Override
+  public void writeSubscribe(long revision, long nowNanos) {
+    Frames.writeSubscribe(getOutput(), revision);
+    expectInput(nowNanos);
+  }
+
+  @Override
+  public void writeUnsubscribe() {
+    Frames.writeHeader(getOutput(), FrameType.UNSUBSCRIBE, Frames.CONNECTION_REQUEST_ID, 0);
+  }
+
+  @Override
+  public void refreshToken() {
+    if (isEstablished && !presentedToken.equals(pool.state.credentials.getToken())) {
+      writeHello(getOutput());
+    }
+  }
+
+  @Override
+  public void flushOutput() {
+    ByteBuf frames = output;
+    if (frames != null && channel != null && isConnected) {
+      output = null;
+      channel.writeAndFlush(frames, channel.voidPromise());
+    }
+  }
+
+  @Override
+  public void close(String reason) {
+    close(new ConnectionFailure(reason, false));
+  }
+
+  private void close(ConnectionFailure failure) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (output != null) {
+      output.release();
+      output = null;
+    }
+    if (channel != null) {
+      channel.close();
+    }
+    endpoint.recordClose(failure, isEstablished);
+    pool.listener.onClose(endpoint, inFlight.removeAll());
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    isConnected = true;
+    channel = context.channel();
+    ByteBuf hello = context.alloc().ioBuffer();
+    writeHello(hello);
+    context.writeAndFlush(hello, context.voidPromise());
+    flushOutput();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    long nowNanos = System.nanoTime();
+    lastInputNanos = nowNanos;
+    isAwaitingInput = false;
+    while (!isClosed) {
+      int frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REPLY_BYTES);
+      if (frameSize == 0) {
+        return;
+      }
+      int frameIndex = in.readerIndex();
+      in.skipBytes(frameSize);
+      handleFrame(in, frameIndex, frameSize, nowNanos);
+    }
+    in.skipBytes(in.readableBytes());
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    pool.listener.onReadComplete();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    close(
+        isEstablished
+            ? "connection closed by the server"
+            : "connection closed during the handshake; check that both ends agree on TLS");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Throwable cause = failure instanceof DecoderException ? failure.getCause() : null;
+    close(describeFailure(cause == null ? failure : cause));
+  }
+
+  private void handleFrame(ByteBuf in, int frameIndex, int frameSize, long nowNanos) {
+    int requestId = Frames.getRequestId(in, frameIndex);
+    FrameType type = Frames.getType(in, frameIndex);
+    switch (type) {
+      case VALUE -> {
+        byte[] value = new byte[frameSize - Frames.HEADER_BYTES];
+        in.getBytes(frameIndex + Frames.HEADER_BYTES, value);
+        pool.listener.onAnswer(inFlight.removeAttempt(requestId), value, nowNanos);
+      }
+      case ABSENT -> pool.listener.onAnswer(inFlight.removeAttempt(requestId), null, nowNanos);
+      case ERROR ->
+          handleError(
+              requestId, ErrorReply.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
+      case ROUTING ->
+          pool.listener.onRouting(
+              endpoint, RoutingPush.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
+      case HELLO_REPLY ->
+          handleHelloReply(HelloReply.readPayload(Frames.slicePayload(in, frameIndex)));
+      case GOAWAY -> isGoingAway = true;
+      case PONG -> handlePong(requestId, nowNanos);
+      default -> throw new ProtocolException("Unexpected " + type + " frame from a server");
+    }
+  }
+
+  private void handlePong(int requestId, long nowNanos) {
+    if (requestId != Frames.CONNECTION_REQUEST_ID) {
+      Attempt attempt = inFlight.removeAttempt(requestId);
+      if (attempt.lookup.version == WarmUp.VERSION) {
+        pool.listener.onAnswer(attempt, null, nowNanos);
+      } else {
+        pool.listener.onError(
+            attempt, new ErrorReply(ErrorCode.PROTOCOL_ERROR, 0, 0, ""), nowNanos);
+      }
+    }
+  }
+
+  private void handleHelloReply(HelloReply reply) {
+    String expectedId = pool.state.routingLog.getRouting().clusterId();
+    if (!expectedId.isEmpty() && !expectedId.equals(reply.clusterId())) {
+      close("server belongs to cluster '" + reply.clusterId() + "', expected '" + expectedId + "'");
+      return;
+    }
+    isEstablished = true;
+    endpoint.recordHandshake();
+  }
+
+  private void handleError(int requestId, ErrorReply error, long nowNanos) {
+    // After a revocation, the next connection rereads the token file.
+    boolean isTokenRefused = error.code() == ErrorCode.UNAUTHENTICATED;
+    if (isTokenRefused || requestId == Frames.CONNECTION_REQUEST_ID) {
+      close(new ConnectionFailure((error.code() + " " + error.message()).strip(), isTokenRefused));
+    } else {
+      pool.listener.onError(inFlight.removeAttempt(requestId), error, nowNanos);
+    }
+  }
+
+  private void connectChannel(InetSocketAddress address) {
+    if (isClosed) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      close("cannot resolve the host name");
+      return;
+    }
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(pool.eventLoop)
+            .channel(SharedThreads.TRANSPORT.getSocketChannelClass())
+            .disableResolver()
+            .option(ChannelOption.TCP_NODELAY, true)
+            .handler(createInitializer(address))
+            .connect(address);
+    channel = connected.channel().isRegistered() ? connected.channel() : null;
+    connected.addListener(result -> {
+      if (!result.isSuccess()) {
+        close(describeFailure(result.cause()));
+      }
+    });
+  }
+
+  private ChannelInitializer<Channel> createInitializer(InetSocketAddress address) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel created) {
+        SslContext tls = pool.state.credentials.getSslContext();
+        if (tls != null) {
+          created
+              .pipeline()
+              .addLast(tls.newHandler(created.alloc(), address.getHostString(), address.getPort()));
+        }
+        created.pipeline().addLast(SocketConnection.this);
+      }
+    };
+  }
+
+  private void writeHello(ByteBuf out) {
+    presentedToken = pool.state.credentials.getToken();
+    new Hello(presentedToken).writeFrame(out);
+  }
+
+  private ByteBuf getOutput() {
+    if (output == null) {
+      output = ByteBufAllocator.DEFAULT.ioBuffer();
+      pool.scheduleFlush(this);
+    }
+    return output;
+  }
+
+  private void expectInput(long nowNanos) {
+    if (!isAwaitingInput) {
+      isAwaitingInput = true;
+      awaitingSinceNanos = nowNanos;
+    }
+  }
+
+  private static String describeFailure(Throwable failure) {
+    // Netty appends the address to a missing message, which gives "null: address".
+    return String.valueOf(failure.getMessage())
+        .replaceFirst("^null", failure.getClass().getSimpleName());
+  }
+}

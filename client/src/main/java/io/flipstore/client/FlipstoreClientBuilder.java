@@ -87,6 +87,13 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.failover_delay", delay);
   }
 
+  /**
+   * Sets the longest time without input before a connection is pinged. The default is 15 seconds.
+   */
+  public FlipstoreClientBuilder pingInterval(Duration interval) {
+    return setOverride("client.ping_interval", interval);
+  }
+
   /** Sets how many I/O threads the client uses, each with its own connections. The default is 1. */
   public FlipstoreClientBuilder ioThreads(int threadCount) {
     return setOverride("client.io_threads", threadCount);

@@ -10,6 +10,9 @@ final class Attempt {
   final @Nullable Attempt previous;
   int requestId;
 
+  /** Whether it was sent because the previous attempt exceeded the failover delay. */
+  boolean isFailover;
+
   /** Whether the connection closed before the reply, so that a new connection may be tried. */
   boolean isRepeatable;
 

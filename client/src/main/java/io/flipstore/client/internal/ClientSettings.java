@@ -17,6 +17,7 @@ public record ClientSettings(
     Duration maxHedgeDelay,
     double hedgeBudget,
     Duration failoverDelay,
+    Duration pingInterval,
     int ioThreads,
     int maxPendingLookups,
     boolean isWarmUpEnabled) {}

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.internal.FallbackGroups.Rank;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.netty.channel.EventLoop;
@@ -16,14 +17,19 @@ final class ConnectionPool {
   /** Up to this cluster size, connections to other zones are also opened ahead of use. */
   private static final int MAX_FULL_MESH_SERVERS = 32;
 
+  /** The connections outside the own zone and the fallback groups that failovers may open. */
+  static final int MAX_LAST_RESORT_CONNECTIONS = 32;
+
   final ClientState state;
   final EventLoop eventLoop;
   final ConnectionListener listener;
   final Connection.Factory connectionFactory;
   final SplittableRandom random;
 
+  private final long fallbackSeed;
   private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
   private Map<String, Endpoint> endpointsByAddress = new HashMap<>();
+  private List<Endpoint> endpoints = List.of();
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
 
   ConnectionPool(
@@ -37,6 +43,7 @@ final class ConnectionPool {
     this.listener = listener;
     this.connectionFactory = connectionFactory;
     this.random = random;
+    fallbackSeed = random.nextLong();
   }
 
   @Nullable Endpoint findEndpoint(int serverNumber) {
@@ -45,7 +52,7 @@ final class ConnectionPool {
 
   /** Returns a mutable copy. */
   List<Endpoint> listEndpoints() {
-    return new ArrayList<>(endpointsByAddress.values());
+    return new ArrayList<>(endpoints);
   }
 
   /** Adds, updates and removes endpoints to match {@code routing}. */
@@ -61,24 +68,44 @@ final class ConnectionPool {
     boolean isFullMesh =
         routing.servers().size() <= MAX_FULL_MESH_SERVERS
             || routing.servers().values().stream().noneMatch(server -> server.zone().equals(zone));
+    FallbackGroups fallbackGroups =
+        new FallbackGroups(
+            routing.servers().values().stream()
+                .filter(server -> !server.zone().equals(zone))
+                .toList(),
+            fallbackSeed);
     for (ServerInfo server : routing.servers().values()) {
       Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
       endpointsByNumber[server.number()] = endpoint;
       endpoint.applyState(server.state(), nowNanos);
       endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
+      endpoint.fallbackRank =
+          isFullMesh || !endpoint.isCrossZone ? Rank.PRIMARY : fallbackGroups.getRank(server);
       endpoint.hasTransferTurn = routing.hasTransferTurn(server);
       endpoint.isPreconnected =
           state.settings.isWarmUpEnabled() && (isFullMesh || !endpoint.isCrossZone);
       endpoint.preconnect(nowNanos);
     }
+    endpoints = List.copyOf(endpointsByAddress.values());
     // Closing retries lookups, which must not happen in the middle of a routing change.
     unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
+  }
+
+  /** Returns whether {@code endpoint} has a connection, or one more is within the limit. */
+  boolean isWithinConnectionLimit(Endpoint endpoint) {
+    return endpoint.fallbackRank != Rank.LAST_RESORT
+        || endpoint.getConnection() != null
+        || endpoints.stream()
+                .filter(other ->
+                    other.fallbackRank == Rank.LAST_RESORT && other.getConnection() != null)
+                .count()
+            < MAX_LAST_RESORT_CONNECTIONS;
   }
 
   /** Runs each endpoint's periodic checks and returns the number of established connections. */
   int maintainConnections(long nowNanos) {
     int establishedCount = 0;
-    for (Endpoint endpoint : listEndpoints()) {
+    for (Endpoint endpoint : endpoints) {
       endpoint.maintainConnection(nowNanos);
       establishedCount += endpoint.isEstablished() ? 1 : 0;
     }
@@ -87,7 +114,7 @@ final class ConnectionPool {
 
   /** Returns whether a connection that is opened ahead of use is still in its first handshake. */
   boolean isPreconnecting() {
-    return endpointsByAddress.values().stream()
+    return endpoints.stream()
         .anyMatch(
             endpoint -> endpoint.isPreconnected && !endpoint.isEstablished() && !endpoint.isDown());
   }

@@ -61,7 +61,7 @@ final class Dispatcher implements LookupSender.Router {
 
   void startRequest(Request<?> request, long nowNanos) {
     timeoutQueue.startTimer(request, nowNanos);
-    sender.recordLookups(request.keys.length);
+    sender.recordLookups(request.keys.length, nowNanos);
     routeRequest(request, nowNanos);
   }
 
@@ -105,12 +105,14 @@ final class Dispatcher implements LookupSender.Router {
     KeyLookup lookup = attempt.lookup;
     if (error.code() != ErrorCode.PERMISSION_DENIED) {
       attempt.endpoint.health.recordLateReply(nowNanos);
+      boolean isRetryAllowed =
+          error.code() != ErrorCode.OVERLOADED || sender.recordOverload(lookup);
       lookup.recordError(error);
       lookup.isServerBehind |=
           error.routingRevision() < routing.getRevision()
               && error.code() == ErrorCode.UNKNOWN_VERSION
               && attempt.endpoint.health.recordRoutingLag(error.routingRevision(), nowNanos);
-      sender.retryLookup(lookup, nowNanos);
+      sender.retryLookup(lookup, isRetryAllowed, nowNanos);
     } else if (!lookup.isDone) {
       String message = "The token has no read right on table '" + lookup.request.table + "'";
       failRequest(lookup.request, new AccessDeniedException(message));
@@ -119,7 +121,7 @@ final class Dispatcher implements LookupSender.Router {
 
   void handleConnectionLoss(Attempt attempt, long nowNanos) {
     attempt.isRepeatable = attempt.lookup.attemptCount < MAX_ATTEMPTS;
-    sender.retryLookup(attempt.lookup, nowNanos);
+    sender.retryLookup(attempt.lookup, /* isRetryAllowed= */ true, nowNanos);
   }
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.internal.FallbackGroups.Rank;
 import io.flipstore.protocol.routing.ServerState;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,6 @@ final class Endpoint {
   private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MAX_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   final String address;
@@ -25,6 +25,7 @@ final class Endpoint {
   // Derived from routing by the pool.
   ServerState state = ServerState.SERVING;
   boolean isCrossZone;
+  Rank fallbackRank = Rank.PRIMARY;
   boolean hasTransferTurn;
   boolean isPreconnected;
 
@@ -39,7 +40,7 @@ final class Endpoint {
   Endpoint(String address, ConnectionPool pool, long nowNanos) {
     this.address = address;
     this.pool = pool;
-    pingIntervalNanos = applyJitter(MAX_PING_INTERVAL_NANOS);
+    pingIntervalNanos = applyJitter(pool.state.settings.pingInterval().toNanos());
     health = new ServerHealth(nowNanos);
     lastUseNanos = nowNanos;
   }
@@ -79,7 +80,9 @@ final class Endpoint {
     if (isDown && newState == ServerState.SERVING && state != ServerState.SERVING) {
       isDown = false;
       backoffNanos = MIN_BACKOFF_NANOS;
-      acquireConnection(nowNanos);
+      if (isPreconnected) {
+        acquireConnection(nowNanos);
+      }
     }
     state = newState;
   }
@@ -90,19 +93,13 @@ final class Endpoint {
     backoffNanos = MIN_BACKOFF_NANOS;
   }
 
-  @SuppressWarnings(
-      "FutureReturnValueIgnored") // The task checks isRemoved instead of being cancelled.
   void recordClose(ConnectionFailure failure, boolean wasEstablished) {
     connection = null;
     lastFailure = failure;
     // The loss of an established connection does not show that the next one will fail.
     isDown |= !wasEstablished;
     if (!isRemoved && !isReconnectScheduled && (isDown || isPreconnected)) {
-      isReconnectScheduled = true;
-      pool.eventLoop.schedule(this::reconnect, applyJitter(backoffNanos), TimeUnit.NANOSECONDS);
-      long limitNanos =
-          state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
-      backoffNanos = Math.min(limitNanos, 2 * backoffNanos);
+      scheduleReconnect();
     }
   }
 
@@ -123,10 +120,11 @@ final class Endpoint {
         current.isEstablished()
             ? Math.max(MIN_SILENCE_TIMEOUT_NANOS, pool.state.settings.timeout().toNanos())
             : HANDSHAKE_TIMEOUT_NANOS;
+    long idleTimeoutNanos = fallbackRank == Rank.LAST_RESORT ? timeoutNanos : IDLE_TIMEOUT_NANOS;
     if (silenceNanos > timeoutNanos) {
       isDown = true;
       current.close("no reply for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
-    } else if (!isPreconnected && nowNanos - lastUseNanos > IDLE_TIMEOUT_NANOS) {
+    } else if (!isPreconnected && nowNanos - lastUseNanos > idleTimeoutNanos) {
       current.close("connection was idle");
     } else {
       current.refreshToken();
@@ -145,10 +143,24 @@ final class Endpoint {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
+  private void scheduleReconnect() {
+    isReconnectScheduled = true;
+    pool.eventLoop.schedule(this::reconnect, applyJitter(backoffNanos), TimeUnit.NANOSECONDS);
+    long limitNanos =
+        state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
+    backoffNanos = Math.min(limitNanos, 2 * backoffNanos);
+  }
+
   private void reconnect() {
     isReconnectScheduled = false;
-    if (!isRemoved) {
+    if (isRemoved) {
+      return;
+    }
+    if (pool.isWithinConnectionLimit(this)) {
       acquireConnection(System.nanoTime());
+    } else {
+      scheduleReconnect();
     }
   }
 

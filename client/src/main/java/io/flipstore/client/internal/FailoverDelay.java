@@ -5,10 +5,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * The silence after which a server counts as unresponsive. Confined to one event loop.
  *
- * <p>Failover has no budget. On a congested network every server looks silent, and a fixed delay
- * would send each lookup to all replicas, which sustains the congestion. Slow answers tell
- * congestion from a dead server, which sends none, so they raise the delay. See
- * journal/fleet-run.md.
+ * <p>On a congested network every server looks silent, and a fixed delay would fill the {@link
+ * FailoverWindow} with useless failovers. Slow answers tell congestion from a dead server, which
+ * sends none, so they raise the delay. See journal/fleet-run.md.
  */
 final class FailoverDelay {
   private static final double GROWTH_FACTOR = 1.25;

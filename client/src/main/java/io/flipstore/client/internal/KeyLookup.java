@@ -17,8 +17,14 @@ final class KeyLookup extends TimerQueue.Entry {
   int inFlightCount;
   boolean isDone;
 
+  /** The window that admitted this lookup, which holds one of its slots until it is done. */
+  @Nullable FailoverWindow failoverWindow;
+
   /** Whether the first attempt's latency is still to be reported to the hedge policy. */
   boolean isLatencySample;
+
+  /** Whether every replica of the own zone and the fallback groups is down or has refused it. */
+  boolean needsLastResort;
 
   @Nullable ErrorCode lastErrorCode;
   long successorVersion;
@@ -36,6 +42,9 @@ final class KeyLookup extends TimerQueue.Entry {
   }
 
   void markDone() {
+    if (!isDone && failoverWindow != null) {
+      failoverWindow.releaseSlot();
+    }
     isDone = true;
     cancelTimer();
   }

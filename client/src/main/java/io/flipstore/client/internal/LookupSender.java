@@ -1,6 +1,8 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.internal.FallbackGroups.Rank;
 import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Decides when a lookup is sent to which replica of its partition. Confined to one event loop.
  *
  * <p>An unanswered lookup is hedged within its zone after the hedge delay. After each further
- * failover delay it is sent to one more replica of any zone. An error or a closed connection moves
- * it to the next replica at once.
+ * failover delay it is sent to one more replica of any zone, if a {@link FailoverWindow} admits it.
+ * An error or a closed connection moves it to the next replica at once.
  */
 final class LookupSender {
   /** The decisions that depend on versions. Each may replace or end the lookup. */
@@ -27,11 +29,18 @@ final class LookupSender {
   }
 
   private final ClientState state;
+  private final ConnectionPool pool;
   private final Router router;
   private final HedgePolicy hedgePolicy;
   private final FailoverDelay failoverDelay;
+  private final SpillController spillController;
   private final ReplicaSelector selector;
   private final long timeoutNanos;
+
+  // Separate windows, so that congested servers cannot take the slots that a dead one needs.
+  private final FailoverWindow silentServerWindow;
+  private final FailoverWindow slowServerWindow;
+  private final RetryBudget overloadBudget;
 
   private final TimerQueue<KeyLookup> hedgeQueue = new TimerQueue<>();
   private final TimerQueue<KeyLookup> batchHedgeQueue = new TimerQueue<>();
@@ -39,16 +48,24 @@ final class LookupSender {
 
   LookupSender(ConnectionPool pool, HedgePolicy hedgePolicy, Router router, long nowNanos) {
     this.state = pool.state;
+    this.pool = pool;
     this.router = router;
     this.hedgePolicy = hedgePolicy;
     failoverDelay = new FailoverDelay(state.settings, nowNanos);
-    selector = new ReplicaSelector(pool, hedgePolicy, failoverDelay);
+    spillController = new SpillController(state.settings, nowNanos);
+    selector = new ReplicaSelector(pool, hedgePolicy, failoverDelay, spillController);
+    silentServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 2, nowNanos);
+    slowServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 1, nowNanos);
+    overloadBudget = new RetryBudget(nowNanos);
     timeoutNanos = state.settings.timeout().toNanos();
   }
 
   /** Adds the keys of a new request to the budgets. */
-  void recordLookups(int lookupCount) {
+  void recordLookups(int lookupCount, long nowNanos) {
     hedgePolicy.recordLookups(lookupCount);
+    silentServerWindow.recordLookups(lookupCount, nowNanos);
+    slowServerWindow.recordLookups(lookupCount, nowNanos);
+    overloadBudget.recordLookups(lookupCount, nowNanos);
   }
 
   /** Updates the latency statistics. Call it before the lookup is marked as done. */
@@ -58,6 +75,12 @@ final class LookupSender {
     failoverDelay.recordAnswer(latencyNanos, nowNanos);
     if (latencyNanos < failoverDelay.getNanos()) {
       attempt.endpoint.health.clearStalls();
+    }
+    if (!attempt.endpoint.isCrossZone) {
+      spillController.recordAnswer(attempt.endpoint.hasTransferTurn, latencyNanos, nowNanos);
+    }
+    if (lookup.failoverWindow != null) {
+      lookup.failoverWindow.recordAnswer(attempt, nowNanos);
     }
     if (lookup.isDone) {
       return;
@@ -72,25 +95,43 @@ final class LookupSender {
     }
   }
 
+  /**
+   * Records an OVERLOADED reply before {@link KeyLookup#recordError} does, and returns whether the
+   * lookup may be retried. Only a retry that is refused too costs budget.
+   */
+  boolean recordOverload(KeyLookup lookup) {
+    if (lookup.lastErrorCode == ErrorCode.OVERLOADED) {
+      overloadBudget.recordWaste();
+    }
+    // With a threshold of zero, the cost of the retries in flight would be cut off.
+    return overloadBudget.getBalance() > RetryBudget.INITIAL_BALANCE / 2;
+  }
+
   boolean trySendToNextReplica(KeyLookup lookup, List<Replica> replicas, long nowNanos) {
     Endpoint endpoint =
         selector.selectReplica(replicas, lookup, ReplicaSelector.ANY_REPLICA, nowNanos);
-    if (endpoint != null) {
-      startHedgeTimer(lookup, nowNanos);
-      sendAttempt(lookup, endpoint, nowNanos);
+    if (endpoint == null) {
+      return false;
     }
-    return endpoint != null;
+    lookup.needsLastResort |=
+        lookup.inFlightCount == 0 && endpoint.fallbackRank == Rank.LAST_RESORT;
+    if (!canConnect(lookup, endpoint)) {
+      return false;
+    }
+    startHedgeTimer(lookup, nowNanos);
+    sendAttempt(lookup, endpoint, nowNanos);
+    return true;
   }
 
   /** Replaces an attempt that ended with an error or a closed connection. */
-  void retryLookup(KeyLookup lookup, long nowNanos) {
+  void retryLookup(KeyLookup lookup, boolean isRetryAllowed, long nowNanos) {
     lookup.inFlightCount--;
     lookup.isLatencySample = false;
     TableView table = lookup.isDone ? null : router.findTableOrReroute(lookup, nowNanos);
     if (table == null) {
       return;
     }
-    if (trySendToNextReplica(lookup, table.getReplicas(lookup), nowNanos)) {
+    if (isRetryAllowed && trySendToNextReplica(lookup, table.getReplicas(lookup), nowNanos)) {
       state.retryCount.increment();
     } else if (lookup.inFlightCount == 0) {
       router.handleNoReplica(lookup, table, nowNanos);
@@ -108,13 +149,20 @@ final class LookupSender {
         Math.min(
             hedgeQueue.getRemainingNanos(hedgePolicy.keyDelay.getNanos(), nowNanos),
             batchHedgeQueue.getRemainingNanos(hedgePolicy.batchDelay.getNanos(), nowNanos));
+    long windowNanos =
+        Math.min(
+            silentServerWindow.getRemainingNanos(nowNanos),
+            slowServerWindow.getRemainingNanos(nowNanos));
     return Math.min(
-        hedgeNanos, failoverQueue.getRemainingNanos(failoverDelay.getNanos(), nowNanos));
+        Math.min(hedgeNanos, windowNanos),
+        failoverQueue.getRemainingNanos(failoverDelay.getNanos(), nowNanos));
   }
 
   void expireTimers(long nowNanos) {
     expireHedgeTimers(hedgeQueue, hedgePolicy.keyDelay.getNanos(), nowNanos);
     expireHedgeTimers(batchHedgeQueue, hedgePolicy.batchDelay.getNanos(), nowNanos);
+    resumeFailovers(silentServerWindow, nowNanos);
+    resumeFailovers(slowServerWindow, nowNanos);
     KeyLookup lookup;
     while ((lookup = failoverQueue.pollExpired(failoverDelay.getNanos(), nowNanos)) != null) {
       failOverLookup(lookup, nowNanos);
@@ -162,6 +210,13 @@ final class LookupSender {
     }
   }
 
+  private void resumeFailovers(FailoverWindow window, long nowNanos) {
+    KeyLookup lookup;
+    while ((lookup = window.pollWaitingLookup(nowNanos)) != null) {
+      failOverLookup(lookup, nowNanos);
+    }
+  }
+
   private void failOverLookup(KeyLookup lookup, long nowNanos) {
     if (lookup.inFlightCount == 0) {
       // The servers that did not know the version have had time to receive the routing.
@@ -183,20 +238,32 @@ final class LookupSender {
       if (lookup.successorVersion != 0) {
         router.tryStartSuccessor(lookup, table, nowNanos);
       }
-    } else if (isSilent(current.endpoint, failoverDelay.getNanos(), nowNanos)
-        || hedgePolicy.tryAcquireHedge()
-        || nowNanos - current.sentNanos > timeoutNanos / 4) {
+    } else if (canConnect(lookup, next) && tryAdmitFailover(lookup, current, nowNanos)) {
       state.hedgeCount.increment();
-      sendAttempt(lookup, next, nowNanos);
+      sendAttempt(lookup, next, nowNanos).isFailover = true;
     }
   }
 
-  private static void sendAttempt(KeyLookup lookup, Endpoint endpoint, long nowNanos) {
+  private boolean tryAdmitFailover(KeyLookup lookup, Attempt current, long nowNanos) {
+    boolean isServerSilent = isSilent(current.endpoint, failoverDelay.getNanos(), nowNanos);
+    if (!isServerSilent && nowNanos - current.sentNanos <= timeoutNanos / 4) {
+      return hedgePolicy.tryAcquireHedge();
+    }
+    return lookup.failoverWindow != null
+        || (isServerSilent ? silentServerWindow : slowServerWindow).tryAdmit(lookup, nowNanos);
+  }
+
+  private boolean canConnect(KeyLookup lookup, Endpoint endpoint) {
+    return lookup.needsLastResort || pool.isWithinConnectionLimit(endpoint);
+  }
+
+  private static Attempt sendAttempt(KeyLookup lookup, Endpoint endpoint, long nowNanos) {
     Attempt attempt = new Attempt(lookup, endpoint, nowNanos);
     lookup.lastAttempt = attempt;
     lookup.attemptCount++;
     lookup.inFlightCount++;
     endpoint.acquireConnection(nowNanos).writeLookup(attempt);
+    return attempt;
   }
 
   private static boolean isSilent(Endpoint endpoint, long durationNanos, long nowNanos) {

@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaSelector {
   private static final int TRANSFERRING = 1;
-  private static final int SLOW = 2;
-  private static final int CROSS_ZONE = 4;
-  private static final int OUT_OF_ROTATION = 8;
-  private static final int NOT_READY = 16;
-  private static final int UNRESPONSIVE = 32;
+  private static final int SECONDARY_FALLBACK = 2;
+  private static final int SLOW = 4;
+  private static final int CROSS_ZONE = 8;
+  private static final int OUT_OF_ROTATION = 16;
+  private static final int NOT_READY = 32;
+  private static final int STALLED = 64;
+  private static final int SILENT = 128;
+  private static final int LAST_RESORT = 256;
 
   /** The penalty limit that admits working replicas of the client's zone. */
   static final int HEALTHY_IN_ZONE = CROSS_ZONE - 1;
@@ -24,22 +27,30 @@ final class ReplicaSelector {
   static final int HEALTHY_IN_ANY_ZONE = OUT_OF_ROTATION - 1;
 
   /** The penalty limit that admits every replica that may still answer. */
-  static final int ANY_REPLICA = 2 * UNRESPONSIVE - 1;
+  static final int ANY_REPLICA = 2 * LAST_RESORT - 1;
 
   private static final int UNUSABLE = ANY_REPLICA + 1;
 
   private final ConnectionPool pool;
   private final HedgePolicy hedgePolicy;
   private final FailoverDelay failoverDelay;
+  private final SpillController spillController;
 
-  ReplicaSelector(ConnectionPool pool, HedgePolicy hedgePolicy, FailoverDelay failoverDelay) {
+  ReplicaSelector(
+      ConnectionPool pool,
+      HedgePolicy hedgePolicy,
+      FailoverDelay failoverDelay,
+      SpillController spillController) {
     this.pool = pool;
     this.hedgePolicy = hedgePolicy;
     this.failoverDelay = failoverDelay;
+    this.spillController = spillController;
   }
 
   @Nullable Endpoint selectReplica(
       List<Replica> replicas, KeyLookup lookup, int maxPenalty, long nowNanos) {
+    double spillShare = spillController.getSpillShare();
+    int ignoredPenalty = spillShare > 0 && pool.random.nextDouble() < spillShare ? TRANSFERRING : 0;
     Endpoint best = null;
     int bestPenalty = maxPenalty;
     int tieCount = 0;
@@ -49,7 +60,9 @@ final class ReplicaSelector {
       if (endpoint == null || (endpoint.isCrossZone && bestPenalty < CROSS_ZONE)) {
         continue;
       }
-      int penalty = computePenalty(endpoint, nowNanos) | (replica.isReady() ? 0 : NOT_READY);
+      int penalty =
+          (computePenalty(endpoint, nowNanos) & ~ignoredPenalty)
+              | (replica.isReady() ? 0 : NOT_READY);
       if (penalty > bestPenalty || lookup.hasTried(endpoint)) {
         continue;
       }
@@ -75,13 +88,21 @@ final class ReplicaSelector {
       penalty |= SLOW;
     }
     if (endpoint.isCrossZone) {
-      penalty |= CROSS_ZONE;
+      penalty |=
+          switch (endpoint.fallbackRank) {
+            case PRIMARY -> CROSS_ZONE;
+            case SECONDARY -> CROSS_ZONE | SECONDARY_FALLBACK;
+            case LAST_RESORT -> CROSS_ZONE | LAST_RESORT;
+          };
     }
     if (endpoint.state != ServerState.SERVING || (connection != null && connection.isGoingAway())) {
       penalty |= OUT_OF_ROTATION;
     }
-    if (silenceNanos > failoverDelay.getNanos() || endpoint.health.isStalled(nowNanos)) {
-      penalty |= UNRESPONSIVE;
+    if (endpoint.health.isStalled(nowNanos)) {
+      penalty |= STALLED;
+    }
+    if (silenceNanos > failoverDelay.getNanos()) {
+      penalty |= SILENT;
     }
     return penalty;
   }

@@ -96,6 +96,7 @@ public final class SettingsParser {
             maxHedgeDelay,
             readNumber("client.hedge_budget", Double::valueOf, 0.04, 0.0, 1.0),
             readDuration("client.failover_delay", Duration.ofMillis(20)),
+            readDuration("client.ping_interval", Duration.ofSeconds(15)),
             readNumber("client.io_threads", Integer::valueOf, 1, 1, 256),
             readNumber("client.max_pending_lookups", Integer::valueOf, 65_536, 1, 1 << 30),
             readBoolean("client.warm_up", true));

@@ -47,6 +47,7 @@ class SettingsParserTest {
         "secret_key: [hidden | invalid YAML at line",
         "{bootstrap: 'h:1', client: {timeout: 5}} | client.timeout",
         "{bootstrap: 'h:1', client: {timeout: 0s}} | positive duration",
+        "{bootstrap: 'h:1', client: {ping_interval: 0s}} | Invalid client.ping_interval",
         "{bootstrap: 'h:1', client: {time_out: 5s}} | Unknown setting client.time_out",
         "{bootstrap: 'h:1', client: {hedge_budget: NaN}} | client.hedge_budget",
         "{bootstrap: 'h:1', client: {min_hedge_delay: 2s, max_hedge_delay: 1s}} | at most max_hedge_delay",

@@ -1,0 +1,214 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.RoutingPush;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real dispatcher and connection pool, with default settings, on the clock and network of a
+ * {@link QueueingModel}. It never reconnects to a server that is down.
+ */
+final class ModelClient implements ConnectionListener {
+  private static final long MAINTENANCE_INTERVAL_NANOS = 500 * QueueingModel.MILLISECOND;
+
+  final ClientState state;
+  int connectionCount;
+  int maxConnectionCount;
+
+  private final QueueingModel model;
+  private final ConnectionPool pool;
+  private final Dispatcher dispatcher;
+  private long timerNanos = Long.MAX_VALUE;
+
+  ModelClient(QueueingModel model, String zone) {
+    this.model = model;
+    ClientSettings settings =
+        SettingsParser.parseFile(null, Map.of("bootstrap", "localhost:1", "zone", zone));
+    state = new ClientState(settings, FloorMode.INSTANCE);
+    pool =
+        new ConnectionPool(
+            state,
+            new EmbeddedChannel().eventLoop(),
+            this,
+            (endpoint, unused, nowNanos) -> new ModelConnection(endpoint),
+            model.random.split());
+    dispatcher = new Dispatcher(pool, new HedgePolicy(settings), new AtomicInteger(), 0);
+    runMaintenance();
+  }
+
+  void applyRouting(Routing routing) {
+    state.routingLog.publish(routing);
+    dispatcher.refreshRouting(model.nowNanos);
+  }
+
+  CompletableFuture<?> startRequest(int keyCount) {
+    byte[][] keys = new byte[keyCount][];
+    for (int index = 0; index < keyCount; index++) {
+      keys[index] = ByteBuffer.allocate(Long.BYTES).putLong(model.random.nextLong()).array();
+    }
+    Request<?> request = new Request<>(QueueingModel.TABLE, keys, 0, results -> results);
+    dispatcher.startRequest(request, model.nowNanos);
+    onReadComplete();
+    return request.future;
+  }
+
+  @Override
+  public void onAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos) {
+    dispatcher.handleAnswer(attempt, value, nowNanos);
+  }
+
+  @Override
+  public void onError(Attempt attempt, ErrorReply error, long nowNanos) {
+    dispatcher.handleError(attempt, error, nowNanos);
+  }
+
+  @Override
+  public void onRouting(Endpoint endpoint, RoutingPush push, long nowNanos) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void onReadComplete() {
+    long delayNanos = Math.max(0, dispatcher.getNanosToNextTimer(model.nowNanos));
+    if (delayNanos < timerNanos - model.nowNanos) {
+      timerNanos = model.nowNanos + delayNanos;
+      model.schedule(delayNanos, this::expireTimers);
+    }
+  }
+
+  @Override
+  public void onClose(Endpoint endpoint, List<Attempt> unansweredAttempts) {
+    unansweredAttempts.forEach(attempt -> dispatcher.handleConnectionLoss(attempt, model.nowNanos));
+    onReadComplete();
+  }
+
+  private void expireTimers() {
+    if (timerNanos == model.nowNanos) {
+      timerNanos = Long.MAX_VALUE;
+      dispatcher.expireTimers(model.nowNanos);
+      onReadComplete();
+    }
+  }
+
+  private void runMaintenance() {
+    pool.maintainConnections(model.nowNanos);
+    model.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+  }
+
+  private final class ModelConnection implements Connection {
+    private final Endpoint endpoint;
+    private final ModelServer server;
+    private final Set<Attempt> inFlight = new LinkedHashSet<>();
+    private boolean isEstablished;
+    private long awaitingSinceNanos = Long.MAX_VALUE;
+    private long lastInputNanos = model.nowNanos;
+
+    ModelConnection(Endpoint endpoint) {
+      this.endpoint = endpoint;
+      server = model.getServer(endpoint.address);
+      maxConnectionCount = Math.max(maxConnectionCount, ++connectionCount);
+      expectInput(model.roundTripNanos, nowNanos -> isEstablished = true);
+    }
+
+    @Override
+    public void writeLookup(Attempt attempt) {
+      inFlight.add(attempt);
+      server.requestCount++;
+      if (server.hungShare > 0 && model.random.nextDouble() < server.hungShare) {
+        awaitingSinceNanos = Math.min(awaitingSinceNanos, model.nowNanos);
+      } else if (server.isQueueFull(model.nowNanos)) {
+        expectInput(
+            model.roundTripNanos,
+            nowNanos -> {
+              inFlight.remove(attempt);
+              onError(attempt, new ErrorReply(ErrorCode.OVERLOADED, 0, 0, ""), nowNanos);
+            });
+      } else {
+        expectInput(
+            model.roundTripNanos + server.enqueueLookup(model.nowNanos),
+            nowNanos -> {
+              inFlight.remove(attempt);
+              onAnswer(attempt, null, nowNanos);
+            });
+      }
+    }
+
+    @Override
+    public void writePing(long nowNanos) {
+      expectInput(model.roundTripNanos, unused -> {});
+    }
+
+    private void expectInput(long delayNanos, LongConsumer inputHandler) {
+      awaitingSinceNanos = Math.min(awaitingSinceNanos, model.nowNanos);
+      model.schedule(
+          delayNanos,
+          () -> {
+            if (!server.isSilent && equals(endpoint.getConnection())) {
+              awaitingSinceNanos = Long.MAX_VALUE;
+              lastInputNanos = model.nowNanos;
+              inputHandler.accept(model.nowNanos);
+              onReadComplete();
+            }
+          });
+    }
+
+    @Override
+    public void close(String reason) {
+      connectionCount--;
+      endpoint.recordClose(new ConnectionFailure(reason, false), isEstablished);
+      onClose(endpoint, List.copyOf(inFlight));
+    }
+
+    @Override
+    public boolean isEstablished() {
+      return isEstablished;
+    }
+
+    @Override
+    public long getSilenceNanos(long nowNanos) {
+      return Math.max(0, nowNanos - awaitingSinceNanos);
+    }
+
+    @Override
+    public long getNanosSinceInput(long nowNanos) {
+      return nowNanos - lastInputNanos;
+    }
+
+    @Override
+    public boolean isGoingAway() {
+      return false;
+    }
+
+    @Override
+    public boolean isFull() {
+      return false;
+    }
+
+    @Override
+    public void writeSubscribe(long revision, long nowNanos) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void writeUnsubscribe() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void refreshToken() {}
+
+    @Override
+    public void flushOutput() {}
+  }
+}

@@ -1,0 +1,151 @@
+package io.flipstore.client.internal;
+
+import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.client.internal.QueueingModel.Result;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The client's load on saturated servers, and its failover, in a {@link QueueingModel}. */
+class OverloadTest {
+  /** Lookups per second that one group of each zone can answer together. */
+  private static final int GROUP_CAPACITY = 15_000;
+
+  enum Topology {
+    /** A client sends each server a few lookups a second, as in a large fleet. */
+    SPARSE(50, 20),
+    DENSE(4, 2);
+
+    private final int serversPerGroup;
+    private final int clientsPerZone;
+
+    Topology(int serversPerGroup, int clientsPerZone) {
+      this.serversPerGroup = serversPerGroup;
+      this.clientsPerZone = clientsPerZone;
+    }
+
+    QueueingModel createModel(double groupCapacity, int roundTripMillis) {
+      QueueingModel model =
+          new QueueingModel(serversPerGroup, groupCapacity / 3 / serversPerGroup, clientsPerZone);
+      model.roundTripNanos = roundTripMillis * MILLISECOND;
+      model.runLoad(3000, 1, 2);
+      return model;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SPARSE,1", "SPARSE,30", "DENSE,1", "DENSE,30"})
+  void spillsToTransferringGroupWhileTheOtherIsSaturated(Topology topology, int roundTripMillis) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, roundTripMillis);
+    model.startTransfer();
+    Result saturated = model.runLoad(1.7 * GROUP_CAPACITY, 1, 5);
+    assertThat(saturated.errorShare()).isZero();
+    assertThat(saturated.extraShare()).isLessThan(0.05);
+    assertThat(saturated.p99Millis()).isLessThan(300);
+
+    model.servers.forEach(server -> server.lookupsPerSecond *= 100);
+    model.roundTripNanos = MILLISECOND;
+    model.runLoad(2000, 1, 11);
+    assertThat(model.runLoad(2000, 1, 2).groupZeroShare()).isLessThan(0.05);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sendsFewExtraRequestsWhenAllServersAreSaturated(Topology topology) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    assertThat(model.runLoad(2.2 * GROUP_CAPACITY, 1, 8).extraShare()).isLessThan(0.11);
+    assertThat(model.clients).allMatch(client -> client.maxConnectionCount <= 232);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sendsFewRetriesWhenAllServersReportOverload(Topology topology) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    model.servers.forEach(server -> server.maxQueueNanos = 200 * MILLISECOND);
+    Result result = model.runLoad(2.6 * GROUP_CAPACITY, 1, 5);
+    assertThat(result.extraShare()).isLessThan(0.1);
+    // The excess over the capacity is 23% of the load.
+    assertThat(result.errorShare()).isLessThan(0.26);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recoversFromBacklogAtHighUtilization(Topology topology) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    for (ModelServer server : model.servers) {
+      for (int count = 0; count < 0.6 * server.lookupsPerSecond; count++) {
+        server.enqueueLookup(model.nowNanos);
+      }
+    }
+    model.runLoad(1.6 * GROUP_CAPACITY, 1, 6);
+    assertThat(model.runLoad(1.6 * GROUP_CAPACITY, 1, 2).errorShare()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SPARSE,a,1,1", "SPARSE,a,100,1", "SPARSE,a,100,10000", "SPARSE,ab,30,1", "SPARSE,ab,30,10000",
+    "DENSE,a,1,1", "DENSE,a,100,1", "DENSE,a,100,10000", "DENSE,ab,30,1", "DENSE,ab,30,10000"
+  })
+  void failsNoLookupWhenZonesAreCutOff(
+      Topology topology, String zones, int roundTripMillis, int keyCount) {
+    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, roundTripMillis);
+    model.startTransfer();
+    silenceServers(model, server -> zones.contains(server.zone));
+    assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SPARSE,1", "SPARSE,10000", "DENSE,1", "DENSE,10000"})
+  void failsNoLookupWhenServersArePausedHungOrFull(Topology topology, int keyCount) {
+    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 1);
+    model.servers.get(0).isSilent = true;
+    model.servers.get(1).hungShare = 0.5;
+    model.servers.get(2).maxQueueNanos = Long.MIN_VALUE;
+    assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leavesZoneAfterCongestionHasEmptiedTheBudgets(Topology topology) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, 400);
+    model.runLoad(GROUP_CAPACITY / 2.0, 1, 3);
+    model.roundTripNanos = MILLISECOND;
+    silenceServers(model, server -> server.zone.equals("a"));
+    assertThat(model.runLoad(GROUP_CAPACITY / 2.0, 1, 4).errorShare()).isZero();
+  }
+
+  @Test
+  void connectsToOneGroupOfAnotherZoneWhenItsZoneIsCutOff() {
+    QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
+    silenceServers(model, server -> server.zone.equals("a"));
+    model.runLoad(20_000, 1, 4);
+    assertThat(model.clients).allMatch(client -> client.maxConnectionCount <= 100 + 50);
+    // The clients of zone a spread over all four groups.
+    assertThat(model.runLoad(20_000, 1, 1).groupZeroShare()).isBetween(0.4, 0.6);
+  }
+
+  @Test
+  void limitsConnectionsWhenEveryServerIsSilent() {
+    QueueingModel model = new QueueingModel(50, GROUP_CAPACITY, 1);
+    silenceServers(model, server -> true);
+    model.runLoad(3, 10_000, 1);
+    assertThat(model.clients.stream().mapToInt(client -> client.maxConnectionCount).max())
+        .hasValue(100 + 2 * 50 + ConnectionPool.MAX_LAST_RESORT_CONNECTIONS);
+  }
+
+  @Test
+  void usesEveryGroupBeforeItFailsALookup() {
+    QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
+    silenceServers(model, server -> !server.zone.equals("c") || server.group == 0);
+    model.runLoad(10_000, 1, 12);
+    assertThat(model.runLoad(10_000, 1, 1).errorShare()).isZero();
+  }
+
+  private static void silenceServers(QueueingModel model, Predicate<ModelServer> filter) {
+    model.findServers(filter).forEach(server -> server.isSilent = true);
+  }
+}

@@ -1,0 +1,162 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A seeded discrete-event model of three zones with two replica groups each, under Poisson load.
+ */
+final class QueueingModel {
+  static final String TABLE = "table";
+  static final long MILLISECOND = 1_000_000;
+  private static final long SECOND = 1000 * MILLISECOND;
+  private static final List<String> ZONES = List.of("a", "b", "c");
+  private static final int GROUPS_PER_ZONE = 2;
+  private static final int PARTITIONS_PER_SERVER = 16;
+
+  /**
+   * The outcome of the requests of one {@link #runLoad} call.
+   *
+   * @param extraShare requests to servers beyond the first, per key
+   * @param groupZeroShare the share of the requests that group 0 of any zone received
+   */
+  record Result(double errorShare, double extraShare, double groupZeroShare, double p99Millis) {}
+
+  private record Event(long timeNanos, long sequence, Runnable action) {}
+
+  final SplittableRandom random = new SplittableRandom(1);
+  final List<ModelServer> servers = new ArrayList<>();
+  final List<ModelClient> clients = new ArrayList<>();
+  long nowNanos;
+  long roundTripNanos = MILLISECOND / 2;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final Map<Integer, ServerInfo> serverInfos = new HashMap<>();
+  private final TableRouting table;
+  private long eventCount;
+  private long revision;
+
+  QueueingModel(int serversPerGroup, double serverLookupsPerSecond, int clientsPerZone) {
+    List<List<Replica>> partitions = new ArrayList<>();
+    IntStream.range(0, serversPerGroup * PARTITIONS_PER_SERVER)
+        .forEach(index -> partitions.add(new ArrayList<>()));
+    for (String zone : ZONES) {
+      for (int group = 0; group < GROUPS_PER_ZONE; group++) {
+        Collections.shuffle(partitions, new Random(random.nextLong()));
+        for (int index = 0; index < partitions.size(); index++) {
+          partitions.get(index).add(new Replica(servers.size() + index % serversPerGroup, true));
+        }
+        for (int index = 0; index < serversPerGroup; index++) {
+          addServer(new ModelServer(zone, group, serverLookupsPerSecond));
+        }
+      }
+      IntStream.range(0, clientsPerZone).forEach(index -> clients.add(new ModelClient(this, zone)));
+    }
+    VersionRouting version =
+        new VersionRouting(1, new BuildId(1), 1, VersionPhase.ACTIVATED, partitions);
+    table = new TableRouting(TABLE, Map.of("a", 1L, "b", 1L, "c", 1L), List.of(version));
+    publishRouting(Map.of());
+    runUntil(SECOND);
+  }
+
+  void schedule(long delayNanos, Runnable action) {
+    events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+  }
+
+  ModelServer getServer(String address) {
+    return servers.get(Integer.parseInt(address.substring(address.indexOf(':') + 1)) - 1);
+  }
+
+  List<ModelServer> findServers(Predicate<ModelServer> filter) {
+    return servers.stream().filter(filter).toList();
+  }
+
+  /** Gives group 0 of every zone the transfer turn. */
+  void startTransfer() {
+    publishRouting(Map.of("a", 0, "b", 0, "c", 0));
+  }
+
+  /** Sends requests from random clients for {@code seconds}, and waits until all have ended. */
+  Result runLoad(double requestsPerSecond, int keyCount, double seconds) {
+    servers.forEach(server -> server.requestCount = 0);
+    List<Double> latencies = new ArrayList<>();
+    int requestCount = (int) (requestsPerSecond * seconds);
+    for (int index = 0; index < requestCount; index++) {
+      runUntil(nowNanos + (long) (random.nextExponential() * SECOND / requestsPerSecond));
+      long startNanos = nowNanos;
+      var unused =
+          clients
+              .get(random.nextInt(clients.size()))
+              .startRequest(keyCount)
+              .whenComplete((result, failure) ->
+                  latencies.add(
+                      failure == null
+                          ? (double) (nowNanos - startNanos) / MILLISECOND
+                          : Double.POSITIVE_INFINITY));
+    }
+    while (latencies.size() < requestCount) {
+      runUntil(nowNanos + MILLISECOND);
+    }
+    Collections.sort(latencies);
+    double sentCount = countRequests(server -> true);
+    return new Result(
+        (double) latencies.stream().filter(latency -> latency.isInfinite()).count() / requestCount,
+        sentCount / requestCount / keyCount - 1,
+        countRequests(server -> server.group == 0) / sentCount,
+        latencies.get(requestCount * 99 / 100));
+  }
+
+  private double countRequests(Predicate<ModelServer> filter) {
+    return findServers(filter).stream().mapToDouble(server -> (double) server.requestCount).sum();
+  }
+
+  private void addServer(ModelServer server) {
+    int number = servers.size();
+    servers.add(server);
+    String address = "localhost:" + (number + 1);
+    serverInfos.put(
+        number,
+        new ServerInfo(
+            number,
+            "server-" + number,
+            server.zone,
+            server.group,
+            address,
+            "",
+            ServerState.SERVING));
+  }
+
+  private void publishRouting(Map<String, Integer> transferGroups) {
+    Routing routing =
+        new Routing("model", ++revision, serverInfos, transferGroups, Map.of(TABLE, table));
+    clients.forEach(client -> client.applyRouting(routing));
+  }
+
+  private void runUntil(long endNanos) {
+    while (events.element().timeNanos() <= endNanos) {
+      Event event = events.remove();
+      nowNanos = event.timeNanos();
+      event.action().run();
+    }
+    nowNanos = endNanos;
+  }
+}

@@ -109,24 +109,20 @@ final class Connection extends ByteToMessageDecoder {
         authorizeToken(token, nowNanos);
       }
       int frameSize;
-      int frameCount = 0;
       while (!isClosed
           && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
-        if (frameCount++ % CachePrefetcher.BATCH_SIZE == 0 && in.readableBytes() > frameSize) {
-          worker.prefetcher.prefetchFrames(in);
-        }
         int frameIndex = in.readerIndex();
         FrameType type = Frames.getType(in, frameIndex);
         if (type == FrameType.LOOKUP && token != null) {
-          worker.startLookup(this, in, frameIndex, frameSize, nowNanos);
+          worker.startLookups(this, in, nowNanos);
         } else {
           handleControlFrame(
               type,
               Frames.getRequestId(in, frameIndex),
               Frames.slicePayload(in, frameIndex),
               nowNanos);
+          in.readerIndex(frameIndex + frameSize);
         }
-        in.readerIndex(frameIndex + frameSize);
       }
     } catch (ProtocolException e) {
       closeWithError(ErrorCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()));

@@ -1,6 +1,5 @@
 package io.flipstore.lookup;
 
-import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -20,25 +19,50 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookupWorker implements ReadScheduler.Listener {
   final ReadScheduler scheduler;
-  final CachePrefetcher prefetcher;
   private final SharedState shared;
   private final RecordSearcher searcher = new RecordSearcher();
-  private final byte[] key = new byte[Limits.MAX_KEY_BYTES];
-  private final byte[] cachedRecord = new byte[RecordCache.BUCKET_BYTES];
+  private final LookupBatch batch = new LookupBatch();
+  private final ScratchBuffer cachedReplies =
+      new ScratchBuffer(
+          LookupBatch.MAX_LOOKUP_COUNT * (Frames.HEADER_BYTES + RecordCache.BUCKET_BYTES));
+
+  @SuppressWarnings("UnusedVariable") // Storing the sum keeps the compiler from removing the loads.
+  private int loadedSum;
 
   LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.shared = shared;
-    prefetcher = new CachePrefetcher(shared);
     scheduler = new ReadScheduler(this, readerFactory);
   }
 
-  /** Handles one LOOKUP frame that had arrived by {@code nowNanos}. The caller flushes. */
-  void startLookup(
-      Connection connection, ByteBuf in, int frameIndex, int frameSize, long nowNanos) {
-    int keyLength = Frames.getLookupKeyLength(frameSize);
-    int requestId = Frames.getRequestId(in, frameIndex);
-    shared.statistics.lookups.increment();
-    CatalogEntry entry = shared.catalog.findEntry(in, frameIndex);
+  /**
+   * Consumes one or more LOOKUP frames that had arrived by {@code nowNanos}. The caller flushes.
+   *
+   * @param in starts with a complete LOOKUP frame
+   */
+  void startLookups(Connection connection, ByteBuf in, long nowNanos) {
+    Catalog catalog = shared.catalog;
+    batch.readFrames(in, catalog);
+    shared.statistics.lookups.add(batch.lookupCount);
+    if (batch.lookupCount > 1) {
+      // One after the other, each lookup would wait for main memory twice.
+      loadedSum = shared.cache.loadEntries(batch.hashes, batch.lookupCount);
+    }
+    cachedReplies.clear();
+    for (int index = 0; index < batch.lookupCount; index++) {
+      startLookup(connection, catalog, index, nowNanos);
+    }
+    if (cachedReplies.isReadable()) {
+      connection
+          .replies
+          .getBuffer()
+          .writeBytes(cachedReplies.array(), 0, cachedReplies.writerIndex());
+    }
+  }
+
+  private void startLookup(Connection connection, Catalog catalog, int index, long nowNanos) {
+    int frameIndex = batch.frameIndexes[index];
+    int requestId = Frames.getRequestId(batch.frames, frameIndex);
+    CatalogEntry entry = catalog.findEntry(batch.frames, frameIndex);
     if (entry == null) {
       writeError(connection, requestId, ErrorCode.UNKNOWN_VERSION, null);
       return;
@@ -51,18 +75,28 @@ final class LookupWorker implements ReadScheduler.Listener {
       writeError(connection, requestId, refusal, entry);
       return;
     }
-    in.getBytes(frameIndex + Frames.LOOKUP_KEY_OFFSET, key, 0, keyLength);
-    long hash = entry.hasher.hashKey(key, 0, keyLength);
+    long hash = batch.hashes[index];
     OpenPartition partition = entry.findPartition(hash);
     if (partition == null) {
       writeError(connection, requestId, ErrorCode.PARTITION_NOT_HELD, entry);
       return;
     }
-    int valueLength = shared.cache.findValue(entry.buildId, hash, key, keyLength, cachedRecord);
+    int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
+    int keyLength = batch.keyLengths[index];
+    int valueOffset = cachedReplies.writerIndex() + Frames.HEADER_BYTES;
+    int valueLength =
+        shared.cache.findValue(
+            entry.buildId,
+            hash,
+            batch.frames.array(),
+            keyOffset,
+            keyLength,
+            cachedReplies.array(),
+            valueOffset);
     if (valueLength != RecordCache.NOT_CACHED) {
       shared.statistics.cacheHits.increment();
-      writeAnswerHeader(connection, requestId, entry, valueLength)
-          .writeBytes(cachedRecord, keyLength, Math.max(valueLength, 0));
+      writeAnswerHeader(cachedReplies, requestId, entry, valueLength);
+      cachedReplies.writerIndex(valueOffset + Math.max(valueLength, 0));
       return;
     }
     DiskRead read = scheduler.acquireRead(connection);
@@ -75,7 +109,7 @@ final class LookupWorker implements ReadScheduler.Listener {
     read.entry = entry;
     read.partition = partition;
     read.key = keyLength <= DiskRead.POOLED_KEY_BYTES ? read.pooledKey : new byte[keyLength];
-    System.arraycopy(key, 0, read.key, 0, keyLength);
+    batch.frames.getBytes(keyOffset, read.key, 0, keyLength);
     read.keyLength = keyLength;
     read.hash = hash;
     read.arrivalNanos = nowNanos;
@@ -155,7 +189,8 @@ final class LookupWorker implements ReadScheduler.Listener {
     int valueLength = isFound ? searcher.getValueLength() : RecordCache.ABSENT;
     shared.cache.putValue(
         read.entry.buildId, read.hash, read.key, read.keyLength, value, valueOffset, valueLength);
-    ByteBuf out = writeAnswerHeader(connection, read.requestId, read.entry, valueLength);
+    ByteBuf out = connection.replies.getBuffer();
+    writeAnswerHeader(out, read.requestId, read.entry, valueLength);
     if (isFound && read.largeBuffer != null && value == read.data) {
       connection.replies.writePayload(
           read.largeBuffer.retainedSlice(
@@ -171,9 +206,8 @@ final class LookupWorker implements ReadScheduler.Listener {
     }
   }
 
-  private static ByteBuf writeAnswerHeader(
-      Connection connection, int requestId, CatalogEntry entry, int valueLength) {
-    ByteBuf out = connection.replies.getBuffer();
+  private static void writeAnswerHeader(
+      ByteBuf out, int requestId, CatalogEntry entry, int valueLength) {
     if (valueLength == RecordCache.ABSENT) {
       entry.counters.misses.increment();
       Frames.writeHeader(out, FrameType.ABSENT, requestId, 0);
@@ -181,7 +215,6 @@ final class LookupWorker implements ReadScheduler.Listener {
       entry.counters.hits.increment();
       Frames.writeHeader(out, FrameType.VALUE, requestId, valueLength);
     }
-    return out;
   }
 
   private void writeError(

@@ -7,9 +7,10 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.ByteOrder;
 
 /**
  * A fixed-size cache of answers, "absent" included, by build id and full key. Thread-safe; no call
@@ -56,6 +57,8 @@ final class RecordCache implements AutoCloseable {
   private static final int MAX_FREQUENCY = 7;
   private static final int INSERTIONS_PER_AGING = 64;
   private static final VarHandle SEQUENCE = JAVA_LONG.varHandle();
+  private static final VarHandle ARRAY_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment memory;
@@ -72,10 +75,17 @@ final class RecordCache implements AutoCloseable {
   /**
    * Returns the value's length, {@link #ABSENT} or {@link #NOT_CACHED}.
    *
-   * @param destination at least {@link #BUCKET_BYTES} long; receives the value at index {@code
-   *     keyLength}
+   * @param destination receives the value at {@code destinationOffset}; up to {@link #BUCKET_BYTES}
+   *     may be overwritten, whatever the result
    */
-  int findValue(long buildId, long hash, byte[] key, int keyLength, byte[] destination) {
+  int findValue(
+      long buildId,
+      long hash,
+      byte[] key,
+      int keyOffset,
+      int keyLength,
+      byte[] destination,
+      int destinationOffset) {
     if (bucketCount == 0) {
       return NOT_CACHED;
     }
@@ -92,26 +102,27 @@ final class RecordCache implements AutoCloseable {
       }
       // Until the sequence is checked again, any field may be torn: bound each before using it.
       int start = getEntryStart(bucket, index);
-      if (start + KEY_OFFSET > ENTRIES_BYTES) {
-        return NOT_CACHED;
-      }
+      int maxValueLength = ENTRIES_BYTES - start - KEY_OFFSET - keyLength;
       long entry = bucket + ENTRIES_OFFSET + start;
-      int valueLength = memory.get(JAVA_SHORT, entry + VALUE_LENGTH_OFFSET);
-      int byteCount = keyLength + Math.max(valueLength, 0);
-      if (memory.get(JAVA_LONG_UNALIGNED, entry) != buildId
-          || memory.get(JAVA_SHORT, entry + KEY_LENGTH_OFFSET) != keyLength
-          || start + KEY_OFFSET + byteCount > ENTRIES_BYTES) {
+      if (maxValueLength < 0
+          || memory.get(JAVA_LONG_UNALIGNED, entry) != buildId
+          || !hasKey(entry, key, keyOffset, keyLength)) {
         continue;
       }
-      MemorySegment.copy(memory, JAVA_BYTE, entry + KEY_OFFSET, destination, 0, byteCount);
+      int valueLength = memory.get(JAVA_SHORT, entry + VALUE_LENGTH_OFFSET);
+      MemorySegment.copy(
+          memory,
+          JAVA_BYTE,
+          entry + KEY_OFFSET + keyLength,
+          destination,
+          destinationOffset,
+          Math.clamp(valueLength, 0, maxValueLength));
       VarHandle.acquireFence();
       if ((long) SEQUENCE.getAcquire(memory, bucket) != sequence) {
         return NOT_CACHED;
       }
-      if (Arrays.equals(destination, 0, keyLength, key, 0, keyLength)) {
-        addFrequency(bucket, index, 1);
-        return valueLength;
-      }
+      addFrequency(bucket, index, 1);
+      return valueLength;
     }
     return NOT_CACHED;
   }
@@ -248,17 +259,23 @@ final class RecordCache implements AutoCloseable {
   private int removeKey(long bucket, int count, byte tag, byte[] key, int keyLength) {
     for (int index = 0; index < count; index++) {
       if (memory.get(JAVA_BYTE, bucket + TAGS_OFFSET + index) == tag
-          && hasKey(bucket + ENTRIES_OFFSET + getEntryStart(bucket, index), key, keyLength)) {
+          && hasKey(bucket + ENTRIES_OFFSET + getEntryStart(bucket, index), key, 0, keyLength)) {
         return removeEntry(bucket, count, index);
       }
     }
     return count;
   }
 
-  private boolean hasKey(long entry, byte[] key, int keyLength) {
+  private boolean hasKey(long entry, byte[] key, int keyOffset, int keyLength) {
     boolean isEqual = memory.get(JAVA_SHORT, entry + KEY_LENGTH_OFFSET) == keyLength;
-    for (int i = 0; isEqual && i < keyLength; i++) {
-      isEqual = memory.get(JAVA_BYTE, entry + KEY_OFFSET + i) == key[i];
+    int i = 0;
+    for (; isEqual && i + Long.BYTES <= keyLength; i += Long.BYTES) {
+      isEqual =
+          memory.get(JAVA_LONG_UNALIGNED, entry + KEY_OFFSET + i)
+              == (long) ARRAY_LONG.get(key, keyOffset + i);
+    }
+    for (; isEqual && i < keyLength; i++) {
+      isEqual = memory.get(JAVA_BYTE, entry + KEY_OFFSET + i) == key[keyOffset + i];
     }
     return isEqual;
   }

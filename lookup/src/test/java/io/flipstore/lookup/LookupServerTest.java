@@ -30,9 +30,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +121,39 @@ class LookupServerTest {
     }
     String longestKey = "k".repeat(Limits.MAX_KEY_BYTES);
     assertAnswer(longestKey, lookUpKey(longestKey));
+  }
+
+  @Test
+  void answersAPipelineOfCachedUncachedRefusedAndControlFrames() throws IOException {
+    String longestKey = "k".repeat(Limits.MAX_KEY_BYTES);
+    IntFunction<String> keys =
+        id -> id % 97 == 0 ? longestKey : id % 5 == 0 ? "absent-" + id : "key-" + id;
+    for (int requestCount : List.of(400, 800, 1200)) {
+      connection.sendFrames(out -> {
+        for (int id = 1; id <= requestCount; id++) {
+          if (id % 71 == 0) {
+            Frames.writeHeader(out, FrameType.PING, id, 0);
+          } else {
+            long version = id % 13 == 0 ? 2 : 1;
+            Frames.writeLookup(out, id, version, BUILD_ID.value(), keys.apply(id).getBytes(UTF_8));
+          }
+        }
+      });
+      Set<Integer> answeredIds = new HashSet<>();
+      while (answeredIds.size() < requestCount) {
+        ByteBuf frame = connection.receiveFrame();
+        int id = Frames.getRequestId(frame, 0);
+        assertThat(answeredIds.add(id)).isTrue();
+        if (id % 71 == 0) {
+          assertThat(Frames.getType(frame, 0)).isEqualTo(FrameType.PONG);
+        } else if (id % 13 == 0) {
+          assertThat(readError(frame).code()).isEqualTo(ErrorCode.UNKNOWN_VERSION);
+        } else {
+          assertAnswer(keys.apply(id), frame);
+        }
+      }
+    }
+    assertThat(server.getStatistics().getCacheHitCount()).isGreaterThan(500);
   }
 
   @Test

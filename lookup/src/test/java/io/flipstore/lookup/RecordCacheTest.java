@@ -18,12 +18,28 @@ class RecordCacheTest {
     try (RecordCache cache = new RecordCache(4096)) {
       cache.putValue(1, 0, createKey(1), 4, ByteBuffer.allocate(0), 0, 0);
       cache.putValue(1, 0, createKey(2), 4, ByteBuffer.allocate(0), 0, RecordCache.ABSENT);
-      assertThat(cache.findValue(1, 0, createKey(1), 4, destination)).isZero();
-      assertThat(cache.findValue(1, 0, createKey(2), 4, destination)).isEqualTo(RecordCache.ABSENT);
-      assertThat(cache.findValue(1, 0, createKey(3), 4, destination))
+      assertThat(cache.findValue(1, 0, createKey(1), 0, 4, destination, 0)).isZero();
+      assertThat(cache.findValue(1, 0, createKey(2), 0, 4, destination, 0))
+          .isEqualTo(RecordCache.ABSENT);
+      assertThat(cache.findValue(1, 0, createKey(3), 0, 4, destination, 0))
           .isEqualTo(RecordCache.NOT_CACHED);
-      assertThat(cache.findValue(2, 0, createKey(1), 4, destination))
+      assertThat(cache.findValue(2, 0, createKey(1), 0, 4, destination, 0))
           .isEqualTo(RecordCache.NOT_CACHED);
+    }
+  }
+
+  @Test
+  void comparesEveryByteOfAKeyAtAnOffset() {
+    byte[] key = new byte[19];
+    try (RecordCache cache = new RecordCache(4096)) {
+      cache.putValue(1, 0, key, key.length, ByteBuffer.allocate(5), 0, 5);
+      for (int index = 0; index < key.length + 2; index++) {
+        byte[] padded = new byte[key.length + 2];
+        padded[index] = 1;
+        boolean isPaddingChanged = index == 0 || index == padded.length - 1;
+        assertThat(cache.findValue(1, 0, padded, 1, key.length, destination, 0))
+            .isEqualTo(isPaddingChanged ? 5 : RecordCache.NOT_CACHED);
+      }
     }
   }
 
@@ -34,7 +50,9 @@ class RecordCacheTest {
         cache.putValue(
             1, HASHER.hashKey(createKey(i)), createKey(i), 4, ByteBuffer.allocate(40), 0, 40);
         if (i % 30 == 0 || i < 3) {
-          assertThat(cache.findValue(1, HASHER.hashKey(createKey(0)), createKey(0), 4, destination))
+          assertThat(
+                  cache.findValue(
+                      1, HASHER.hashKey(createKey(0)), createKey(0), 0, 4, destination, 0))
               .isEqualTo(40);
         }
       }
@@ -52,7 +70,7 @@ class RecordCacheTest {
 
   private static int countVerifiedHits(RecordCache cache, int seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    byte[] found = new byte[RecordCache.BUCKET_BYTES];
+    byte[] found = new byte[4 + RecordCache.BUCKET_BYTES];
     int hitCount = 0;
     for (int i = 0; i < 500_000; i++) {
       int number = random.nextInt(40);
@@ -61,7 +79,7 @@ class RecordCacheTest {
       byte[] expected = new byte[number < 37 ? number * 3 : 906 + number];
       Arrays.fill(expected, (byte) (number * 2L + buildId));
       long hash = HASHER.hashKey(createKey(number / 2));
-      int length = cache.findValue(buildId, hash, key, 4, found);
+      int length = cache.findValue(buildId, hash, key, 0, 4, found, 4);
       if (length == RecordCache.NOT_CACHED) {
         cache.putValue(buildId, hash, key, 4, ByteBuffer.wrap(expected), 0, expected.length);
       } else {

@@ -12,10 +12,13 @@ import java.nio.file.StandardOpenOption;
  * in one journal commit and one burst of discard requests, which delays reads.
  */
 final class FileDeletion extends Transfer {
-  private static final long STEP_BYTES = 8 << 20;
+  private static final long STEP_BYTES = 2 << 20;
 
-  /** Freeing a byte is charged to the budget as this fraction of writing one. */
-  private static final long COST_DIVISOR = 16;
+  /**
+   * Freeing a byte is charged to the budget as this fraction of writing one. With online discard it
+   * occupies the disk for about that long. See journal/swap-tail-latency.md.
+   */
+  private static final long COST_DIVISOR = 2;
 
   private final Path path;
   private final RateLimiter budget;

@@ -146,6 +146,11 @@ public final class BenchDriver implements AutoCloseable {
         });
   }
 
+  /** Waits for, and records, the deletion of old files that follows a swap. */
+  public void awaitDeletion() throws InterruptedException {
+    history.writeEvents(List.of(DeletionWaiter.awaitDeletion(coordinator)));
+  }
+
   /** Starts one client per zone, without warm-up, sending {@code requestsPerSecond} in all. */
   public LoadGenerator startLoad(List<String> zones, double requestsPerSecond) throws IOException {
     return startLoad(zones, 1, Workload.ofRate(requestsPerSecond), Duration.ZERO);

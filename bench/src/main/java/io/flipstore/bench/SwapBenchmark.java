@@ -50,6 +50,7 @@ public record SwapBenchmark(
     System.gc(); // Frees the sort buffers now instead of during the load.
     progress.accept("Publishing " + INITIAL_STEP);
     driver.pushGeneration(1);
+    driver.awaitDeletion();
     Map<String, Integer> serverCountsByZone = driver.getServerCountsByZone();
     if (!echoTime.isZero()) {
       progress.accept("Measuring the echo baseline");
@@ -68,6 +69,7 @@ public record SwapBenchmark(
           progress.accept(BenchDriver.describeOutcome(version));
           isEverySwapLive &= version.outcome() == SwapOutcome.LIVE;
         }
+        driver.awaitDeletion();
         awaitWindowBoundary(load, load.getMeasuredTime().plus(steadyTime));
       }
     }

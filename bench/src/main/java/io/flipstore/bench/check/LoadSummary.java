@@ -2,6 +2,7 @@ package io.flipstore.bench.check;
 
 import io.flipstore.bench.history.History;
 import io.flipstore.bench.history.HistoryEvent.CpuUsage;
+import io.flipstore.bench.history.HistoryEvent.Deletion;
 import io.flipstore.bench.history.HistoryEvent.Interval;
 import io.flipstore.bench.history.HistoryEvent.Publish;
 import io.flipstore.bench.history.HistoryEvent.TargetKind;
@@ -33,7 +34,8 @@ public record LoadSummary(
             .filter(interval -> interval.kind() == kind)
             .toList();
     List<Interval> measured = intervals.stream().filter(interval -> !interval.isWarmUp()).toList();
-    List<Window> windows = Window.groupIntervals(measured, windowSeconds, swaps);
+    List<Window> windows =
+        Window.groupIntervals(measured, windowSeconds, swaps, history.getEvents(Deletion.class));
     List<CpuUsage> usages =
         history.getEvents(CpuUsage.class).stream().filter(usage -> usage.kind() == kind).toList();
     double cpuSeconds = usages.stream().mapToDouble(CpuUsage::cpuSeconds).sum();

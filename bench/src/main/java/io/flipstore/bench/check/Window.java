@@ -3,6 +3,7 @@ package io.flipstore.bench.check;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import io.flipstore.bench.history.HistoryEvent.Deletion;
 import io.flipstore.bench.history.HistoryEvent.Interval;
 import io.flipstore.bench.history.HistoryEvent.Publish;
 import java.util.ArrayList;
@@ -14,12 +15,12 @@ import java.util.TreeMap;
 /** The requests of one zone from epoch second {@code startSecond} up to {@code endSecond}. */
 public record Window(
     long startSecond, long endSecond, String zone, boolean isDuringSwap, RequestTotals totals) {
-  /** Servers close and delete files just after a swap has ended. */
+  /** Servers close files, and delete small ones, just after a swap has ended. */
   private static final long SWAP_CLEANUP_MILLIS = 2000;
 
   /** Groups intervals by time, then zone. A last window of under half the length is merged. */
   static List<Window> groupIntervals(
-      List<Interval> intervals, int windowSeconds, List<Publish> swaps) {
+      List<Interval> intervals, int windowSeconds, List<Publish> swaps, List<Deletion> deletions) {
     LongSummaryStatistics seconds =
         intervals.stream().mapToLong(Interval::epochSecond).summaryStatistics();
     long lastIndex =
@@ -37,7 +38,11 @@ public record Window(
     groups.forEach((index, intervalsByZone) -> {
       long start = seconds.getMin() + index * windowSeconds;
       long end = index == lastIndex ? Math.max(start + 1, seconds.getMax()) : start + windowSeconds;
-      boolean isDuringSwap = swaps.stream().anyMatch(swap -> overlapsSwap(start, end, swap));
+      boolean isDuringSwap =
+          swaps.stream().anyMatch(swap -> overlapsSwap(start, end, swap))
+              || deletions.stream()
+                  .anyMatch(deletion ->
+                      deletion.startMillis() < end * 1000 && deletion.endMillis() > start * 1000);
       intervalsByZone.forEach((zone, members) ->
           windows.add(
               new Window(start, end, zone, isDuringSwap, RequestTotals.sumIntervals(members))));

@@ -15,6 +15,7 @@ import java.util.Map;
   @JsonSubTypes.Type(value = HistoryEvent.CpuUsage.class, name = "cpu"),
   @JsonSubTypes.Type(value = HistoryEvent.Build.class, name = "build"),
   @JsonSubTypes.Type(value = HistoryEvent.Publish.class, name = "publish"),
+  @JsonSubTypes.Type(value = HistoryEvent.Deletion.class, name = "deletion"),
   @JsonSubTypes.Type(value = HistoryEvent.Transfer.class, name = "transfer"),
   @JsonSubTypes.Type(value = HistoryEvent.Coverage.class, name = "coverage")
 })
@@ -89,6 +90,9 @@ public sealed interface HistoryEvent {
       Map<String, Long> activatedMillisByZone,
       long finishedMillis)
       implements HistoryEvent {}
+
+  /** The period after a swap in which servers deleted the files of older versions. */
+  record Deletion(long startMillis, long endMillis) implements HistoryEvent {}
 
   /** A sample of the tables and zones in which a partition has no serving replica. */
   record Coverage(long epochMillis, List<String> gaps) implements HistoryEvent {}

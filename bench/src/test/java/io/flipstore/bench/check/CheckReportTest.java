@@ -59,6 +59,19 @@ class CheckReportTest {
   }
 
   @Test
+  void countsDeletionAfterASwapAsSwapTime() {
+    for (int second = 100; second <= 140; second++) {
+      addInterval("a", second, 200, 0);
+    }
+    events.add(new Publish("t", 2, "build", "live", 112_000, 999_000, Map.of(), 116_000));
+    events.add(new HistoryEvent.Deletion(116_000, 124_000));
+
+    assertThat(checkEvents().lookups().windows())
+        .map(Window::isDuringSwap)
+        .containsExactly(false, true, true, false);
+  }
+
+  @Test
   void detectsProcessesThatDisagreeAboutOneVersion() {
     events.add(new VersionObservation("t", 5, List.of(1), List.of()));
     events.add(new VersionObservation("t", 5, List.of(2), List.of()));

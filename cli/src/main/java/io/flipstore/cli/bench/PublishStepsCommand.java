@@ -67,6 +67,7 @@ final class PublishStepsCommand implements Callable<Integer> {
           versions.add(version);
         }
         driver.recordClusterState();
+        driver.awaitDeletion();
       }
     }
     long liveCount =

@@ -22,6 +22,8 @@ import java.util.List;
  */
 public final class HeartbeatResponseCodec {
 
+  private static final int BUFFER_BYTES = 16 << 10;
+
   private HeartbeatResponseCodec() {}
 
   public static void sendResponse(Exchange exchange, HeartbeatResponse response)
@@ -31,7 +33,7 @@ public final class HeartbeatResponseCodec {
     long length =
         Integer.BYTES * (1L + parts.size()) + parts.stream().mapToLong(part -> part.length).sum();
     OutputStream body = exchange.startResponse(200, "application/octet-stream", length);
-    DataOutputStream output = new DataOutputStream(new BufferedOutputStream(body));
+    DataOutputStream output = new DataOutputStream(new BufferedOutputStream(body, BUFFER_BYTES));
     output.writeInt(parts.size());
     for (byte[] part : parts) {
       output.writeInt(part.length);

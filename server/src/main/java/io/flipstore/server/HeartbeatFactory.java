@@ -35,11 +35,13 @@ final class HeartbeatFactory {
   Heartbeat createHeartbeat(boolean isStopping, long nowNanos) {
     ClusterView view = state.getView();
     Inventory inventory = state.getInventory();
+    RoutingStore.Position position = routingStore.getPosition();
     return new Heartbeat(
         identity,
         ++sequence,
         isStopping,
-        routingStore.getRevision(),
+        position.revision(),
+        position.digests(),
         routingStore.getHighestRevision(),
         resources.getResources(inventory),
         reportBuilds(view, inventory),

@@ -55,6 +55,9 @@ final class RoutingStore {
       VersionPhase phase,
       Map<String, Long> activeVersions) {}
 
+  /** The revision of the current routing, with its {@link RoutingLog#getDigests() digests}. */
+  record Position(long revision, List<Long> digests) {}
+
   private final Path file;
   private final String clusterId;
   private final String serverId;
@@ -96,6 +99,10 @@ final class RoutingStore {
 
   synchronized long getRevision() {
     return log.getRouting().revision();
+  }
+
+  synchronized Position getPosition() {
+    return new Position(getRevision(), log.getDigests());
   }
 
   synchronized long getHighestRevision() {

@@ -59,14 +59,15 @@ final class ServingState {
   synchronized void applyResponse(HeartbeatResponse response, long sentNanos) throws IOException {
     boolean hadOverride = view.leases().getOverrideRemainingMillis(sentNanos) > 0;
     if (response.rejection() != null) {
-      installView(new ClusterView(view.assignment(), LeaseTable.EMPTY, false, null));
+      installView(new ClusterView(view.assignment(), LeaseTable.EMPTY, false, null), List.of());
     } else {
       installView(
           new ClusterView(
               applyRouting(response.routingUpdates(), sentNanos),
               LeaseTable.fromLeases(response.leases(), sentNanos),
               response.usesTransferTurns(),
-              sentNanos));
+              sentNanos),
+          response.routingUpdates());
       lookupServer.confirmRouting(sentNanos);
     }
     if (hadOverride) {
@@ -91,7 +92,8 @@ final class ServingState {
             applyRouting(snapshots, nowNanos),
             view.leases().withOverride(expiryNanos),
             view.usesTransferTurns(),
-            view.confirmedAtNanos()));
+            view.confirmedAtNanos()),
+        snapshots);
   }
 
   boolean isReady(long nowNanos) {
@@ -102,11 +104,11 @@ final class ServingState {
     return view.assignment().withRouting(routingStore.applyUpdates(updates, nowNanos), serverId);
   }
 
-  private void installView(ClusterView next) {
+  private void installView(ClusterView next, List<byte[]> routingUpdates) {
     installCatalog(next, inventory);
     Routing routing = next.assignment().getRouting();
     if (routing.revision() > clientRouting.getRouting().revision()) {
-      clientRouting.publish(routing);
+      clientRouting.publish(routing, routingUpdates);
     }
   }
 

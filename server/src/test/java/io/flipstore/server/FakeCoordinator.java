@@ -67,7 +67,11 @@ final class FakeCoordinator {
                     TABLE, version, leaseMillisByVersion.getOrDefault(version, 600_000L), null))
             .toList();
     return new HeartbeatResponse(
-        null, log.getUpdatesSince(heartbeat.routingRevision()), leases, usesTransferTurns, 20);
+        null,
+        log.getUpdatesSince(heartbeat.routingRevision(), heartbeat.routingDigests()),
+        leases,
+        usesTransferTurns,
+        20);
   }
 
   /** Assigns every partition to each of {@code serverNumbers}, and marks the replicas ready. */

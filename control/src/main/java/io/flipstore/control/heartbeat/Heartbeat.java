@@ -1,6 +1,7 @@
 package io.flipstore.control.heartbeat;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the leader needs to know of one server. Each heartbeat replaces the one before,
@@ -9,6 +10,7 @@ import java.util.List;
  * @param sequence grows with each heartbeat of one incarnation, so that a delayed one is ignored
  * @param isStopping whether the process is shutting down and should leave rotation
  * @param routingRevision the revision that the server holds now; the response has the updates since
+ * @param routingDigests {@code RoutingLog.getDigests()} at that revision; null from older releases
  * @param highestRevision the highest revision that this data directory has ever seen
  * @param builds the builds that the server holds or is downloading
  * @param versions the versions on which the server holds a lease
@@ -18,6 +20,7 @@ public record Heartbeat(
     long sequence,
     boolean isStopping,
     long routingRevision,
+    @Nullable List<Long> routingDigests,
     long highestRevision,
     ServerResources resources,
     List<BuildReport> builds,

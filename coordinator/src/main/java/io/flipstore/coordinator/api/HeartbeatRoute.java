@@ -80,6 +80,9 @@ final class HeartbeatRoute {
     Limits.checkName("zone", identity.zone());
     Addresses.parseAddress(identity.lookupAddress());
     Addresses.parseAddress(identity.httpAddress());
+    if (heartbeat.routingDigests() != null) {
+      requireFields("routing_digests", heartbeat.routingDigests().toArray());
+    }
     for (BuildReport build : heartbeat.builds()) {
       requireFields("builds", build);
       requireFields("builds", build.table(), build.buildId(), build.readyPartitions());

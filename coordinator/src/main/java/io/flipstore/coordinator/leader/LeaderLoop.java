@@ -174,7 +174,10 @@ public final class LeaderLoop {
   private HeartbeatResponse createResponse(Heartbeat heartbeat) {
     HeartbeatResponse response =
         reconciler.createResponse(
-            heartbeat, routingLog.getUpdatesSince(heartbeat.routingRevision()));
+            heartbeat,
+            routingLog.getUpdatesSince(
+                heartbeat.routingRevision(),
+                Objects.requireNonNullElse(heartbeat.routingDigests(), List.of())));
     if (response.rejection() == null) {
       acknowledgements.recordRevision(heartbeat.identity().id(), heartbeat.routingRevision());
     }

@@ -107,6 +107,7 @@ class LeaderLoopTest {
         1,
         false,
         0,
+        null,
         0,
         new ServerResources(1, 1, 1, 1, 1, 1, 1),
         List.of(),

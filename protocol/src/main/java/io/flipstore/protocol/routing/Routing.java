@@ -5,7 +5,8 @@ import java.util.Map;
 /**
  * The desired state of a cluster, as servers and clients see it. Immutable.
  *
- * <p>Maps iterate in key order.
+ * <p>Maps iterate in key order. Successive revisions share the parts that did not change, so
+ * comparing those takes constant time.
  *
  * @param revision the leader's epoch in the high 32 bits and a counter in the low 32 bits, so it
  *     grows across leaders too

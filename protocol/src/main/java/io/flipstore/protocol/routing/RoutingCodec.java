@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
 
 /**
  * Encodes the difference between two {@link Routing} values. A snapshot is the difference from
- * {@link Routing#EMPTY}.
+ * {@link Routing#EMPTY}. A {@linkplain RoutingDigests partial snapshot} is a snapshot whose
+ * baseRevision is the negated revision that has the omitted parts.
  *
  * <pre>
  * update  = protocolVersion:u16 baseRevision:i64 revision:i64 clusterId
@@ -39,8 +40,16 @@ final class RoutingCodec {
   private RoutingCodec() {}
 
   static byte[] encodeUpdate(Routing base, Routing next) {
+    return encodeUpdate(base.revision(), base, next);
+  }
+
+  static byte[] encodePartialSnapshot(long knownRevision, Routing partial) {
+    return encodeUpdate(-knownRevision, Routing.EMPTY, partial);
+  }
+
+  private static byte[] encodeUpdate(long baseRevision, Routing base, Routing next) {
     ByteBuf out = Unpooled.buffer();
-    out.writeShort(Frames.PROTOCOL_VERSION).writeLong(base.revision()).writeLong(next.revision());
+    out.writeShort(Frames.PROTOCOL_VERSION).writeLong(baseRevision).writeLong(next.revision());
     writeString(out, next.clusterId());
     writeChanges(
         out, base.servers(), next.servers(), Fields::writeVarint, RoutingCodec::writeServer);
@@ -61,6 +70,10 @@ final class RoutingCodec {
 
   /** The revisions that an update leads from and to. */
   record Header(long baseRevision, long revision) {}
+
+  static Header readHeader(byte[] update) {
+    return readHeader(Unpooled.wrappedBuffer(update));
+  }
 
   static Header readHeader(ByteBuf in) {
     Frames.checkProtocolVersion(in.readUnsignedShort());
@@ -86,6 +99,11 @@ final class RoutingCodec {
       Map<K, V> next,
       BiConsumer<ByteBuf, K> keyWriter,
       BiConsumer<ByteBuf, V> valueWriter) {
+    if (base.equals(next)) {
+      writeVarint(out, 0);
+      writeVarint(out, 0);
+      return;
+    }
     List<K> removed = base.keySet().stream().filter(key -> !next.containsKey(key)).toList();
     writeVarint(out, removed.size());
     removed.forEach(key -> keyWriter.accept(out, key));
@@ -102,12 +120,18 @@ final class RoutingCodec {
 
   private static <K, V> Map<K, V> readChanges(
       ByteBuf in, Map<K, V> base, Function<ByteBuf, K> keyReader, Function<K, V> valueReader) {
+    List<K> removed = new ArrayList<>();
+    for (int remaining = readCount(in); remaining > 0; remaining--) {
+      removed.add(keyReader.apply(in));
+    }
+    int changedCount = readCount(in);
+    if (removed.isEmpty() && changedCount == 0) {
+      return base;
+    }
     Map<K, V> result = new TreeMap<>();
     result.putAll(base);
-    for (int remaining = readCount(in); remaining > 0; remaining--) {
-      result.remove(keyReader.apply(in));
-    }
-    for (int remaining = readCount(in); remaining > 0; remaining--) {
+    removed.forEach(result::remove);
+    for (int remaining = changedCount; remaining > 0; remaining--) {
       K key = keyReader.apply(in);
       result.put(key, valueReader.apply(key));
     }
@@ -209,12 +233,12 @@ final class RoutingCodec {
     return partitions;
   }
 
-  private static TableRouting getTableOrEmpty(Routing routing, String name) {
+  static TableRouting getTableOrEmpty(Routing routing, String name) {
     TableRouting table = routing.tables().get(name);
     return table != null ? table : new TableRouting(name, Map.of(), List.of());
   }
 
-  private static List<List<Replica>> getPartitionsOrEmpty(
+  static List<List<Replica>> getPartitionsOrEmpty(
       TableRouting table, long version, BuildId buildId) {
     VersionRouting found = table.findVersion(version);
     return found != null && found.buildId().equals(buildId) ? found.partitions() : List.of();

@@ -4,9 +4,10 @@ import io.flipstore.protocol.wire.ProtocolException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Holds the newest {@link Routing} and the encoded deltas that led to it, so that the leader and
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoutingLog {
   private static final int DEFAULT_HISTORY_BYTES = 1024 * 1024;
   private static final int MAX_HISTORY_LENGTH = 256;
+  private static final int MAX_CACHED_SNAPSHOTS = 16;
 
   /** The result of {@link #applyUpdate}. */
   public enum Outcome {
@@ -27,10 +29,16 @@ public final class RoutingLog {
     BASE_MISMATCH
   }
 
+  /** What the receiver of a snapshot already has. */
+  private record SnapshotBase(long revision, Set<Long> digests) {
+    static final SnapshotBase NONE = new SnapshotBase(0, Set.of());
+  }
+
   private final int maxHistoryBytes;
   private final ArrayDeque<byte[]> history = new ArrayDeque<>();
+  private final Map<SnapshotBase, byte[]> snapshotsByBase = new HashMap<>();
   private long historyBytes;
-  private byte @Nullable [] snapshot;
+  private RoutingDigests digests = RoutingDigests.EMPTY;
   private volatile Routing routing = Routing.EMPTY;
 
   public RoutingLog() {
@@ -47,7 +55,16 @@ public final class RoutingLog {
   }
 
   /** Makes {@code next} current. Its revision must be higher than the current one. */
-  public synchronized void publish(Routing next) {
+  public void publish(Routing next) {
+    publish(next, List.of());
+  }
+
+  /**
+   * Like {@link #publish(Routing)}, but passes on {@code updates} unchanged if they are the deltas
+   * that lead to {@code next}. All servers then have the leader's sequence of revisions, so a
+   * client can follow one server's deltas with another's.
+   */
+  public synchronized void publish(Routing next, List<byte[]> updates) {
     if (next.revision() <= routing.revision()) {
       throw new IllegalArgumentException(
           "revision "
@@ -55,7 +72,11 @@ public final class RoutingLog {
               + " is not above the current revision "
               + routing.revision());
     }
-    appendUpdate(next, RoutingCodec.encodeUpdate(routing, next));
+    appendUpdates(
+        next,
+        areDeltasTo(next.revision(), updates)
+            ? updates
+            : List.of(RoutingCodec.encodeUpdate(routing, next)));
   }
 
   /**
@@ -70,12 +91,15 @@ public final class RoutingLog {
       if (header.revision() <= routing.revision()) {
         return Outcome.STALE;
       }
-      boolean isSnapshot = header.baseRevision() == 0;
-      if (!isSnapshot && header.baseRevision() != routing.revision()) {
+      long baseRevision = header.baseRevision();
+      if (baseRevision != 0 && Math.abs(baseRevision) != routing.revision()) {
         return Outcome.BASE_MISMATCH;
       }
       Routing next =
-          RoutingCodec.readBody(in, isSnapshot ? Routing.EMPTY : routing, header.revision());
+          RoutingCodec.readBody(in, baseRevision > 0 ? routing : Routing.EMPTY, header.revision());
+      if (baseRevision < 0) {
+        next = RoutingDigests.restoreOmittedParts(next, routing);
+      }
       if (routing.revision() != 0 && !next.clusterId().equals(routing.clusterId())) {
         throw new ProtocolException(
             "Routing is from cluster '"
@@ -84,7 +108,7 @@ public final class RoutingLog {
                 + routing.clusterId()
                 + "'");
       }
-      appendUpdate(next, update);
+      appendUpdates(next, List.of(update));
       return Outcome.APPLIED;
     } catch (IndexOutOfBoundsException e) {
       throw new ProtocolException("Routing update of " + update.length + " bytes is malformed", e);
@@ -96,26 +120,72 @@ public final class RoutingLog {
    * snapshot.
    */
   public synchronized List<byte[]> getUpdatesSince(long revision) {
+    return getUpdatesSince(revision, List.of());
+  }
+
+  /**
+   * Like {@link #getUpdatesSince(long)}, but a snapshot omits the parts that the other log has.
+   *
+   * @param knownDigests the other log's {@link #getDigests()} at {@code revision}
+   */
+  public synchronized List<byte[]> getUpdatesSince(long revision, List<Long> knownDigests) {
     if (revision >= routing.revision()) {
       return List.of();
     }
-    List<byte[]> updates = new ArrayList<>();
+    ArrayDeque<byte[]> updates = new ArrayDeque<>();
     for (var iterator = history.descendingIterator(); revision != 0 && iterator.hasNext(); ) {
       byte[] update = iterator.next();
-      updates.add(0, update);
-      if (RoutingCodec.readHeader(Unpooled.wrappedBuffer(update)).baseRevision() == revision) {
+      updates.addFirst(update);
+      if (RoutingCodec.readHeader(update).baseRevision() == revision) {
         return List.copyOf(updates);
       }
     }
-    if (snapshot == null) {
-      snapshot = RoutingCodec.encodeUpdate(Routing.EMPTY, routing);
+    if (snapshotsByBase.size() > MAX_CACHED_SNAPSHOTS) {
+      snapshotsByBase.clear();
     }
-    return List.of(snapshot);
+    SnapshotBase base =
+        revision == 0 || knownDigests.isEmpty()
+            ? SnapshotBase.NONE
+            : new SnapshotBase(revision, Set.copyOf(knownDigests));
+    return List.of(snapshotsByBase.computeIfAbsent(base, this::encodeSnapshot));
   }
 
-  private void appendUpdate(Routing next, byte[] update) {
+  /** Returns the content hashes of the current routing's large parts. */
+  public synchronized List<Long> getDigests() {
+    return updateDigests().toList();
+  }
+
+  private RoutingDigests updateDigests() {
+    digests = digests.withRouting(routing);
+    return digests;
+  }
+
+  private byte[] encodeSnapshot(SnapshotBase base) {
+    return base.equals(SnapshotBase.NONE)
+        ? RoutingCodec.encodeUpdate(Routing.EMPTY, routing)
+        : RoutingCodec.encodePartialSnapshot(
+            base.revision(), updateDigests().omitKnownParts(base.digests()));
+  }
+
+  private boolean areDeltasTo(long targetRevision, List<byte[]> updates) {
+    long revision = routing.revision();
+    for (byte[] update : updates) {
+      RoutingCodec.Header header = RoutingCodec.readHeader(update);
+      if (header.baseRevision() != revision) {
+        return false;
+      }
+      revision = header.revision();
+    }
+    return revision == targetRevision;
+  }
+
+  private void appendUpdates(Routing next, List<byte[]> updates) {
     routing = next;
-    snapshot = null;
+    snapshotsByBase.clear();
+    updates.forEach(this::addToHistory);
+  }
+
+  private void addToHistory(byte[] update) {
     history.addLast(update);
     historyBytes += update.length;
     while (historyBytes > maxHistoryBytes || history.size() > MAX_HISTORY_LENGTH) {

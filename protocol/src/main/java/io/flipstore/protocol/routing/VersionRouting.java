@@ -22,4 +22,8 @@ public record VersionRouting(
   public int partitionCount() {
     return partitions.size();
   }
+
+  VersionRouting withPartitions(List<List<Replica>> newPartitions) {
+    return new VersionRouting(version, buildId, hashSeed, phase, newPartitions);
+  }
 }

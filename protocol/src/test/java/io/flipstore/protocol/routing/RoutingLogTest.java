@@ -58,6 +58,63 @@ class RoutingLogTest {
   }
 
   @Test
+  void clientAlternatesBetweenServersWithoutASnapshot() {
+    RoutingLog leader = new RoutingLog();
+    List<RoutingLog> servers = List.of(new RoutingLog(), new RoutingLog());
+    RoutingLog client = new RoutingLog(0);
+    for (int revision = 1; revision <= 100; revision++) {
+      leader.publish(createRouting(revision));
+      RoutingLog server = servers.get(revision % 2);
+      server.publish(leader.getRouting(), leader.getUpdatesSince(server.getRouting().revision()));
+
+      if (revision > 2) {
+        assertThat(server.getUpdatesSince(client.getRouting().revision()))
+            .containsExactlyElementsOf(leader.getUpdatesSince(revision - 1));
+      }
+      synchronizeLog(server, client);
+    }
+  }
+
+  @Test
+  void deltaKeepsTheIdentityOfUnchangedServers() {
+    RoutingLog leader = new RoutingLog();
+    RoutingLog follower = new RoutingLog();
+    leader.publish(createRouting(1));
+    synchronizeLog(leader, follower);
+    Map<Integer, ServerInfo> servers = follower.getRouting().servers();
+
+    leader.publish(leader.getRouting().withRevision(2));
+    synchronizeLog(leader, follower);
+
+    assertThat(follower.getRouting().servers()).isSameAs(servers);
+  }
+
+  @Test
+  void newLeaderSendsOnlyThePartsThatDiffer() {
+    RoutingLog server = new RoutingLog(0);
+    server.publish(createRouting(1));
+    for (int epoch = 1; epoch <= 200; epoch++) {
+      Routing previous = server.getRouting();
+      Routing changed = createRouting(Routing.createRevision(epoch, 1));
+      Map<String, TableRouting> tables = new HashMap<>(changed.tables());
+      tables.put("t1", previous.tables().get("t1"));
+      Map<Integer, ServerInfo> servers = epoch % 2 == 0 ? previous.servers() : changed.servers();
+      RoutingLog leader = new RoutingLog();
+      leader.publish(
+          new Routing("cluster", changed.revision(), servers, changed.transferGroups(), tables));
+
+      byte[] update = leader.getUpdatesSince(previous.revision(), server.getDigests()).get(0);
+
+      assertThat(update).hasSizeLessThan(leader.getUpdatesSince(0).get(0).length);
+      assertThat(new RoutingLog().applyUpdate(update)).isEqualTo(Outcome.BASE_MISMATCH);
+      assertThat(server.applyUpdate(update)).isEqualTo(Outcome.APPLIED);
+      assertThat(server.getRouting()).isEqualTo(leader.getRouting());
+      assertThat(server.getRouting().tables().get("t1").versions().get(0).partitions())
+          .isSameAs(previous.tables().get("t1").versions().get(0).partitions());
+    }
+  }
+
+  @Test
   void refusesRoutingOfAnotherCluster() {
     RoutingLog follower = new RoutingLog();
     follower.publish(createRouting(1));

@@ -141,8 +141,11 @@ final class StatusMetrics implements MultiCollector {
           zone,
           (double) coverage.coveredPartitionCount() / coverage.partitionCount());
       gauges.addValue(Metric.MIN_REPLICAS, zone, coverage.minReplicaCount());
-      gauges.addValue(Metric.ACTIVE_VERSION, zone, (double) coverage.version());
     }
+    table
+        .activeVersions()
+        .forEach((zone, version) ->
+            gauges.addValue(Metric.ACTIVE_VERSION, labels.add("zone", zone), (double) version));
     for (VersionStatus version : table.versions()) {
       if (table.activeVersions().containsValue(version.version())) {
         gauges.addSeconds(Metric.LEASE_REMAINING_SECONDS, labels, version.leaseRemainingMillis());

@@ -43,7 +43,7 @@ final class Coverage {
   /** Returns whether a healthy server is about to supply a replica that its group lacks. */
   boolean isGrowing() {
     for (Server server : zone.getServers()) {
-      Share share = server.shares.findShare(placement.buildId);
+      Share share = placement.findShare(server);
       if (share == null || !server.isEligible() || server.progress.isStraggler) {
         continue;
       }

@@ -54,7 +54,7 @@ final class FailureDetector {
     for (Server server : cluster.fleet.getServers()) {
       if (!server.isLive) {
         updateSilentServer(server);
-        isAwaitingServer |= server.getRecord().availability() == Availability.AVAILABLE;
+        isAwaitingServer |= server.isAwaited();
       }
     }
     if (total.liveCount() > 0) {
@@ -119,6 +119,11 @@ final class FailureDetector {
     boolean isUnavailable =
         getSilenceMillis(server, lastSelfSuspicionMillis + timeoutMillis) > timeoutMillis;
     long trustedSinceMillis = Math.max(lastSelfSuspicionMillis, zone.lastUnreachableMillis);
+    server.hasCrashed =
+        server.hasFailed
+            && server.lastAcknowledgementMillis > trustedSinceMillis
+            && server.heartbeat != null
+            && !server.heartbeat.isStopping();
     boolean isGraceOver =
         isUnavailable
             && server.hasFailed

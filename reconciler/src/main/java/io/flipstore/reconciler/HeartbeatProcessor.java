@@ -117,6 +117,7 @@ final class HeartbeatProcessor {
     server.isLive = true;
     server.isIncarnationConfirmed = true;
     server.hasFailed = false;
+    server.hasCrashed = false;
     if (server.getRecord().availability() != Availability.AVAILABLE) {
       server.setAvailability(Availability.AVAILABLE);
       cluster.events.addInfo("Server %s is available again", server.id);

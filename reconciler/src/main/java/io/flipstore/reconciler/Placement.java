@@ -7,6 +7,7 @@ import io.flipstore.protocol.routing.Replica;
 import io.flipstore.reconciler.state.PlacementRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -41,7 +42,7 @@ final class Placement {
   boolean wasActivatedBeforeTerm;
 
   private final Map<ReplicaGroup, List<Assignment>> copies = new LinkedHashMap<>();
-  private final Set<Share> shares = new LinkedHashSet<>();
+  private final Map<Server, Share> sharesByServer = new LinkedHashMap<>();
   private final BitSet invalidReplicaLists = new BitSet();
   private List<List<Replica>> replicaLists;
   private Role role = new Role(false, false, false);
@@ -88,12 +89,16 @@ final class Placement {
   void setRole(Role newRole) {
     if (!newRole.equals(role)) {
       role = newRole;
-      shares.forEach(share -> share.server.shares.invalidateTotals());
+      sharesByServer.keySet().forEach(server -> server.shares.invalidateTotals());
     }
   }
 
-  Set<Share> getShares() {
-    return shares;
+  Collection<Share> getShares() {
+    return sharesByServer.values();
+  }
+
+  @Nullable Share findShare(Server server) {
+    return sharesByServer.get(server);
   }
 
   boolean hasCopy(ReplicaGroup group) {
@@ -132,10 +137,10 @@ final class Placement {
   }
 
   Share assignPartition(Server server, int partition) {
-    Share share = server.shares.findShare(buildId);
+    Share share = findShare(server);
     if (share == null) {
       share = new Share(this, server);
-      shares.add(share);
+      sharesByServer.put(server, share);
       server.shares.addShare(share);
     }
     share.addPartition(partition);
@@ -146,7 +151,7 @@ final class Placement {
   void unassignPartition(Share share, int partition) {
     share.removePartition(partition);
     if (share.getPartitions().isEmpty()) {
-      shares.remove(share);
+      sharesByServer.remove(share.server);
       share.server.shares.removeShare(share);
     }
     invalidateReplicas(partition);

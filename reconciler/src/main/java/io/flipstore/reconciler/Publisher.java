@@ -9,11 +9,11 @@ import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.state.Publication;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,7 @@ final class Publisher {
           0,
           0);
     }
-    Set<Share> shares = isRemoved ? Set.of() : cluster.getPlacement(version).getShares();
+    Collection<Share> shares = isRemoved ? List.of() : cluster.getPlacement(version).getShares();
     LongSummaryStatistics sizes =
         shares.stream().mapToLong(Share::getAssignedBytes).summaryStatistics();
     return new PublishResult(

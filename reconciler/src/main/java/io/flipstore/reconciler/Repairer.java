@@ -87,7 +87,10 @@ final class Repairer {
     if (!server.hasFailed) {
       return !owner.isReady(assignment.partition) && !isWaitingForBlobStore(assignment);
     }
-    // During the grace period, a failed server keeps everything that no swap is waiting for.
+    if (server.hasCrashed && !hasReplicaInZone(owner, assignment.partition)) {
+      return true;
+    }
+    // During the grace period, a failed server keeps everything else that no swap is waiting for.
     return owner.placement.getRole().isSwapping()
         && (!owner.isReady(assignment.partition)
             || !hasHealthyOwnerInZone(owner, assignment.partition));
@@ -109,6 +112,13 @@ final class Repairer {
       }
     }
     return copyCount >= MIN_COPIES_TO_SUSPECT_BLOB_STORE;
+  }
+
+  /** Returns whether a running server of the zone has the partition or is assigned to get it. */
+  private static boolean hasReplicaInZone(Share share, int partition) {
+    return share.placement.getCopies(share.server.zone).stream()
+        .flatMap(copy -> copy.get(partition).getShares().stream())
+        .anyMatch(replica -> replica.server.isServing());
   }
 
   private static boolean hasHealthyOwnerInZone(Share share, int partition) {

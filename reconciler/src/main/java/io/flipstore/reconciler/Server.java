@@ -59,6 +59,12 @@ final class Server {
   /** Whether it has timed out while its zone was reachable, which points to the server itself. */
   boolean hasFailed;
 
+  /**
+   * Whether it has failed without announcing a shutdown, while most servers of its zone and of the
+   * cluster kept reporting. Neither a rolling restart nor a mass outage has that effect.
+   */
+  boolean hasCrashed;
+
   /** Whether it is draining and its zone no longer depends on it. */
   boolean isDrained;
 
@@ -95,6 +101,11 @@ final class Server {
   /** Returns whether the server should be running: it is neither lost nor being removed. */
   boolean isExpected() {
     return !isLost() && !isDraining();
+  }
+
+  /** Returns whether the server is recorded as available, but is not live under this leader. */
+  boolean isAwaited() {
+    return !isLive && record.availability() == Availability.AVAILABLE;
   }
 
   boolean isServing() {

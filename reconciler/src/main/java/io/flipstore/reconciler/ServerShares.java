@@ -17,6 +17,7 @@ final class ServerShares {
   private long pendingBytes;
   private long reservedBytes;
   private boolean needsTurn;
+  private long @Nullable [] downloadBytesByBuild;
 
   Collection<Share> getAll() {
     return shares.values();
@@ -37,6 +38,7 @@ final class ServerShares {
 
   void invalidateTotals() {
     areTotalsValid = false;
+    downloadBytesByBuild = null;
   }
 
   /** Returns how many partitions of a build the server will own once all moves have finished. */
@@ -67,6 +69,22 @@ final class ServerShares {
   long getAdmittedBytes() {
     refreshTotals();
     return pendingBytes + reservedBytes;
+  }
+
+  /** Returns the bytes that remain to download, counting at most {@code maxBytes} of each build. */
+  long sumDownloadBytes(long maxBytes) {
+    if (downloadBytesByBuild == null) {
+      downloadBytesByBuild =
+          shares.values().stream()
+              .filter(share -> share.placement.getRole().isServed())
+              .mapToLong(Share::getExpectedDownloadBytes)
+              .toArray();
+    }
+    long totalBytes = 0;
+    for (long bytes : downloadBytesByBuild) {
+      totalBytes += Math.min(bytes, maxBytes);
+    }
+    return totalBytes;
   }
 
   boolean needsTurn() {

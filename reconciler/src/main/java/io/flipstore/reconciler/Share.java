@@ -16,6 +16,7 @@ final class Share {
   private final NavigableSet<Integer> partitions = new TreeSet<>();
   private final NavigableSet<Integer> pendingPartitions = new TreeSet<>();
   private long assignedBytes;
+  private int pendingCount;
   private long pendingBytes;
   private long projectedBytes;
   private int projectedCount;
@@ -45,7 +46,7 @@ final class Share {
 
   /** Returns whether the server has reported an assigned {@code partition} ready. */
   boolean isReady(int partition) {
-    return pendingPartitions.isEmpty() || !pendingPartitions.contains(partition);
+    return pendingCount == 0 || !pendingPartitions.contains(partition);
   }
 
   boolean isServing(int partition) {
@@ -63,6 +64,11 @@ final class Share {
   /** Returns the pending bytes that are not yet in partial files. */
   long getRemainingBytes() {
     return Math.max(0, pendingBytes - (report == null ? 0 : report.partialBytes()));
+  }
+
+  /** Returns the remaining bytes, less those that candidates on other servers are downloading. */
+  long getExpectedDownloadBytes() {
+    return Math.max(0, getRemainingBytes() - (assignedBytes - projectedBytes));
   }
 
   long getProjectedBytes() {
@@ -102,6 +108,9 @@ final class Share {
   /** Applies a heartbeat's report, and returns the size of the partitions that became ready. */
   long applyReport(@Nullable BuildReport newReport) {
     report = newReport;
+    if (pendingCount > 0) {
+      server.shares.invalidateTotals(); // The partial bytes may have changed.
+    }
     List<Integer> readyPartitions = newReport == null ? List.of() : newReport.readyPartitions();
     if (readyPartitions.equals(appliedReadyPartitions)) {
       return 0;
@@ -124,6 +133,7 @@ final class Share {
     boolean isChanged =
         isPending ? pendingPartitions.add(partition) : pendingPartitions.remove(partition);
     if (isChanged) {
+      pendingCount = pendingPartitions.size();
       pendingBytes += (isPending ? 1 : -1) * placement.getPartitionBytes(partition);
       placement.invalidateReplicas(partition);
       server.shares.invalidateTotals();

@@ -8,6 +8,7 @@ import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.SwapBlocker;
 import io.flipstore.control.status.TableStatus;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.control.status.VersionStatus;
@@ -62,7 +63,9 @@ final class StatusReporter {
     for (Zone zone : cluster.fleet.getZones()) {
       Version version = table.findActiveVersion(zone);
       if (version != null) {
-        coverage.add(getZoneCoverage(version, zone));
+        if (!isAwaitingReports(zone)) {
+          coverage.add(getZoneCoverage(version, zone));
+        }
         long dataTimeMillis =
             Objects.requireNonNullElse(
                 version.publication.dataTimeMillis(), version.publication.build().builtAtMillis());
@@ -88,6 +91,8 @@ final class StatusReporter {
     VersionRecord record = version.toRecord();
     BuildSummary build = version.publication.build();
     boolean isPending = version.isPending();
+    List<SwapBlocker> blockers =
+        isPending && version.isServed() ? progress.getBlockers(version) : List.of();
     return new VersionStatus(
         version.table.name,
         version.number,
@@ -95,7 +100,7 @@ final class StatusReporter {
         version.publication.kind(),
         record.stage(),
         record.outcome(),
-        isPending ? progress.describeWait(version) : record.reason(),
+        isPending ? progress.describeWait(version, blockers) : record.reason(),
         build.recordCount(),
         build.sizeBytes(),
         build.partitionCount(),
@@ -107,7 +112,7 @@ final class StatusReporter {
                 .map(zone -> progress.getZoneProgress(version, zone))
                 .toList()
             : List.of(),
-        isPending && version.isServed() ? progress.getBlockers(version) : List.of());
+        blockers);
   }
 
   ServerStatus getServerStatus(Server server) {
@@ -165,6 +170,13 @@ final class StatusReporter {
         .toList();
   }
 
+  /** Returns whether this leader is too new to know what the servers of {@code zone} serve. */
+  private boolean isAwaitingReports(Zone zone) {
+    return !cluster.isSoftStateRebuilt
+        && cluster.nowMillis - cluster.termStartMillis <= 2 * cluster.timing.serverTimeoutMillis
+        && zone.getServers().stream().anyMatch(Server::isAwaited);
+  }
+
   private ZoneCoverage getZoneCoverage(Version version, Zone zone) {
     int partitionCount = version.publication.build().partitionCount();
     IntSummaryStatistics covered =
@@ -183,9 +195,7 @@ final class StatusReporter {
   private VersionTimings getTimings(Version version, VersionRecord record) {
     Timing timing = cluster.timing;
     Long publishedAtMillis = record.publishedAtMillis();
-    boolean isRunning = version.isPending() && version.wasPublished();
-    long deadlineMillis =
-        LeaseIssuer.estimateSwapExpiryMillis(version) + timing.deadlineMillis - timing.leaseMillis;
+    Long deadlineRemainingMillis = progress.findDeadlineRemainingMillis(version);
     return new VersionTimings(
         version.publication.build().builtAtMillis(),
         version.publication.requestedAtMillis(),
@@ -193,8 +203,8 @@ final class StatusReporter {
         publishedAtMillis == null ? null : publishedAtMillis + timing.deadlineMillis,
         record.activatedAtMillis(),
         record.finishedAtMillis(),
-        isRunning ? Math.max(0, deadlineMillis - cluster.nowMillis) : null,
-        isRunning ? progress.estimateRemainingMillis(version) : null);
+        deadlineRemainingMillis,
+        deadlineRemainingMillis == null ? null : progress.estimateRemainingMillis(version));
   }
 
   private @Nullable Long findShortestLease(Version version) {

@@ -1,6 +1,7 @@
 package io.flipstore.reconciler;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.control.status.SwapBlocker;
 import io.flipstore.control.status.VersionStage;
@@ -8,6 +9,7 @@ import io.flipstore.control.status.ZoneProgress;
 import io.flipstore.service.ByteSize;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Explains how far a pending version has come and what it waits for. */
 final class SwapProgress {
@@ -24,13 +26,14 @@ final class SwapProgress {
   }
 
   ZoneProgress getZoneProgress(Version version, Zone zone) {
+    Placement placement = cluster.getPlacement(version);
     long totalBytes = 0;
     long remainingBytes = 0;
     for (Server server : zone.getServers()) {
-      Share share = server.shares.findShare(version.buildId);
+      Share share = placement.findShare(server);
       if (share != null) {
         totalBytes += share.getProjectedBytes();
-        remainingBytes += getExpectedDownloadBytes(share);
+        remainingBytes += share.getExpectedDownloadBytes();
       }
     }
     int coveredCount = new Coverage(cluster, version, zone).countCoveredPartitions();
@@ -45,8 +48,8 @@ final class SwapProgress {
   List<SwapBlocker> getBlockers(Version version) {
     return cluster.getPlacement(version).getShares().stream()
         .filter(share ->
-            !version.table.isActiveIn(version, share.server.zone)
-                && (!share.getPendingPartitions().isEmpty() || !share.server.isLive))
+            (!share.getPendingPartitions().isEmpty() || !share.server.isLive)
+                && !version.table.isActiveIn(version, share.server.zone))
         .sorted(
             Comparator.comparing(SwapProgress::isFaulty)
                 .thenComparingLong(Share::getRemainingBytes)
@@ -63,10 +66,14 @@ final class SwapProgress {
   }
 
   String describeWait(Version version) {
+    return describeWait(version, getBlockers(version));
+  }
+
+  /** {@code blockers} is the result of {@link #getBlockers}. */
+  String describeWait(Version version, List<SwapBlocker> blockers) {
     if (version.getStage() == VersionStage.RESERVED) {
       return "writing the publish record to the blob store";
     }
-    List<SwapBlocker> blockers = getBlockers(version);
     if (!blockers.isEmpty()) {
       return "server " + blockers.getFirst().serverId() + ": " + blockers.getFirst().reason();
     }
@@ -84,36 +91,41 @@ final class SwapProgress {
         : "checking error and hit rates before the next zone flips";
   }
 
+  /** Returns null unless the version is pending and its deadline has started. */
+  @Nullable Long findDeadlineRemainingMillis(Version version) {
+    if (!version.isPending() || !version.wasPublished()) {
+      return null;
+    }
+    Timing timing = cluster.timing;
+    long deadlineMillis =
+        LeaseIssuer.estimateSwapExpiryMillis(version) + timing.deadlineMillis - timing.leaseMillis;
+    return Math.max(0, deadlineMillis - cluster.nowMillis);
+  }
+
+  /** Returns at most the time until the deadline, which ends a swap whatever its progress. */
   long estimateRemainingMillis(Version version) {
-    return capacity.estimateFlipMillis()
-        + capacity.estimateTransferMillis(server -> estimateServerMillis(version, server));
+    Placement placement = cluster.getPlacement(version);
+    return Math.min(
+        capacity.estimateFlipMillis()
+            + capacity.estimateTransferMillis(server -> estimateServerMillis(placement, server)),
+        requireNonNullElse(findDeadlineRemainingMillis(version), cluster.timing.deadlineMillis));
   }
 
   /** Assumes that a server divides its rate evenly between the builds that it is downloading. */
-  private static long estimateServerMillis(Version version, Server server) {
-    Share share = server.shares.findShare(version.buildId);
-    long ownBytes = share == null ? 0 : getExpectedDownloadBytes(share);
+  private static long estimateServerMillis(Placement placement, Server server) {
+    Share share = placement.findShare(server);
+    long ownBytes = share == null ? 0 : share.getExpectedDownloadBytes();
     if (ownBytes == 0) {
       return 0;
     }
-    long bytes = ownBytes;
-    for (Share other : server.shares.getAll()) {
-      if (!other.equals(share) && other.placement.getRole().isServed()) {
-        bytes += Math.min(ownBytes, getExpectedDownloadBytes(other));
-      }
-    }
+    long bytes =
+        server.shares.sumDownloadBytes(ownBytes) + (placement.getRole().isServed() ? 0 : ownBytes);
     Long measuredRate = server.progress.isIdle() ? null : server.progress.findBytesPerSecond();
     return bytes
         * 1000
         / (measuredRate != null && measuredRate > 0
             ? measuredRate
             : server.getMaxTransferBytesPerSecond());
-  }
-
-  /** Returns the remaining bytes, less those that candidates on other servers are downloading. */
-  private static long getExpectedDownloadBytes(Share share) {
-    return Math.max(
-        0, share.getRemainingBytes() - (share.getAssignedBytes() - share.getProjectedBytes()));
   }
 
   private static boolean isFaulty(Share share) {

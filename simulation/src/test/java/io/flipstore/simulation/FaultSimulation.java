@@ -98,7 +98,9 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     }
     waitForRecovery(
         cluster,
-        status -> status.coverage().stream().allMatch(coverage -> coverage.minReplicaCount() > 0));
+        status ->
+            status.coverage().size() == status.activeVersions().size()
+                && status.coverage().stream().allMatch(coverage -> coverage.minReplicaCount() > 0));
     checkLookupsSucceed(cluster, clients);
   }
 

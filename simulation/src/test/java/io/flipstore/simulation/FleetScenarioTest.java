@@ -2,12 +2,14 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionKind;
+import io.flipstore.control.status.VersionTimings;
 import io.flipstore.control.status.ZoneCoverage;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.StateRestorer;
@@ -37,6 +39,84 @@ class FleetScenarioTest extends ScenarioFixture {
 
     assertTwoReplicasInEveryZone();
     assertThat(getMovedBytes()).isZero();
+  }
+
+  @Test
+  void partitionWithNoCopyInItsZoneGetsOneBeforeTheGracePeriodEnds() {
+    findZoneReplicasOfFirstPartition().forEach(SimulatedServer::killProcess);
+    cluster.scheduler.runFor(6_000);
+    ZoneCoverage coverage = getTableStatus().coverage().getFirst();
+    int missingCount = coverage.partitionCount() - coverage.coveredPartitionCount();
+    assertThat(missingCount).isPositive();
+
+    cluster.scheduler.runFor(20_000);
+
+    assertThat(getTableStatus().coverage())
+        .extracting(ZoneCoverage::minReplicaCount)
+        .containsExactly(1, 2, 2);
+    long partitionBytes = initialDownloadedBytes / 6 / coverage.partitionCount();
+    assertThat(getMovedBytes()).isCloseTo(missingCount * partitionBytes, withinPercentage(10));
+  }
+
+  @Test
+  void orderlyRestartOfBothCopiesMovesNoData() {
+    List<SimulatedServer> restarted = findZoneReplicasOfFirstPartition();
+    restarted.forEach(stopping -> stopping.isStopping = true);
+    cluster.scheduler.runFor(1_000);
+    restarted.forEach(SimulatedServer::killProcess);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getTableStatus().coverage().getFirst().minReplicaCount()).isZero();
+    restarted.forEach(SimulatedServer::startProcess);
+    cluster.scheduler.runFor(2_000);
+
+    assertTwoReplicasInEveryZone();
+    assertThat(getMovedBytes()).isZero();
+  }
+
+  @Test
+  void lastServersToReturnFromAZoneOutageKeepTheirGracePeriod() {
+    List<SimulatedServer> late = findZoneReplicasOfFirstPartition();
+    getServersOfZone("a").forEach(SimulatedServer::killProcess);
+    cluster.scheduler.runFor(20_000);
+    getServersOfZone("a").stream()
+        .filter(stopped -> !late.contains(stopped))
+        .forEach(SimulatedServer::startProcess);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    late.forEach(SimulatedServer::startProcess);
+    cluster.scheduler.runFor(2_000);
+
+    assertTwoReplicasInEveryZone();
+    assertThat(getMovedBytes()).isZero();
+  }
+
+  @Test
+  void newLeaderReportsNoCoverageUntilItKnowsIt() {
+    getServersOfZone("c").forEach(SimulatedServer::killProcess);
+    cluster.electLeader();
+    assertThat(getTableStatus().coverage()).isEmpty();
+    for (int step = 0; step < 90; step++) {
+      cluster.scheduler.runFor(100);
+      assertThat(getTableStatus().coverage()).allMatch(zone -> zone.minReplicaCount() == 2);
+    }
+
+    cluster.scheduler.runFor(2_000);
+
+    assertThat(getTableStatus().coverage())
+        .extracting(ZoneCoverage::minReplicaCount)
+        .containsExactly(2, 2, 0);
+  }
+
+  @Test
+  void estimateOfSlowDownloadsEndsAtTheDeadline() {
+    cluster.servers.forEach(slow -> slow.downloadRateFactor = 0.0001);
+    long version = cluster.startSwap(TABLE, createLargeBuild(60));
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+
+    VersionTimings timings = getReconciler().getVersionStatus(TABLE, version).timings();
+
+    assertThat(timings.estimatedRemainingMillis())
+        .isPositive()
+        .isEqualTo(timings.deadlineRemainingMillis());
   }
 
   @Test
@@ -198,6 +278,15 @@ class FleetScenarioTest extends ScenarioFixture {
         .isEqualTo(VersionKind.RESTORE);
     assertTwoReplicasInEveryZone();
     assertThat(getMovedBytes()).isZero();
+  }
+
+  /** Returns the two servers of zone a that hold partition 0. */
+  private List<SimulatedServer> findZoneReplicasOfFirstPartition() {
+    Routing routing = cluster.committedRouting;
+    return routing.tables().get(TABLE).versions().getLast().partitions().getFirst().stream()
+        .map(replica -> cluster.getServer(routing, replica))
+        .filter(holder -> holder.zone.equals("a"))
+        .toList();
   }
 
   private ServerHealth getHealth(SimulatedServer subject) {

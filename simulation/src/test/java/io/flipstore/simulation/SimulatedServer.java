@@ -43,6 +43,7 @@ final class SimulatedServer {
   final Map<Long, LookupCounts> lookupCounts = new HashMap<>();
 
   boolean isUp;
+  boolean isStopping;
   long stopMillis;
   long pauseEndMillis;
 
@@ -109,6 +110,7 @@ final class SimulatedServer {
 
   void killProcess() {
     isUp = false;
+    isStopping = false;
     stopMillis = cluster.getNowMillis();
     sequence++;
     leases = LeaseTable.EMPTY;
@@ -245,8 +247,9 @@ final class SimulatedServer {
     return new Heartbeat(
         identity,
         sequence,
-        false,
+        isStopping,
         routing.revision(),
+        null,
         highestRevision,
         resources,
         disk.createReports(),

@@ -80,8 +80,8 @@ final class StatusFormatter {
           active.map(version -> Formats.formatCount(version.recordCount())).orElse("-"),
           active.map(version -> ByteSize.format(version.sizeBytes())).orElse("-"),
           Formats.formatMillis(table.dataAgeMillis()),
-          table.coverage().stream()
-              .map(StatusFormatter::formatCoverage)
+          table.activeVersions().keySet().stream()
+              .map(zone -> formatCoverage(table, zone))
               .collect(Collectors.joining(" ")));
     }
     return text.toString();
@@ -95,6 +95,14 @@ final class StatusFormatter {
     return versionsByZone.entrySet().stream()
         .map(zone -> zone.getKey() + ":" + zone.getValue())
         .collect(Collectors.joining(" "));
+  }
+
+  private static String formatCoverage(TableStatus table, String zone) {
+    return table.coverage().stream()
+        .filter(coverage -> coverage.zone().equals(zone))
+        .map(StatusFormatter::formatCoverage)
+        .findAny()
+        .orElse(zone + ":unknown");
   }
 
   private static String formatCoverage(ZoneCoverage coverage) {

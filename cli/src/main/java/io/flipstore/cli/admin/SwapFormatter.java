@@ -25,8 +25,12 @@ final class SwapFormatter {
               .collect(Collectors.joining(", ")));
     }
     VersionTimings timings = version.timings();
-    if (timings.estimatedRemainingMillis() != null) {
-      parts.add("about " + Formats.formatMillis(timings.estimatedRemainingMillis()) + " left");
+    Long estimatedMillis = timings.estimatedRemainingMillis();
+    if (estimatedMillis != null) {
+      parts.add(
+          estimatedMillis.equals(timings.deadlineRemainingMillis())
+              ? "too slow to finish before the deadline"
+              : "about " + Formats.formatMillis(estimatedMillis) + " left");
     }
     if (timings.deadlineRemainingMillis() != null) {
       parts.add("deadline in " + Formats.formatMillis(timings.deadlineRemainingMillis()));

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param activeVersions for each zone, the version that its clients ask for
  * @param dataAgeMillis the age of the oldest active build, from its data time if it has one and
  *     from its creation otherwise; a rollback does not reset it
- * @param coverage the replicas of each zone's active version
+ * @param coverage the replicas of each zone's active version. A new leader omits a zone until its
+ *     servers have reported, for at most two server timeouts
  * @param versions in ascending order
  * @param purgePendingServerIds the servers that may still hold files of a purged build
  */

@@ -72,8 +72,11 @@ function createVersionBadge({ version, outcome, stage, kind, build_id, reason })
 
 /** @param {VersionStatus} version */
 function createSwapPanel(version) {
+  const estimatedMillis = version.timings.estimated_remaining_millis;
   const facts = [
-    `estimated finish in ${formatDuration(version.timings.estimated_remaining_millis)}`,
+    estimatedMillis !== null && estimatedMillis === version.timings.deadline_remaining_millis
+      ? "too slow to finish before the deadline"
+      : `estimated finish in ${formatDuration(estimatedMillis)}`,
     `deadline in ${formatDuration(version.timings.deadline_remaining_millis)}`,
     version.reason ?? version.stage,
   ];

@@ -32,10 +32,14 @@ public record FleetSizing(
     SWAP_DEADLINE
   }
 
-  private static final double FILE_BYTES_PER_RAW_BYTE = 1.06;
+  /** The highest ratio in docs/format.md, that of incompressible 9-byte records. */
+  private static final double FILE_BYTES_PER_RAW_BYTE = 1.025;
 
-  /** 0.25 bit for a 50-byte record. The index has one entry per block, so it follows the bytes. */
-  private static final double INDEX_BYTES_PER_RAW_BYTE = 0.25 / 8 / 50;
+  /**
+   * The measured 0.133 bit for a 50-byte record, plus 20%. The index has one entry per block, so it
+   * follows the bytes.
+   */
+  private static final double INDEX_BYTES_PER_RAW_BYTE = 1.2 * 0.133 / 8 / 50;
 
   private static final double MAX_DISK_UTILIZATION = 0.85;
 
@@ -63,7 +67,7 @@ public record FleetSizing(
     double diskBytes = (2 * liveBytes + swapBytes) / MAX_DISK_UTILIZATION;
     double servingFraction =
         Math.max(1.0, input.zoneCount() - 1) * Math.max(1, input.groupsPerZone() - 1) / copyCount;
-    double worstLookupsPerSecond = input.peakLookupsPerSecond() / servingFraction;
+    double worstLookupsPerSecond = input.peakLookupsPerSecond() * IMBALANCE / servingFraction;
     double turnOverhead =
         input.groupsPerZone() == 1
             ? 0
@@ -89,19 +93,21 @@ public record FleetSizing(
         input.serverCount() != null
             ? input.serverCount().longValue()
             : Collections.max(minCounts.values());
+    // Each group holds a whole copy and takes its share of lookups, so the smallest one decides.
+    long effectiveCount = count < copyCount ? count : count - count % copyCount;
     double indexBytes =
         (2 * liveBytes + swapBytes) / FILE_BYTES_PER_RAW_BYTE * INDEX_BYTES_PER_RAW_BYTE;
     return new FleetSizing(
         count,
         minCounts,
-        Math.round(liveBytes / count),
-        Math.round((liveBytes + swapBytes) / count),
-        Math.round(diskBytes / count),
-        Math.round(indexBytes / count),
+        Math.round(liveBytes / effectiveCount),
+        Math.round((liveBytes + swapBytes) / effectiveCount),
+        Math.round(diskBytes / effectiveCount),
+        Math.round(indexBytes / effectiveCount),
         Math.ceilDiv(input.peakLookupsPerSecond(), count),
-        Math.round(worstLookupsPerSecond / count),
-        Math.round(swapBytes / count),
-        (long) Math.ceil(swapServerSeconds / count),
+        Math.round(worstLookupsPerSecond / effectiveCount),
+        Math.round(swapBytes / effectiveCount),
+        (long) Math.ceil(swapServerSeconds / effectiveCount),
         Math.round((double) count / input.groupsPerZone() * input.transferBytesPerSecond()));
   }
 

@@ -77,7 +77,8 @@ final class PlanCommand implements Callable<Integer> {
       paramLabel = "COUNT",
       defaultValue = "20k",
       converter = CountConverter.class,
-      description = "Most lookups per second for one server.")
+      description =
+          "Most lookups per second for one server. The default is half of the lowest measured rate of one core that reads from disk.")
   private Long serverRate;
 
   @Option(

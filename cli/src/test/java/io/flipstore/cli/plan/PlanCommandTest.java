@@ -23,11 +23,22 @@ class PlanCommandTest {
     assertThat(runPlan(WORKLOAD + " --json")).isZero();
 
     JsonNode sizing = Json.MAPPER.readTree(output.toString());
-    assertThat(sizing.get("server_count").asLong()).isEqualTo(360);
+    assertThat(sizing.get("server_count").asLong()).isEqualTo(348);
     assertThat(sizing.get("swap_seconds").asLong()).isBetween(24 * 60L, 25 * 60L);
     assertThat(sizing.get("recommended_disk_bytes_per_server").asLong())
         .isLessThan(1_900_000_000_000L);
-    assertThat(sizing.get("worst_lookups_per_second_per_server").asLong()).isEqualTo(4_167);
+    assertThat(sizing.get("worst_lookups_per_second_per_server").asLong()).isEqualTo(4_741);
+  }
+
+  @Test
+  void smallestGroupCarriesThePeakOfItsZone() throws IOException {
+    String workload = "--keys 1B --rate 30k --zones 1 --server-rate 20k --json";
+
+    assertThat(runPlan(workload + " --servers 3")).isEqualTo(1);
+
+    JsonNode sizing = Json.MAPPER.readTree(output.toString());
+    assertThat(sizing.get("worst_lookups_per_second_per_server").asLong()).isEqualTo(33_000);
+    assertThat(errors.toString()).contains("needs 4");
   }
 
   @Test
@@ -35,7 +46,7 @@ class PlanCommandTest {
     assertThat(runPlan(WORKLOAD + " --servers 120")).isEqualTo(1);
 
     assertThat(output.toString()).contains("extrapolated");
-    assertThat(errors.toString()).contains("needs 360");
+    assertThat(errors.toString()).contains("needs 348");
   }
 
   @ParameterizedTest

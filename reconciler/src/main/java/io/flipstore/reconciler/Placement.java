@@ -45,6 +45,7 @@ final class Placement {
   private final Map<Server, Share> sharesByServer = new LinkedHashMap<>();
   private final BitSet invalidReplicaLists = new BitSet();
   private List<List<Replica>> replicaLists;
+  private boolean hasUnlistedAssignments;
   private Role role = new Role(false, false, false);
   private @Nullable PlacementRecord cachedRecord;
 
@@ -144,7 +145,7 @@ final class Placement {
       server.shares.addShare(share);
     }
     share.addPartition(partition);
-    cachedRecord = null;
+    markAssignmentsChanged();
     return share;
   }
 
@@ -155,7 +156,7 @@ final class Placement {
       share.server.shares.removeShare(share);
     }
     invalidateReplicas(partition);
-    cachedRecord = null;
+    markAssignmentsChanged();
   }
 
   void recordChange(Assignment assignment) {
@@ -165,7 +166,7 @@ final class Placement {
       assignmentsWithCandidate.add(assignment);
     }
     invalidateReplicas(assignment.partition);
-    cachedRecord = null;
+    markAssignmentsChanged();
   }
 
   void invalidateReplicas(int partition) {
@@ -180,9 +181,14 @@ final class Placement {
     return share.server.heartbeat == null ? wasActivatedBeforeTerm : share.isReady(partition);
   }
 
-  /** Returns the replicas of each partition. Unchanged lists keep their identity. */
-  List<List<Replica>> getReplicaLists() {
-    if (!invalidReplicaLists.isEmpty()) {
+  /**
+   * Returns the replicas of each partition. Unchanged lists keep their identity.
+   *
+   * @param mayDeferReadiness whether to return the previous result if only readiness has changed
+   */
+  List<List<Replica>> getReplicaLists(boolean mayDeferReadiness) {
+    if (!invalidReplicaLists.isEmpty() && (hasUnlistedAssignments || !mayDeferReadiness)) {
+      hasUnlistedAssignments = false;
       List<List<Replica>> lists = new ArrayList<>(replicaLists);
       invalidReplicaLists.stream()
           .forEach(partition -> {
@@ -207,6 +213,11 @@ final class Placement {
           new PlacementRecord(table, buildId, formatVersion, partitionBytes, List.copyOf(groups));
     }
     return cachedRecord;
+  }
+
+  private void markAssignmentsChanged() {
+    cachedRecord = null;
+    hasUnlistedAssignments = true;
   }
 
   private List<Replica> createReplicaList(int partition) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutingBuilder {
   private final Cluster cluster;
   private Routing routing = Routing.EMPTY;
+  private long stagedReadinessMillis = Timing.DISTANT_PAST;
 
   RoutingBuilder(Cluster cluster) {
     this.cluster = cluster;
@@ -36,6 +37,14 @@ final class RoutingBuilder {
         transferGroups.put(zone.name, zone.transferGroup.index);
       }
     }
+    // Servers read the routing once per heartbeat, and staged readiness only helps them to find
+    // peers.
+    // A revision for every batch of reports would multiply the deltas that each of them receives.
+    boolean isStagedReadinessDue =
+        cluster.nowMillis - stagedReadinessMillis >= cluster.getRoundTripMillis() / 4;
+    if (isStagedReadinessDue) {
+      stagedReadinessMillis = cluster.nowMillis;
+    }
     Map<String, TableRouting> tables = new HashMap<>();
     for (Table table : cluster.tables.values()) {
       TableRouting previous = routing.tables().get(table.name);
@@ -44,7 +53,7 @@ final class RoutingBuilder {
               .map(version ->
                   reuseIfEqual(
                       previous == null ? null : previous.findVersion(version.number),
-                      createVersion(version)))
+                      createVersion(version, isStagedReadinessDue)))
               .toList();
       if (!versions.isEmpty()) {
         tables.put(
@@ -96,7 +105,7 @@ final class RoutingBuilder {
         state);
   }
 
-  private VersionRouting createVersion(Version version) {
+  private VersionRouting createVersion(Version version, boolean isStagedReadinessDue) {
     VersionPhase phase =
         switch (version.getStage()) {
           case STAGING -> VersionPhase.STAGING;
@@ -111,7 +120,9 @@ final class RoutingBuilder {
         version.buildId,
         version.publication.build().hashSeed(),
         phase,
-        cluster.getPlacement(version).getReplicaLists());
+        cluster
+            .getPlacement(version)
+            .getReplicaLists(phase == VersionPhase.STAGING && !isStagedReadinessDue));
   }
 
   private static <T> T reuseIfEqual(@Nullable T previous, T next) {

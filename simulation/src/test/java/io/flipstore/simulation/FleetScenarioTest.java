@@ -120,6 +120,20 @@ class FleetScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void downloadsOfALargeFleetCauseTwoRevisionsASecond() {
+    cluster.addServers(ZONES, 330);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    cluster.startSwap(
+        TABLE, cluster.blobStore.createBuild(cluster.random, 4096, cluster.transferBytesPerSecond));
+    cluster.scheduler.runFor(5_000);
+    long startRevision = cluster.committedRouting.revision();
+
+    cluster.scheduler.runFor(10_000);
+
+    assertThat(cluster.committedRouting.revision() - startRevision).isBetween(10L, 21L);
+  }
+
+  @Test
   void lostServerIsRepairedFromPeersWhileTheBlobStoreIsDown() {
     cluster.blobStore.isDown = true;
     server.killProcess();

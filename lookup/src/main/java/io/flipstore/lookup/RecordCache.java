@@ -16,14 +16,13 @@ import java.nio.ByteOrder;
  * A fixed-size cache of answers, "absent" included, by build id and full key. Thread-safe; no call
  * blocks or allocates. A build never changes, so entries need no invalidation.
  *
- * <p>A key's hash selects one bucket: a header, and 960 bytes of entries. All headers precede all
- * entries. At a distance of 1,024 bytes, they would share 1/16 of the processor's cache sets.
+ * <p>A key's hash selects one bucket:
  *
  * <pre>
- *  0          8       16         32         48               64
- * +----------+-------+----------+----------+----------------+
- * | sequence | count | tag x 16 | end x 16 | frequency x 16 |   header
- * +----------+-------+----------+----------+----------------+
+ *  0          8       16         32         48                64       1024
+ * +----------+-------+----------+----------+-----------------+---------+
+ * | sequence | count | tag x 16 | end x 16 | frequency x 16  | entries |
+ * +----------+-------+----------+----------+-----------------+---------+
  *
  *  0          8            10             12
  * +----------+------------+--------------+-----+-------+
@@ -43,8 +42,8 @@ final class RecordCache implements AutoCloseable {
   private static final int TAGS_OFFSET = 16;
   private static final int ENDS_OFFSET = 32;
   private static final int FREQUENCIES_OFFSET = 48;
-  private static final int HEADER_BYTES = 64;
-  private static final int ENTRIES_BYTES = BUCKET_BYTES - HEADER_BYTES;
+  private static final int ENTRIES_OFFSET = 64;
+  private static final int ENTRIES_BYTES = BUCKET_BYTES - ENTRIES_OFFSET;
   private static final int MAX_ENTRY_COUNT = 16;
   private static final int END_UNIT_BYTES = 4;
 
@@ -104,7 +103,7 @@ final class RecordCache implements AutoCloseable {
       // Until the sequence is checked again, any field may be torn: bound each before using it.
       int start = getEntryStart(bucket, index);
       int maxValueLength = ENTRIES_BYTES - start - KEY_OFFSET - keyLength;
-      long entry = getEntriesOffset(bucket) + start;
+      long entry = bucket + ENTRIES_OFFSET + start;
       if (maxValueLength < 0
           || memory.get(JAVA_LONG_UNALIGNED, entry) != buildId
           || !hasKey(entry, key, keyOffset, keyLength)) {
@@ -164,7 +163,7 @@ final class RecordCache implements AutoCloseable {
       count = removeEntry(bucket, count, findLeastFrequent(bucket, count));
     }
     int start = getEntryStart(bucket, count);
-    long entry = getEntriesOffset(bucket) + start;
+    long entry = bucket + ENTRIES_OFFSET + start;
     memory.set(JAVA_LONG_UNALIGNED, entry, buildId);
     memory.set(JAVA_SHORT, entry + KEY_LENGTH_OFFSET, (short) keyLength);
     memory.set(JAVA_SHORT, entry + VALUE_LENGTH_OFFSET, (short) valueLength);
@@ -197,10 +196,9 @@ final class RecordCache implements AutoCloseable {
       int first = findFirstTag(bucket + TAGS_OFFSET, hashes[i]);
       int index =
           first + (first / Long.BYTES) * findFirstTag(bucket + TAGS_OFFSET + Long.BYTES, hashes[i]);
-      int start = Integer.signum(index) * getEntryEnd(bucket, index - 1);
-      long entries = getEntriesOffset(bucket);
-      sum += memory.get(JAVA_BYTE, entries + start % ENTRIES_BYTES);
-      sum += memory.get(JAVA_BYTE, entries + (start + CACHE_LINE_BYTES - 1) % ENTRIES_BYTES);
+      int offset = ENTRIES_OFFSET + Integer.signum(index) * getEntryEnd(bucket, index - 1);
+      sum += memory.get(JAVA_BYTE, bucket + offset % BUCKET_BYTES);
+      sum += memory.get(JAVA_BYTE, bucket + (offset + CACHE_LINE_BYTES - 1) % BUCKET_BYTES);
     }
     return sum;
   }
@@ -212,11 +210,7 @@ final class RecordCache implements AutoCloseable {
 
   // The high bits of a hash select the partition, so one server sees few values of them.
   private long getBucketOffset(long hash) {
-    return (((hash & 0xFFFF_FFFFL) * bucketCount) >>> 32) * HEADER_BYTES;
-  }
-
-  private long getEntriesOffset(long bucket) {
-    return bucketCount * HEADER_BYTES + bucket * (ENTRIES_BYTES / HEADER_BYTES);
+    return (((hash & 0xFFFF_FFFFL) * bucketCount) >>> 32) * BUCKET_BYTES;
   }
 
   private static byte getTag(long hash) {
@@ -265,7 +259,7 @@ final class RecordCache implements AutoCloseable {
   private int removeKey(long bucket, int count, byte tag, byte[] key, int keyLength) {
     for (int index = 0; index < count; index++) {
       if (memory.get(JAVA_BYTE, bucket + TAGS_OFFSET + index) == tag
-          && hasKey(getEntriesOffset(bucket) + getEntryStart(bucket, index), key, 0, keyLength)) {
+          && hasKey(bucket + ENTRIES_OFFSET + getEntryStart(bucket, index), key, 0, keyLength)) {
         return removeEntry(bucket, count, index);
       }
     }
@@ -290,7 +284,7 @@ final class RecordCache implements AutoCloseable {
   private int removeEntry(long bucket, int count, int removed) {
     int start = getEntryStart(bucket, removed);
     int end = getEntryStart(bucket, removed + 1);
-    long entries = getEntriesOffset(bucket);
+    long entries = bucket + ENTRIES_OFFSET;
     MemorySegment.copy(
         memory, entries + end, memory, entries + start, (long) getEntryStart(bucket, count) - end);
     for (long slot = bucket + removed; slot < bucket + count - 1; slot++) {

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Precise sleeping, and an epoch time that is derived from the monotonic clock and never jumps. */
 final class LoadClock {
@@ -23,9 +24,12 @@ final class LoadClock {
     return ORIGIN_NANOS + (epochMillis - ORIGIN_MILLIS) * 1_000_000;
   }
 
-  /** Sleeps until {@code nanoTime}. Returns false, at once, if the thread is interrupted. */
-  static boolean sleepUntil(long nanoTime) {
-    while (!Thread.currentThread().isInterrupted()) {
+  /**
+   * Sleeps until {@code nanoTime}. Returns false instead if {@code isStopped} holds at the start or
+   * after the thread is unparked.
+   */
+  static boolean sleepUntil(long nanoTime, BooleanSupplier isStopped) {
+    while (!isStopped.getAsBoolean()) {
       long remainingNanos = nanoTime - System.nanoTime();
       if (remainingNanos <= 0) {
         return true;

@@ -39,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final Thread reporter;
   private final AtomicLong measuredAnswerCount = new AtomicLong();
   private volatile @Nullable Throwable failure;
+  private volatile boolean isReporterStopped;
   private boolean isClosed;
 
   // Owned by the reporter thread until it has ended.
@@ -133,7 +134,8 @@ public final class LoadGenerator implements AutoCloseable {
     }
     isClosed = true;
     try (history) {
-      stopThread(sender);
+      scheduler.requestStop();
+      awaitStoppedThread(sender);
       long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
       for (ZoneRecorder recorder : recorders.values()) {
         while (recorder.getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
@@ -141,12 +143,13 @@ public final class LoadGenerator implements AutoCloseable {
         }
         recorder.recordFailures("NoResponse", recorder.getPendingCount());
       }
-      stopThread(reporter);
+      isReporterStopped = true;
+      awaitStoppedThread(reporter);
       writeInterval(true);
       double cpuSeconds = getProcessCpuTime().minus(warmUpCpuTime).toNanos() / 1e9;
       history.writeEvents(List.of(new HistoryEvent.CpuUsage(kind, cpuSeconds, getAnswerCount())));
     } catch (InterruptedException e) {
-      reporter.interrupt();
+      isReporterStopped = true;
       Thread.currentThread().interrupt();
       throw new IOException("Interrupted while stopping the load generator", e);
     } finally {
@@ -162,7 +165,8 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private void reportIntervals() {
-    while (LoadClock.sleepUntil(LoadClock.toNanoTime((currentSecond + 1) * 1000))) {
+    while (LoadClock.sleepUntil(
+        LoadClock.toNanoTime((currentSecond + 1) * 1000), () -> isReporterStopped)) {
       writeInterval(false);
       if (++currentSecond == firstMeasuredSecond) {
         warmUpCpuTime = getProcessCpuTime();
@@ -182,7 +186,11 @@ public final class LoadGenerator implements AutoCloseable {
     history.writeEvents(events);
   }
 
-  private static void stopThread(Thread thread) throws InterruptedException {
+  /**
+   * Wakes a thread whose stop flag is set, and waits for its end. The interrupt cannot replace the
+   * flag: HdrHistogram's {@code Recorder} clears it while it waits for a writer.
+   */
+  private static void awaitStoppedThread(Thread thread) throws InterruptedException {
     thread.interrupt();
     thread.join();
   }

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
- * Sends a workload's requests until its thread is interrupted. The open loop raises its rate
- * linearly during the first half of the warm-up, so that a cold JVM builds no backlog.
+ * Sends a workload's requests until {@link #requestStop}. The open loop raises its rate linearly
+ * during the first half of the warm-up, so that a cold JVM builds no backlog.
  */
 final class RequestScheduler implements Runnable {
   private static final double INITIAL_RATE = 100;
@@ -41,6 +41,11 @@ final class RequestScheduler implements Runnable {
     return startTime.join();
   }
 
+  /** Makes {@link #run} return. The caller then interrupts its thread, which may be waiting. */
+  void requestStop() {
+    isStopped = true;
+  }
+
   @Override
   public void run() {
     try {
@@ -59,7 +64,7 @@ final class RequestScheduler implements Runnable {
     KeySampler sampler = createSampler();
     long intendedNanos = System.nanoTime();
     startTime.complete(intendedNanos);
-    while (LoadClock.sleepUntil(intendedNanos)) {
+    while (LoadClock.sleepUntil(intendedNanos, () -> isStopped)) {
       intendedNanos = sendAndScheduleNext(sampler, intendedNanos);
     }
     // Dropping the requests that are overdue would hide a stall at the end of the run.
@@ -91,11 +96,11 @@ final class RequestScheduler implements Runnable {
     }
     startTime.complete(System.nanoTime());
     try {
-      while (true) {
+      while (!isStopped) {
         idleLoops.take().sendNextRequest();
       }
     } catch (InterruptedException e) {
-      isStopped = true;
+      // The interrupt follows requestStop.
     }
   }
 

@@ -107,7 +107,7 @@ class InjectedFaultTest {
   void countsErrorsByType() throws IOException {
     CheckReport report =
         runLoad(_ -> {
-          throw new IllegalStateException("planted");
+          throw new IllegalStateException("Injected failure");
         });
     assertThat(report.lookups().totals().errorCountsByType())
         .isEqualTo(Map.of("IllegalStateException", 1L));

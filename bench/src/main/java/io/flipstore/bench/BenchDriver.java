@@ -19,6 +19,7 @@ import io.flipstore.control.SwapWaiter;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapBlocker;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
@@ -27,10 +28,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds, publishes and looks up a dataset on a running cluster, and records all of it in one
@@ -46,11 +50,14 @@ import java.util.TreeMap;
  * }
  */
 public final class BenchDriver implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BenchDriver.class);
+
   /** Longer than a wait for admission plus the default swap deadline. */
   private static final Duration SWAP_TIMEOUT = Duration.ofHours(2);
 
   private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration COVERAGE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration WAIT_MESSAGE_INTERVAL = Duration.ofMinutes(1);
 
   private final Configuration configuration;
   private final Dataset dataset;
@@ -61,6 +68,7 @@ public final class BenchDriver implements AutoCloseable {
   private final Map<Integer, List<Build>> buildsByGeneration = new HashMap<>();
   private final List<LoadGenerator> loads = new ArrayList<>();
   private long nextCoverageNanos = System.nanoTime();
+  private long nextWaitMessageNanos;
 
   public BenchDriver(Configuration configuration, Dataset dataset, Path historyDirectory)
       throws IOException {
@@ -124,7 +132,7 @@ public final class BenchDriver implements AutoCloseable {
     return publishes.stream()
         .map(publish ->
             waiter.waitForOutcome(
-                publish.table(), requireNonNull(publish.version()), _ -> sampleCoverage()))
+                publish.table(), requireNonNull(publish.version()), this::recordProgress))
         .toList();
   }
 
@@ -220,7 +228,13 @@ public final class BenchDriver implements AutoCloseable {
     return counts;
   }
 
-  private void sampleCoverage() {
+  private void recordProgress(VersionStatus version) {
+    logLongWait(
+        describeOutcome(version)
+            + version.blockers().stream()
+                .max(Comparator.comparing(SwapBlocker::isFaulty))
+                .map(blocker -> " (" + blocker.serverId() + ": " + blocker.reason() + ")")
+                .orElse(""));
     if (System.nanoTime() - nextCoverageNanos >= 0) {
       history.writeEvents(List.of(ClusterRecorder.readCoverage(coordinator)));
       nextCoverageNanos = System.nanoTime() + COVERAGE_INTERVAL.toNanos();
@@ -234,7 +248,15 @@ public final class BenchDriver implements AutoCloseable {
   }
 
   private SwapWaiter createWaiter() {
-    return new SwapWaiter(coordinator, SWAP_TIMEOUT, _ -> {});
+    nextWaitMessageNanos = System.nanoTime() + WAIT_MESSAGE_INTERVAL.toNanos();
+    return new SwapWaiter(coordinator, SWAP_TIMEOUT, this::logLongWait);
+  }
+
+  private void logLongWait(String reason) {
+    if (System.nanoTime() - nextWaitMessageNanos >= 0) {
+      LOG.warn("Still waiting: {}", reason);
+      nextWaitMessageNanos = System.nanoTime() + WAIT_MESSAGE_INTERVAL.toNanos();
+    }
   }
 
   private static PublishResult checkPublished(PublishResult result) throws IOException {

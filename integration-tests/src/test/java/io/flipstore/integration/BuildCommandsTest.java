@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.RunningCommand;
@@ -36,12 +35,7 @@ class BuildCommandsTest {
 
   @BeforeEach
   void openStore() throws IOException {
-    store =
-        BlobStore.open(
-            CLUSTER
-                .getLocalCluster()
-                .loadConfiguration()
-                .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
+    store = CLUSTER.openBlobStore();
     input = CLUSTER.writeCsv(Map.of("a", "1", "b", "22", "c", ""));
   }
 

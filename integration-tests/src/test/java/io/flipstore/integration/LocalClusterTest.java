@@ -123,7 +123,7 @@ class LocalClusterTest {
   }
 
   @Test
-  void secondStartLeavesRunningClusterAlone() throws Exception {
+  void secondStartKeepsRunningProcesses() throws Exception {
     List<Long> pids = readPids();
 
     runFlipstore("local", "start", "--dir", directory).assertSuccess();

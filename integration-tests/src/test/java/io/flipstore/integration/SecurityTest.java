@@ -13,7 +13,6 @@ import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
-import io.flipstore.integration.support.TestPaths;
 import io.flipstore.local.LocalCluster;
 import io.flipstore.local.LocalNode;
 import io.flipstore.local.NodeRole;
@@ -37,6 +36,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,10 +48,17 @@ class SecurityTest {
   private static final String KEY = "private-key-1";
   private static final String VALUE = "private-value-1";
 
+  /** Replaces DNS for the nodes. The path is relative to the cluster's directory. */
+  private static final String HOSTS_FILE = "hosts";
+
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster(
-          options -> options.tlsEnabled(true).coordinatorCount(3).gatewaysEnabled(true));
+      new TestCluster(options ->
+          options
+              .tlsEnabled(true)
+              .coordinatorCount(3)
+              .gatewaysEnabled(true)
+              .addJavaOptions("-Djdk.net.hosts.file=" + HOSTS_FILE));
 
   private static LocalCluster nodes;
 
@@ -116,6 +123,24 @@ class SecurityTest {
               socket -> catchThrowable(() -> socket.getInputStream().read())));
     }
     assertThat(errors).hasSize(7).hasOnlyElementsOfTypes(SSLException.class, SocketException.class);
+  }
+
+  /** Every certificate names 127.0.0.1, so the peer connects from another loopback address. */
+  @Test
+  void zooKeeperAcceptsPeerWhoseReverseDnsNameIsNotInItsCertificate() throws Exception {
+    String peerAddress = "127.0.0.2";
+    Files.writeString(nodes.getDirectory().resolve(HOSTS_FILE), peerAddress + " other-name.test\n");
+
+    for (LocalNode node : nodes.getNodes(NodeRole.COORDINATOR)) {
+      int electionPort = node.port() + 3;
+      try (SSLSocket socket =
+          openTlsSocket("node.yaml", electionPort, InetAddress.ofLiteral(peerAddress))) {
+        socket.startHandshake();
+        socket.shutdownOutput();
+        // With TLS 1.3, a rejected client certificate fails the first read.
+        assertThat(socket.getInputStream().read()).as(node.id()).isEqualTo(-1);
+      }
+    }
   }
 
   @Test
@@ -221,7 +246,7 @@ class SecurityTest {
     nodes.killNode("blob-service");
     nodes.killNode("server-a-0");
     try {
-      TestPaths.deleteRecursively(nodes.getDataDirectory("server-a-0"));
+      PathUtils.deleteDirectory(nodes.getDataDirectory("server-a-0"));
       nodes.restartNode("server-a-0");
       await()
           .atMost(TIMEOUT)
@@ -311,6 +336,11 @@ class SecurityTest {
   }
 
   private static SSLSocket openTlsSocket(String configFileName, int port) throws IOException {
+    return openTlsSocket(configFileName, port, InetAddress.getLoopbackAddress());
+  }
+
+  private static SSLSocket openTlsSocket(String configFileName, int port, InetAddress sourceAddress)
+      throws IOException {
     Configuration configuration = Configuration.load(nodes.getDirectory().resolve(configFileName));
     SSLSocket socket =
         (SSLSocket)
@@ -319,7 +349,7 @@ class SecurityTest {
                 .orElseThrow()
                 .createSslContext()
                 .getSocketFactory()
-                .createSocket(InetAddress.getLoopbackAddress(), port);
+                .createSocket(InetAddress.getLoopbackAddress(), port, sourceAddress, 0);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     return socket;
   }

@@ -102,7 +102,7 @@ class AdminCommandsTest {
   void forceDoesNotPublishIncompleteBuild() throws Exception {
     BuildId buildId = buildValue("incomplete");
     String key = BucketLayout.getPartitionKey("incomplete", buildId, 0);
-    try (BlobStore store = CoordinatorCluster.openBlobStore(CLUSTER.getLocalCluster())) {
+    try (BlobStore store = CLUSTER.openBlobStore()) {
       store.put(key, new byte[10]);
       assertFailure(runCommand("publish incomplete --force", buildId), "has 10 bytes");
       store.delete(key);
@@ -251,7 +251,7 @@ class AdminCommandsTest {
   }
 
   private static List<String> listBuilds(String table) throws IOException {
-    try (BlobStore store = CoordinatorCluster.openBlobStore(CLUSTER.getLocalCluster())) {
+    try (BlobStore store = CLUSTER.openBlobStore()) {
       return new BuildRepository(store)
           .listBuilds(table).stream().map(build -> build.buildId().toString()).toList();
     }

@@ -7,7 +7,6 @@ import io.flipstore.bench.BenchDriver;
 import io.flipstore.bench.check.CheckReport;
 import io.flipstore.bench.load.LoadGenerator;
 import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.PublishRecord;
 import io.flipstore.builder.BuildSettings;
@@ -145,7 +144,7 @@ final class CoordinatorCluster implements AutoCloseable {
 
   /** Asserts that no version number names one build in the state and another in the bucket. */
   private void assertBucketAgreesOnVersions() throws IOException {
-    try (BlobStore store = openBlobStore(nodes)) {
+    try (BlobStore store = testCluster.openBlobStore()) {
       BuildRepository repository = new BuildRepository(store);
       for (VersionStatus version : client.getTableStatus(getTable()).versions()) {
         PublishRecord record =
@@ -157,12 +156,5 @@ final class CoordinatorCluster implements AutoCloseable {
         assertThat(record.buildId()).isEqualTo(version.buildId());
       }
     }
-  }
-
-  static BlobStore openBlobStore(LocalCluster nodes) throws IOException {
-    return BlobStore.open(
-        nodes
-            .loadConfiguration()
-            .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
   }
 }

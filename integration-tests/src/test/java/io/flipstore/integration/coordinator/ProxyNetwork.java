@@ -2,15 +2,13 @@ package io.flipstore.integration.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.flipstore.integration.support.TcpProxy;
 import io.flipstore.local.LocalCluster;
 import io.flipstore.local.LocalClusterOptions;
 import io.flipstore.local.LocalNode;
 import io.flipstore.local.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /**
  * Routes all traffic to the coordinators and the blob service through loopback proxies that can
@@ -43,7 +39,7 @@ final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<TcpProxy> proxies = new ArrayList<>();
   private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
   private final Map<String, String> proxyHostsBySender = new HashMap<>();
   private volatile boolean blocksPutRequests;
@@ -116,51 +112,24 @@ final class ProxyNetwork implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    threads.shutdownNow(); // Interrupting a virtual thread closes the socket that it waits on.
-  }
-
-  private void startProxy(String host, int port, Link link) throws IOException {
-    ServerSocket listener = new ServerSocket(port, 100, InetAddress.ofLiteral(host));
-    threads.execute(() -> {
-      try (listener) {
-        while (true) {
-          Socket client = listener.accept();
-          threads.execute(() -> forwardConnection(client, port, link));
-        }
-      } catch (IOException e) {
-        // The network was closed.
-      }
-    });
-  }
-
-  private void forwardConnection(Socket client, int port, Link link) {
-    try (client;
-        Socket target = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
-      threads.execute(() -> copyBytes(target, client, link.reverse()));
-      copyBytes(client, target, link);
-    } catch (IOException e) {
-      // The destination is down, which the client sees as a closed connection.
+  public synchronized void close() throws IOException {
+    for (TcpProxy proxy : proxies) {
+      proxy.close();
     }
   }
 
-  private void copyBytes(Socket source, Socket destination, Link link) {
-    byte[] buffer = new byte[16 * 1024];
-    try (destination) {
-      destination.setTcpNoDelay(true);
-      while (true) {
-        int byteCount = source.getInputStream().read(buffer);
-        boolean isPut = byteCount > 4 && new String(buffer, 0, 4, UTF_8).equals("PUT ");
-        while (blockedLinks.contains(link) || (isPut && blocksPutRequests)) {
-          Thread.sleep(20);
-        }
-        if (byteCount < 0) {
-          return;
-        }
-        destination.getOutputStream().write(buffer, 0, byteCount);
+  private void startProxy(String host, int port, Link link) {
+    TcpProxy.Filters filters =
+        new TcpProxy.Filters(createFilter(link), createFilter(link.reverse()));
+    proxies.add(new TcpProxy(host, port, () -> port, () -> filters));
+  }
+
+  private TcpProxy.Filter createFilter(Link link) {
+    return (buffer, byteCount) -> {
+      boolean isPut = byteCount > 4 && new String(buffer, 0, 4, UTF_8).equals("PUT ");
+      while (blockedLinks.contains(link) || (isPut && blocksPutRequests)) {
+        Thread.sleep(20);
       }
-    } catch (IOException | InterruptedException e) {
-      // Closing the destination passes the failure on.
-    }
+    };
   }
 }

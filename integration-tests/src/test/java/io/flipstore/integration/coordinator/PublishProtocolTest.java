@@ -67,7 +67,7 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
   void numberThatNamesAnotherBuildInTheBucketIsSkipped() throws Exception {
     String table = "conflict";
     Path input = cluster.testCluster.writeCsv(Map.of("key", "value"));
-    try (BlobStore store = CoordinatorCluster.openBlobStore(cluster.nodes)) {
+    try (BlobStore store = cluster.testCluster.openBlobStore()) {
       new BuildRepository(store)
           .createPublishRecord(
               new PublishRecord(table, 1, new BuildId(1), Instant.now(), Map.of()));

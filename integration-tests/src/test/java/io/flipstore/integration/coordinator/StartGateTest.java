@@ -9,7 +9,6 @@ import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.integration.support.CommandResult;
-import io.flipstore.integration.support.TestPaths;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -170,7 +170,7 @@ class StartGateTest extends LoadedCoordinatorTestBase {
 
   private void eraseDisk(String id) throws Exception {
     cluster.nodes.killNode(id);
-    TestPaths.deleteRecursively(cluster.nodes.getDataDirectory(id));
+    PathUtils.deleteDirectory(cluster.nodes.getDataDirectory(id));
   }
 
   private void launchNodes(List<String> ids) throws Exception {

@@ -8,13 +8,13 @@ import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.integration.support.TestCluster;
-import io.flipstore.integration.support.TestPaths;
 import io.flipstore.local.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -60,7 +60,7 @@ class WitnessTest {
         .until(() -> client.requestRollback(request).state() == PublishResult.State.PUBLISHED);
 
     nodes.killAllNodes();
-    TestPaths.deleteRecursively(disk);
+    PathUtils.deleteDirectory(disk);
     FileUtils.copyDirectory(oldDisk.toFile(), disk.toFile());
     nodes.restartNode(BLOB_SERVICE_ID);
     nodes.restartNode(COORDINATOR_ID);

@@ -145,7 +145,7 @@ final class LoadedCluster implements AutoCloseable {
     return sum;
   }
 
-  /** Returns a server's complete partition files of the present table. */
+  /** Returns a server's complete partition files of the current table. */
   List<Path> listPartitionFiles(String id) throws IOException {
     try (Stream<Path> paths =
         Files.walk(nodes.getDataDirectory(id).resolve("tables/" + getTable()))) {

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.integration.server.FaultyProxy.Fault;
-import io.flipstore.integration.support.TestPaths;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 
 class ServerFaultTest extends MaskedFaultFixture {
@@ -53,7 +53,7 @@ class ServerFaultTest extends MaskedFaultFixture {
     cluster.waitForAllCopies();
 
     cluster.nodes.killNode(SERVER);
-    TestPaths.deleteRecursively(dataDirectory);
+    PathUtils.deleteDirectory(dataDirectory);
     Files.move(oldDisk, dataDirectory);
     cluster.nodes.restartNode(SERVER);
 

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
-import io.flipstore.integration.support.TestPaths;
 import io.flipstore.local.PortReservation;
 import java.nio.file.Path;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class ServerMembershipTest extends MaskedFaultFixture {
     cluster.waitForHealth(SERVER, ServerHealth.LOST);
     cluster.waitForAllCopies();
 
-    TestPaths.deleteRecursively(cluster.nodes.getDataDirectory(SERVER));
+    PathUtils.deleteDirectory(cluster.nodes.getDataDirectory(SERVER));
     cluster.nodes.launchNode(SERVER);
 
     waitUntil(() -> assertThat(cluster.readMetric(SERVER, "disk_reads_total")).isPositive());

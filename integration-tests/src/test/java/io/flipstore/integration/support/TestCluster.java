@@ -1,5 +1,7 @@
 package io.flipstore.integration.support;
 
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreClientBuilder;
 import io.flipstore.local.LocalCluster;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -98,6 +101,13 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, A
         .timeout(REQUEST_TIMEOUT);
   }
 
+  public BlobStore openBlobStore() throws IOException {
+    return BlobStore.open(
+        cluster
+            .loadConfiguration()
+            .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
+  }
+
   /** Returns the body of a node's {@code /metrics}. */
   public String fetchMetrics(String nodeId) throws IOException {
     byte[] body =
@@ -127,7 +137,7 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, A
     Path logsDirectory =
         Files.createDirectories(TestPaths.OUTPUT_DIRECTORY.resolve("cluster-logs"));
     Files.move(directory.resolve("logs"), logsDirectory.resolve(directory.getFileName()));
-    TestPaths.deleteRecursively(directory);
+    PathUtils.deleteDirectory(directory);
   }
 
   private static String quoteField(String text) {

@@ -3,13 +3,10 @@ package io.flipstore.integration.support;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Locates the files and programs that tests use. */
 public final class TestPaths {
@@ -43,13 +40,5 @@ public final class TestPaths {
     assumeTrue(
         program.isPresent() || System.getenv("FLIPSTORE_REQUIRE_TEST_TOOLS") != null, message);
     return program.orElseThrow(() -> new AssertionError(message));
-  }
-
-  public static void deleteRecursively(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
   }
 }

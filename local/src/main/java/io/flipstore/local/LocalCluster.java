@@ -3,6 +3,7 @@ package io.flipstore.local;
 import io.flipstore.local.init.ConfigProfile;
 import io.flipstore.protocol.Limits;
 import io.flipstore.service.Configuration;
+import io.flipstore.service.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -239,7 +240,7 @@ public final class LocalCluster implements AutoCloseable {
         requested = requested.withTopology(topology.withBasePort(reservation.getFirstPort()));
       }
       for (LocalNode node : requested.topology().nodes()) {
-        Ports.checkPortsFree(node);
+        node.checkPortsFree();
       }
       directory.writeDefinition(requested);
       directory.writeConfigFiles(requested);

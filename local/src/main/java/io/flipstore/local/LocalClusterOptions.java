@@ -3,6 +3,7 @@ package io.flipstore.local;
 import io.flipstore.local.init.Deployment;
 import io.flipstore.protocol.Durations;
 import io.flipstore.service.Configuration;
+import io.flipstore.service.LoopbackPorts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ public final class LocalClusterOptions {
 
   /** The first port of the cluster's range, or {@link #ANY_FREE_PORT}. Default: 7400. */
   public LocalClusterOptions basePort(int port) {
-    basePort = checkRange("base port", port, 0, Ports.MAX_PORT);
+    basePort = checkRange("base port", port, 0, LoopbackPorts.MAX_PORT);
     return this;
   }
 

@@ -1,5 +1,10 @@
 package io.flipstore.local;
 
+import static io.flipstore.service.LoopbackPorts.HOST;
+
+import io.flipstore.service.LoopbackPorts;
+import java.io.IOException;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param port the first of the node's consecutive ports
  */
 public record LocalNode(String id, NodeRole role, @Nullable String zone, int port) {
-  static final String HOST = "127.0.0.1";
-
   /** Returns {@code host:port} of the main service: lookups, S3 or HTTP. */
   public String getAddress() {
     return HOST + ":" + port;
@@ -32,5 +35,18 @@ public record LocalNode(String id, NodeRole role, @Nullable String zone, int por
   /** Returns the port after the node's last one. */
   public int getEndPort() {
     return port + role.getPortCount();
+  }
+
+  OptionalInt findBusyPort() {
+    return LoopbackPorts.findBusyPort(port, getEndPort());
+  }
+
+  void checkPortsFree() throws IOException {
+    OptionalInt busyPort = findBusyPort();
+    if (busyPort.isPresent()) {
+      throw new IOException(
+          "Port %d, which %s needs, is in use or not permitted. Stop the process that uses it, or choose another --base-port"
+              .formatted(busyPort.getAsInt(), id));
+    }
   }
 }

@@ -64,7 +64,7 @@ final class NodeProcesses {
         for (LocalNode node : nodes) {
           if (!processes.containsKey(node)) {
             waitForPortRelease(List.of(node));
-            Ports.checkPortsFree(node);
+            node.checkPortsFree();
             Process child = launcher.launchNode(node, overrides);
             childrenByPid.put(child.pid(), child);
             pids.put(node.id(), child.pid());
@@ -144,10 +144,7 @@ final class NodeProcesses {
   /** The kernel closes the sockets of an io_uring asynchronously, after the process has exited. */
   private static void waitForPortRelease(List<LocalNode> nodes) throws InterruptedException {
     waitUntil(
-        () ->
-            nodes.stream()
-                .allMatch(node -> Ports.findBusyPort(node.port(), node.getEndPort()).isEmpty()),
-        PORT_RELEASE_TIMEOUT);
+        () -> nodes.stream().allMatch(node -> node.findBusyPort().isEmpty()), PORT_RELEASE_TIMEOUT);
   }
 
   private static boolean waitUntil(BooleanSupplier condition, Duration timeout)

@@ -2,6 +2,7 @@ package io.flipstore.local;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.service.LoopbackPorts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,7 +66,7 @@ record Topology(int basePort, List<LocalNode> nodes) {
   }
 
   Topology withBasePort(int port) {
-    if (port + getPortCount() - 1 > Ports.MAX_PORT) {
+    if (port + getPortCount() - 1 > LoopbackPorts.MAX_PORT) {
       throw new IllegalArgumentException(
           "Base port %d is too high: the cluster needs %d ports".formatted(port, getPortCount()));
     }

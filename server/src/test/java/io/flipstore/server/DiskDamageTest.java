@@ -21,7 +21,7 @@ class DiskDamageTest extends ServerFixture {
     Manifest build = activateBuild(uploadBuild(1));
     overwriteWithZeros(server.getFile(build, "00000.partition"));
 
-    assertThat(server.lookUp(1, build, 0)).startsWith("READ_FAILED");
+    assertThat(server.lookUpKey(1, build, 0)).startsWith("READ_FAILED");
 
     waitUntil(() -> server.assertAnswersKeys(1, build));
     assertThat(server.readMetric("damaged_files_total")).isEqualTo(1);
@@ -56,7 +56,7 @@ class DiskDamageTest extends ServerFixture {
 
     server.start();
     assertThat(server.getReport(build).readyPartitions()).containsExactly(0, 1, 2);
-    assertThat(server.lookUp(1, build, 0)).startsWith("UNKNOWN_VERSION");
+    assertThat(server.lookUpKey(1, build, 0)).startsWith("UNKNOWN_VERSION");
     assertThat(server.getHttpStatus("/health/ready", Right.READ)).isEqualTo(503);
 
     coordinator.setReachable(true);

@@ -39,7 +39,7 @@ class DownloadFaultTest extends ServerFixture {
     server.assertAnswersKeys(1, heldByPeer);
     waitUntil(
         () -> assertThat(server.getReport(onlyInBlobStore).problem()).contains(expectedProblem));
-    assertThat(server.lookUp(2, onlyInBlobStore, 0)).startsWith("PARTITION_NOT_HELD");
+    assertThat(server.lookUpKey(2, onlyInBlobStore, 0)).startsWith("PARTITION_NOT_HELD");
 
     blobStore.fault = Fault.NONE;
     server.waitUntilReady(onlyInBlobStore);

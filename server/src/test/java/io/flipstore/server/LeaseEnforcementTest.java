@@ -35,7 +35,7 @@ class LeaseEnforcementTest extends ServerFixture {
     server.waitForHeartbeats(2);
     coordinator.setReachable(false);
     server.waitForHeartbeats(1);
-    waitUntil(() -> assertThat(server.lookUp(1, build, 0)).startsWith("LEASE_EXPIRED"));
+    waitUntil(() -> assertThat(server.lookUpKey(1, build, 0)).startsWith("LEASE_EXPIRED"));
   }
 
   @Test
@@ -46,7 +46,7 @@ class LeaseEnforcementTest extends ServerFixture {
 
     expireLease();
 
-    assertThat(server.lookUp(1, build, 0)).isEqualTo("LEASE_EXPIRED 2");
+    assertThat(server.lookUpKey(1, build, 0)).isEqualTo("LEASE_EXPIRED 2");
     server.assertAnswersKeys(2, successor);
     assertThat(server.getHttpStatus("/health/ready", Right.READ)).isEqualTo(503);
   }
@@ -54,7 +54,7 @@ class LeaseEnforcementTest extends ServerFixture {
   @Test
   void rejectedServerStopsAnsweringAndKeepsItsFiles() throws IOException {
     coordinator.setRejection("Another process holds this id");
-    waitUntil(() -> assertThat(server.lookUp(1, build, 0)).startsWith("LEASE_EXPIRED"));
+    waitUntil(() -> assertThat(server.lookUpKey(1, build, 0)).startsWith("LEASE_EXPIRED"));
 
     coordinator.setRejection(null);
     waitUntil(() -> server.assertAnswersKeys(1, build));
@@ -67,7 +67,7 @@ class LeaseEnforcementTest extends ServerFixture {
 
     assertThat(overrideLeases(Duration.ofHours(1), Right.NODE).getFirst().error())
         .contains("admin right");
-    assertThat(server.lookUp(1, build, 0)).startsWith("LEASE_EXPIRED");
+    assertThat(server.lookUpKey(1, build, 0)).startsWith("LEASE_EXPIRED");
 
     assertThat(overrideLeases(Duration.ofHours(1), Right.ADMIN).getFirst().error()).isNull();
     server.assertAnswersKeys(1, build);
@@ -75,7 +75,7 @@ class LeaseEnforcementTest extends ServerFixture {
     assertThat(server.getLastHeartbeat().versions()).isEmpty();
 
     overrideLeases(Duration.ZERO, Right.ADMIN);
-    assertThat(server.lookUp(1, build, 0)).startsWith("LEASE_EXPIRED");
+    assertThat(server.lookUpKey(1, build, 0)).startsWith("LEASE_EXPIRED");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.service.Configuration;
+import io.flipstore.service.PortReservation;
 import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.auth.TokenSet;
@@ -27,18 +28,27 @@ import java.util.Map;
 import java.util.Random;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real servers in this process, with a fake coordinator and an in-memory blob store. */
 abstract class ServerFixture {
   static final int KEY_COUNT = 200;
+  private static final int MAX_SERVER_COUNT = 4;
+  private static final int PORTS_PER_SERVER = 2;
 
   @TempDir Path directory;
 
   final FakeCoordinator coordinator = new FakeCoordinator();
   final FaultyBlobStore blobStore = new FaultyBlobStore();
   private final List<TestServer> servers = new ArrayList<>();
+  @AutoClose private PortReservation ports;
+
+  @BeforeEach
+  void reservePorts() throws IOException {
+    ports = PortReservation.reservePorts(MAX_SERVER_COUNT * PORTS_PER_SERVER);
+  }
 
   @BeforeEach
   void writeTokens() throws IOException {
@@ -84,7 +94,10 @@ abstract class ServerFixture {
     int number = servers.size();
     TestServer server =
         new TestServer(
-            this, number, createConfiguration(Right.NODE).withOverrides(List.of(settings)));
+            this,
+            number,
+            ports.getFirstPort() + number * PORTS_PER_SERVER,
+            createConfiguration(Right.NODE).withOverrides(List.of(settings)));
     server.start();
     servers.add(server);
     return server;

@@ -21,12 +21,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,15 +34,15 @@ final class TestServer {
   private final int number;
   private final Configuration configuration;
   private final AtomicInteger heartbeatCount = new AtomicInteger();
-  private final ServerAddresses addresses =
-      ServerAddresses.parse("127.0.0.1:" + findFreePortPair(), null);
+  private final ServerAddresses addresses;
   private NodeContext node;
   private Server server;
 
-  TestServer(ServerFixture fixture, int number, Configuration configuration) {
+  TestServer(ServerFixture fixture, int number, int port, Configuration configuration) {
     this.fixture = fixture;
     this.number = number;
     this.configuration = configuration;
+    addresses = ServerAddresses.parse("127.0.0.1:" + port, null);
   }
 
   void start() throws IOException {
@@ -130,13 +127,13 @@ final class TestServer {
 
   void assertAnswersKeys(long version, Manifest build) throws IOException {
     for (int keyIndex = 0; keyIndex < ServerFixture.KEY_COUNT; keyIndex += 7) {
-      assertThat(lookUp(version, build, keyIndex))
+      assertThat(lookUpKey(version, build, keyIndex))
           .isEqualTo(ServerFixture.createValue(build.buildId(), keyIndex));
     }
   }
 
   /** Returns the value, {@code ABSENT}, or the error code and the successor version. */
-  String lookUp(long version, Manifest build, int keyIndex) throws IOException {
+  String lookUpKey(long version, Manifest build, int keyIndex) throws IOException {
     ByteBuf request = Unpooled.buffer();
     new Hello("").writeFrame(request);
     Frames.writeLookup(
@@ -160,21 +157,5 @@ final class TestServer {
       return error.code() + " " + error.successorVersion();
     }
     return type == FrameType.VALUE ? payload.toString(UTF_8) : type.name();
-  }
-
-  private static int findFreePortPair() {
-    return ThreadLocalRandom.current()
-        .ints(20_000, 32_000)
-        .filter(port -> isFree(port) && isFree(port + 1))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException e) {
-      return false;
-    }
   }
 }

@@ -20,11 +20,11 @@ class VersionLifecycleTest extends ServerFixture {
     server.waitUntilReady(second);
     server.assertAnswersKeys(1, first);
     server.assertAnswersKeys(2, second);
-    assertThat(server.lookUp(2, second, KEY_COUNT)).isEqualTo("ABSENT");
+    assertThat(server.lookUpKey(2, second, KEY_COUNT)).isEqualTo("ABSENT");
 
     coordinator.putVersion(2, second, VersionPhase.ACTIVATED, 0);
     coordinator.putVersion(1, first, VersionPhase.RETAINED, 0);
-    waitUntil(() -> assertThat(server.lookUp(1, first, 0)).isEqualTo("VERSION_RETIRED 2"));
+    waitUntil(() -> assertThat(server.lookUpKey(1, first, 0)).isEqualTo("VERSION_RETIRED 2"));
 
     coordinator.putVersion(3, first, VersionPhase.ACTIVATED, 0);
     coordinator.removeVersion(1);

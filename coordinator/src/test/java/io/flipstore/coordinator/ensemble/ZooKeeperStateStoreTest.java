@@ -10,9 +10,8 @@ import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.service.CoordinatorAddress;
 import io.flipstore.service.Json;
+import io.flipstore.service.PortReservation;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,10 +37,11 @@ class ZooKeeperStateStoreTest {
   @TempDir private Path directory;
   private MemberDisk disk;
   private EnsembleMember member;
-  private int port;
+  @AutoClose private PortReservation ports;
 
   @BeforeEach
   void createMember() throws IOException {
+    ports = PortReservation.reservePorts(Ensemble.ELECTION_PORT_OFFSET + 1);
     disk = new MemberDisk(directory, CLUSTER_ID);
     disk.installImage(disk.createImage(ClusterState.EMPTY, 0));
     startMember();
@@ -124,7 +125,8 @@ class ZooKeeperStateStoreTest {
 
   @Test
   void clientPortRefusesSessionWithoutCredentials() throws Exception {
-    try (ZooKeeper session = new ZooKeeper("127.0.0.1:" + (port + 1), 10_000, _ -> {})) {
+    try (ZooKeeper session =
+        new ZooKeeper("127.0.0.1:" + (ports.getFirstPort() + 1), 10_000, _ -> {})) {
       assertThatThrownBy(() -> session.getData(StateCodec.ROOT_PATH, false, null))
           .isInstanceOf(KeeperException.NoAuthException.class);
       assertThatThrownBy(() ->
@@ -158,24 +160,11 @@ class ZooKeeperStateStoreTest {
   }
 
   private void startMember() throws IOException {
-    port =
-        new Random()
-            .ints(20_000, 32_000)
-            .filter(first -> IntStream.rangeClosed(first + 1, first + 3).allMatch(this::isPortFree))
-            .findFirst()
-            .orElseThrow();
     Ensemble ensemble =
-        Ensemble.create(List.of(new CoordinatorAddress("only", "127.0.0.1:" + port)), "only");
+        Ensemble.create(
+            List.of(new CoordinatorAddress("only", "127.0.0.1:" + ports.getFirstPort())), "only");
     member = new EnsembleMember(ensemble, disk, null, false);
     await().atMost(Duration.ofMinutes(1)).until(member::isLeader);
-  }
-
-  private boolean isPortFree(int candidate) {
-    try (ServerSocket socket = new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException e) {
-      return false;
-    }
   }
 
   private static ClusterState createState(int buildCount, int partitionCount) {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
-import io.flipstore.local.PortReservation;
+import io.flipstore.service.PortReservation;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.MethodOrderer;

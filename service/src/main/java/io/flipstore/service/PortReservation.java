@@ -1,4 +1,4 @@
-package io.flipstore.local;
+package io.flipstore.service;
 
 import java.io.IOException;
 import java.net.BindException;
@@ -36,7 +36,7 @@ public final class PortReservation implements AutoCloseable {
     for (int port : listCandidates(portCount, readEphemeralRange())) {
       PortReservation reservation = new PortReservation(port);
       if (reservation.tryLockBlocks(portCount)
-          && Ports.findBusyPort(port, port + portCount).isEmpty()) {
+          && LoopbackPorts.findBusyPort(port, port + portCount).isEmpty()) {
         return reservation;
       }
       reservation.close();
@@ -50,7 +50,7 @@ public final class PortReservation implements AutoCloseable {
    */
   static List<Integer> listCandidates(int portCount, PortRange ephemeralRange) {
     return IntStream.iterate(
-            MIN_PORT, port -> port + portCount <= Ports.MAX_PORT, port -> port + BLOCK_SIZE)
+            MIN_PORT, port -> port + portCount <= LoopbackPorts.MAX_PORT, port -> port + BLOCK_SIZE)
         .boxed()
         .sorted(
             Comparator.comparing((Integer port) ->
@@ -61,7 +61,7 @@ public final class PortReservation implements AutoCloseable {
 
   private static PortRange readEphemeralRange() throws IOException {
     if (!Files.isReadable(EPHEMERAL_RANGE_FILE)) {
-      return new PortRange(32_768, Ports.MAX_PORT);
+      return new PortRange(32_768, LoopbackPorts.MAX_PORT);
     }
     // Files.readString starts with a one-byte read, after which a sysctl file reports its end.
     String[] bounds = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().strip().split("\\s+", 2);
@@ -80,7 +80,7 @@ public final class PortReservation implements AutoCloseable {
   private boolean tryLockBlocks(int portCount) throws IOException {
     try {
       for (int port = firstPort; port < firstPort + portCount; port += BLOCK_SIZE) {
-        locks.add(new DatagramSocket(Ports.createAddress(port)));
+        locks.add(new DatagramSocket(LoopbackPorts.createAddress(port)));
       }
       return true;
     } catch (BindException e) {

@@ -1,4 +1,4 @@
-package io.flipstore.local;
+package io.flipstore.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

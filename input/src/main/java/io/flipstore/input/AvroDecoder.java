@@ -76,7 +76,7 @@ final class AvroDecoder implements FileDecoder {
       for (long index = 0; index < blocks.rowCount(); index++) {
         record = container.next(record);
         for (int column : columns) {
-          output.encoder().getField(column).setObject(AvroValues.convertValue(record.get(column)));
+          AvroValues.copyValue(record.get(column), output.encoder().getField(column));
         }
         output.emitRow(blocks.firstRow() + index);
       }

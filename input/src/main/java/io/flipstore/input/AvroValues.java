@@ -1,13 +1,14 @@
 package io.flipstore.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.flipstore.input.row.Field;
-import io.flipstore.input.row.Utf8Text;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.avro.Conversions;
+import org.apache.avro.Schema;
 import org.apache.avro.data.TimeConversions;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -17,7 +18,7 @@ import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.util.Utf8;
 import org.jspecify.annotations.Nullable;
 
-/** Converts Avro's generic values to the types of {@link Field#setObject}. */
+/** Decodes Avro's generic values and copies them to fields. */
 final class AvroValues {
   private AvroValues() {}
 
@@ -39,13 +40,42 @@ final class AvroValues {
     return new GenericDatumReader<>(null, null, model);
   }
 
-  static @Nullable Object convertValue(@Nullable Object value) {
+  /** Sets {@code target} to {@code value}, whose arrays it may then reference. */
+  static void copyValue(@Nullable Object value, Field target) {
     if (value instanceof Utf8 text) {
-      return new Utf8Text(text.getBytes(), text.getByteLength());
+      target.setText(text.getBytes(), 0, text.getByteLength());
+    } else if (value instanceof Number) {
+      target.setObject(value);
+    } else if (value instanceof GenericRecord record) {
+      target.startObject();
+      for (Schema.Field member : record.getSchema().getFields()) {
+        appendMember(member.name(), record.get(member.pos()), target);
+      }
+      target.endObject();
+    } else if (value instanceof List<?> list) {
+      target.startArray();
+      for (Object element : list) {
+        copyValue(element, target.getChild());
+        target.appendChildAsElement();
+      }
+      target.endArray();
+    } else if (value instanceof Map<?, ?> map) {
+      Map<String, @Nullable Object> entries = new TreeMap<>();
+      map.forEach((key, entry) -> entries.put(key.toString(), entry));
+      target.startObject();
+      entries.forEach((name, entry) -> appendMember(name, entry, target));
+      target.endObject();
+    } else {
+      target.setObject(convertScalar(value));
     }
-    if (value instanceof Number) {
-      return value;
-    }
+  }
+
+  private static void appendMember(String name, @Nullable Object value, Field target) {
+    copyValue(value, target.getChild());
+    target.appendChildAsMember(name.getBytes(UTF_8));
+  }
+
+  private static @Nullable Object convertScalar(@Nullable Object value) {
     if (value instanceof ByteBuffer buffer) {
       byte[] bytes = new byte[buffer.remaining()];
       buffer.get(buffer.position(), bytes);
@@ -57,22 +87,6 @@ final class AvroValues {
           ? new Conversions.UUIDConversion()
               .fromFixed(fixed, fixed.getSchema(), fixed.getSchema().getLogicalType())
           : fixed.bytes();
-    }
-    if (value instanceof List<?> list) {
-      return list.stream().map(AvroValues::convertValue).toList();
-    }
-    if (value instanceof Map<?, ?> map) {
-      Map<String, @Nullable Object> entries = new TreeMap<>();
-      map.forEach((key, entry) -> entries.put(key.toString(), convertValue(entry)));
-      return entries;
-    }
-    if (value instanceof GenericRecord record) {
-      Map<String, @Nullable Object> members = new LinkedHashMap<>();
-      record
-          .getSchema()
-          .getFields()
-          .forEach(field -> members.put(field.name(), convertValue(record.get(field.pos()))));
-      return members;
     }
     return value instanceof GenericEnumSymbol<?> ? value.toString() : value;
   }

@@ -29,23 +29,9 @@ final class ParquetDecoder implements FileDecoder {
   private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
   private static final long DECODER_HEAP_BYTES = 64L * 1024 * 1024;
   private static final int MAX_BATCH_ROW_COUNT = 16_384;
-
-  /** Reads consecutive batches. Not thread-safe. */
-  interface BatchReader extends AutoCloseable {
-    @Nullable Batch readBatch();
-
-    @Override
-    void close();
-  }
-
-  /** Decoded rows that stay valid after the next batch is read. */
-  record Batch(int rowCount, List<Column> columns) {}
-
-  /** The values of one selected column in a batch. */
-  @FunctionalInterface
-  interface Column {
-    void copyValue(int row, Field target);
-  }
+  private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
+  private static final int COLUMNS_PER_SPLIT = 128;
+  private static final int MAX_BATCH_SIZE_FACTOR = 16;
 
   private final InputFile file;
   private final ParquetFileReader reader;
@@ -54,7 +40,7 @@ final class ParquetDecoder implements FileDecoder {
   private final Header header;
   private final int splitBytes;
   private final AtomicLong readRowCount = new AtomicLong();
-  private @Nullable BatchReader batchReader;
+  private @Nullable ParquetBatchReader batchReader;
 
   ParquetDecoder(FileContent content, HardwoodContext context, int splitBytes) throws IOException {
     content.close();
@@ -109,31 +95,46 @@ final class ParquetDecoder implements FileDecoder {
     ColumnMapping mapping = selection.mapColumns(header);
     List<SchemaNode> selected =
         mapping.getSelectedIndexes().stream().map(columnSchemas::get).toList();
-    long rowBytes =
-        metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).sum()
-            / Math.max(1, metadata.numRows());
-    int batchRowCount = (int) Math.min(MAX_BATCH_ROW_COUNT, 1 + splitBytes / (1 + rowBytes));
-    // A projection would read a dot in a name as a path into a struct.
-    boolean isProjectable = selected.stream().noneMatch(column -> column.name().contains("."));
-    ColumnProjection projection =
-        isProjectable
-            ? ColumnProjection.columns(
-                selected.stream().map(SchemaNode::name).toArray(String[]::new))
-            : ColumnProjection.all();
     if (metadata.numRows() > 0) {
       batchReader =
-          selected.stream().allMatch(ParquetColumnBatches::isFlat)
-              ? new ParquetColumnBatches(
-                  reader.buildColumnReaders(projection).batchSize(batchRowCount).build(), selected)
-              : new ParquetRowBatches(
-                  reader.buildRowReader().projection(projection).build(), selected, batchRowCount);
+          new ParquetBatchReader(
+              reader
+                  .buildColumnReaders(createProjection(selected))
+                  .batchSize(chooseBatchRowCount())
+                  .build(),
+              selected);
     }
     return mapping;
   }
 
+  /**
+   * Hardwood matches a plain name with the first primitive of that name at any depth, such as a
+   * map's "key". A trailing dot makes the name a path from the root. No path can express a name
+   * that is empty or has a dot of its own.
+   */
+  private static ColumnProjection createProjection(List<SchemaNode> columns) {
+    return columns.stream()
+            .anyMatch(column -> column.name().isEmpty() || column.name().contains("."))
+        ? ColumnProjection.all()
+        : ColumnProjection.columns(
+            columns.stream().map(column -> column.name() + ".").toArray(String[]::new));
+  }
+
+  /** Each column of a batch costs a handoff between threads, so wide files get larger batches. */
+  private int chooseBatchRowCount() {
+    int columnCount = Math.max(1, reader.getFileSchema().getColumnCount());
+    long batchBytes =
+        (long) splitBytes * Math.min(MAX_BATCH_SIZE_FACTOR, 1 + columnCount / COLUMNS_PER_SPLIT);
+    long rowBytes =
+        metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).sum() / metadata.numRows();
+    // The limits on counts bound the memory where a dictionary makes the stored rows small.
+    int maxRowCount = Math.min(MAX_BATCH_ROW_COUNT, 1 + MAX_BATCH_VALUE_COUNT / columnCount);
+    return (int) Math.min(maxRowCount, 1 + batchBytes / (1 + rowBytes));
+  }
+
   @Override
   public boolean readNextSplit(RowOutput output) throws IOException {
-    Batch batch;
+    ParquetBatchReader.Batch batch;
     long firstRow;
     synchronized (this) {
       batch = batchReader == null ? null : batchReader.readBatch();
@@ -151,7 +152,7 @@ final class ParquetDecoder implements FileDecoder {
         encoder.getMapping().getSelectedIndexes().stream()
             .map(encoder::getField)
             .toArray(Field[]::new);
-    Column[] columns = batch.columns().toArray(Column[]::new);
+    ParquetColumn[] columns = batch.columns().toArray(ParquetColumn[]::new);
     for (int row = 0; row < batch.rowCount(); row++) {
       for (int index = 0; index < fields.length; index++) {
         columns[index].copyValue(row, fields[index]);

@@ -3,29 +3,68 @@ package io.flipstore.input;
 import dev.hardwood.internal.conversion.LogicalTypeConverter;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.metadata.RepetitionType;
-import dev.hardwood.row.PqList;
-import dev.hardwood.row.PqMap;
-import dev.hardwood.row.StructAccessor;
-import dev.hardwood.schema.SchemaNode;
-import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
-import io.flipstore.input.row.Field;
-import io.flipstore.input.row.Header;
-import io.flipstore.input.row.Utf8Text;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.function.IntFunction;
 
-/** Converts Parquet's physical values to the types of {@link Field#setObject}. */
+/** Reads Parquet's primitive values. Strings, bytes and integers need no allocation per value. */
 final class ParquetValues {
   private ParquetValues() {}
 
-  static boolean isText(PrimitiveNode schema) {
+  /** Returns the values of the current batch of {@code reader}, without regard to nulls. */
+  static ParquetColumn captureValues(ColumnReader reader, PrimitiveNode schema) {
+    return switch (schema.type()) {
+      case BOOLEAN -> {
+        boolean[] values = reader.getBooleans();
+        yield convertValues(schema, index -> values[index]);
+      }
+      case FLOAT -> {
+        float[] values = reader.getFloats();
+        yield convertValues(schema, index -> values[index]);
+      }
+      case DOUBLE -> {
+        double[] values = reader.getDoubles();
+        yield convertValues(schema, index -> values[index]);
+      }
+      case INT32 -> {
+        int[] values = reader.getInts();
+        yield isSignedInteger(schema)
+            ? (index, target) -> target.setLong(values[index])
+            : convertValues(schema, index -> values[index]);
+      }
+      case INT64 -> {
+        long[] values = reader.getLongs();
+        yield isSignedInteger(schema)
+            ? (index, target) -> target.setLong(values[index])
+            : convertValues(schema, index -> values[index]);
+      }
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
+          captureBytes(reader.getBinaryValues(), reader.getBinaryOffsets(), schema);
+    };
+  }
+
+  private static ParquetColumn captureBytes(byte[] bytes, int[] offsets, PrimitiveNode schema) {
+    if (isText(schema)) {
+      return (index, target) ->
+          target.setText(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+    }
+    if (schema.logicalType() == null && schema.type() != PhysicalType.INT96) {
+      return (index, target) ->
+          target.setBinary(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+    }
+    return convertValues(
+        schema, index -> Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]));
+  }
+
+  private static ParquetColumn convertValues(
+      PrimitiveNode schema, IntFunction<Object> physicalValues) {
+    return (index, target) ->
+        target.setObject(convertPrimitive(physicalValues.apply(index), schema));
+  }
+
+  private static boolean isText(PrimitiveNode schema) {
     LogicalType type = schema.logicalType();
     return type instanceof LogicalType.StringType
         || type instanceof LogicalType.EnumType
@@ -33,34 +72,12 @@ final class ParquetValues {
   }
 
   /** Returns whether a column of type INT32 or INT64 needs no conversion. */
-  static boolean isSignedInteger(PrimitiveNode schema) {
+  private static boolean isSignedInteger(PrimitiveNode schema) {
     return schema.logicalType() == null
         || (schema.logicalType() instanceof LogicalType.IntType integer && integer.isSigned());
   }
 
-  static @Nullable Object readMember(StructAccessor struct, SchemaNode schema) {
-    if (schema.repetitionType() == RepetitionType.REPEATED) {
-      throw new IllegalArgumentException(
-          "repeated field "
-              + Header.quoteName(schema.name())
-              + " has no LIST annotation, which is not supported");
-    }
-    return convertValue(struct.getRawValue(schema.name()), schema);
-  }
-
-  static @Nullable Object convertValue(@Nullable Object value, SchemaNode schema) {
-    if (value == null) {
-      return null;
-    }
-    return schema instanceof PrimitiveNode primitive
-        ? convertPrimitive(value, primitive)
-        : convertGroup(value, (GroupNode) schema);
-  }
-
   private static Object convertPrimitive(Object value, PrimitiveNode schema) {
-    if (isText(schema)) {
-      return new Utf8Text((byte[]) value);
-    }
     if (schema.type() == PhysicalType.INT96) {
       return LogicalTypeConverter.int96ToInstant((byte[]) value);
     }
@@ -70,35 +87,5 @@ final class ParquetValues {
           : new BigInteger(Long.toUnsignedString((Long) value));
     }
     return LogicalTypeConverter.convert(value, schema.type(), schema.logicalType());
-  }
-
-  private static Object convertGroup(Object value, GroupNode schema) {
-    if (value instanceof PqList list) {
-      SchemaNode elementSchema = schema.getListElement();
-      List<@Nullable Object> elements = new ArrayList<>(list.size());
-      for (int index = 0; index < list.size(); index++) {
-        elements.add(convertValue(list.getRaw(index), elementSchema));
-      }
-      return elements;
-    }
-    if (value instanceof PqMap map) {
-      Map<String, @Nullable Object> entries = new TreeMap<>();
-      for (PqMap.Entry entry : map.getEntries()) {
-        entries.put(
-            Field.formatMapKey(convertValue(entry.getRawKey(), schema.getMapKey())),
-            convertValue(entry.getRawValue(), schema.getMapValue()));
-      }
-      return entries;
-    }
-    if (value instanceof StructAccessor struct) {
-      Map<String, @Nullable Object> members = new LinkedHashMap<>();
-      schema.children().forEach(child -> members.put(child.name(), readMember(struct, child)));
-      return members;
-    }
-    throw new IllegalArgumentException(
-        "column "
-            + Header.quoteName(schema.name())
-            + " has the unsupported type "
-            + schema.logicalType());
   }
 }

@@ -20,9 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 class ParquetDecoderTest {
   private static final Path RESOURCES = Path.of("src/test/resources");
   private static final Path TYPES_FILE = RESOURCES.resolve("types.parquet");
+  private static final Path NESTED_FILE = RESOURCES.resolve("nested.parquet");
 
   @Test
-  void flatAndNestedReadersAgreeOnUnsignedAndLogicalTypes() throws Exception {
+  void readsUnsignedAndLogicalTypes() throws Exception {
     String first =
         """
         18446744073709551615={"u32":4294967295,"u8":255,"n":null,\
@@ -44,6 +45,26 @@ class ParquetDecoderTest {
         .containsExactly(
             first + ",\"l\":[18446744073709551615],\"st\":null}",
             second + ",\"l\":null,\"st\":{\"a\":null}}");
+  }
+
+  @Test
+  void readsNullAndEmptyValuesAtEveryDepth() throws Exception {
+    assertThat(readPairs(NESTED_FILE, selectColumns("id", "tags")))
+        .containsExactly("1={\"a\":null,\"b\":[[1,null],[]],\"é\\\"\":[null]}", "2={}", "3=");
+    assertThat(readPairs(NESTED_FILE, selectColumns("id", "user")))
+        .containsExactly(
+            "1={\"id\":10,\"value\":\"inner\"}", "2=", "3={\"id\":null,\"value\":null}");
+  }
+
+  @Test
+  void selectsTopLevelColumnsWhoseNamesAlsoOccurInEarlierNestedColumns() throws Exception {
+    assertThat(readPairs(NESTED_FILE))
+        .containsExactly(
+            "x=[{\"at\":{\"n\":1},\"bytes\":{\"/w==\":true}},null]",
+            "y=[]",
+            "z=[{\"at\":{\"n\":2},\"bytes\":null}]");
+    assertThat(readPairs(NESTED_FILE, selectColumns("id", "user.id")))
+        .containsExactly("1=7", "2=8", "3=9");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ public final class Field {
     if (value == null) {
       setNull();
     } else if (value instanceof Utf8Text text) {
-      setText(text.array(), 0, text.length());
+      setText(text.array(), 0, text.array().length);
     } else if (value instanceof byte[] bytes) {
       setBinary(bytes, 0, bytes.length);
     } else if (value instanceof Number number) {
@@ -91,14 +92,61 @@ public final class Field {
     }
   }
 
+  /** Starts a JSON array. Set and append the child for each element, then end the array. */
+  public void startArray() {
+    scratch.clear();
+    scratch.appendByte('[');
+  }
+
+  /** Starts a JSON object. Set and append the child for each member, then end the object. */
+  public void startObject() {
+    scratch.clear();
+    scratch.appendByte('{');
+  }
+
+  /** Returns the reused field for the next element or member. */
+  public Field getChild() {
+    if (child == null) {
+      child = new Field();
+    }
+    return child;
+  }
+
+  public void appendChildAsElement() {
+    appendSeparator();
+    getChild().appendJsonTo(scratch);
+  }
+
+  /** Appends the child as a member; {@code name} is UTF-8 text without quotes. */
+  public void appendChildAsMember(byte[] name) {
+    appendSeparator();
+    JsonStrings.appendQuoted(scratch, name, 0, name.length);
+    scratch.appendByte(':');
+    getChild().appendJsonTo(scratch);
+  }
+
+  public void endArray() {
+    scratch.appendByte(']');
+    setJson(scratch.getArray(), 0, scratch.getLength());
+  }
+
+  public void endObject() {
+    scratch.appendByte('}');
+    setJson(scratch.getArray(), 0, scratch.getLength());
+  }
+
   /** Returns the JSON member name for a map key of any type that {@link #setObject} accepts. */
   public static String formatMapKey(@Nullable Object key) {
-    if (key instanceof byte[] bytes) {
-      return Base64.getEncoder().encodeToString(bytes);
-    }
     Field field = new Field();
     field.setObject(key);
-    return new String(field.array, field.offset, field.length, UTF_8);
+    return field.formatAsMapKey();
+  }
+
+  /** Returns the JSON member name for a map key with this field's value. */
+  public String formatAsMapKey() {
+    return type == Type.BINARY
+        ? Base64.getEncoder().encodeToString(Arrays.copyOfRange(array, offset, offset + length))
+        : new String(array, offset, length, UTF_8);
   }
 
   void appendJsonTo(ByteBuilder output) {
@@ -134,41 +182,27 @@ public final class Field {
   }
 
   private void setList(List<?> list) {
-    scratch.clear();
-    scratch.appendByte('[');
+    startArray();
     for (Object element : list) {
-      appendSeparator();
-      appendChild(element);
+      getChild().setObject(element);
+      appendChildAsElement();
     }
-    scratch.appendByte(']');
-    setJson(scratch.getArray(), 0, scratch.getLength());
+    endArray();
   }
 
   private void setMap(Map<?, ?> map) {
-    scratch.clear();
-    scratch.appendByte('{');
+    startObject();
     for (Map.Entry<?, ?> entry : map.entrySet()) {
-      appendSeparator();
-      appendChild(entry.getKey().toString());
-      scratch.appendByte(':');
-      appendChild(entry.getValue());
+      getChild().setObject(entry.getValue());
+      appendChildAsMember(entry.getKey().toString().getBytes(UTF_8));
     }
-    scratch.appendByte('}');
-    setJson(scratch.getArray(), 0, scratch.getLength());
+    endObject();
   }
 
   private void appendSeparator() {
     if (scratch.getLength() > 1) {
       scratch.appendByte(',');
     }
-  }
-
-  private void appendChild(@Nullable Object value) {
-    if (child == null) {
-      child = new Field();
-    }
-    child.setObject(value);
-    child.appendJsonTo(scratch);
   }
 
   private static String formatText(Object value) {

@@ -2,8 +2,4 @@ package io.flipstore.input.row;
 
 /** Text that is already encoded, so that it is stored byte for byte. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Utf8Text(byte[] array, int length) {
-  public Utf8Text(byte[] array) {
-    this(array, array.length);
-  }
-}
+public record Utf8Text(byte[] array) {}

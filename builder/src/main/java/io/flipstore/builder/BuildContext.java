@@ -33,7 +33,10 @@ record BuildContext(
   /** Runs {@code task} on every worker thread, and reports {@code fraction} meanwhile. */
   <T> List<T> runPhase(BuildProgress.Phase phase, Callable<T> task, DoubleSupplier fraction)
       throws IOException {
+    // Until the JIT has optimized a loop, all threads update the same profile counters in it. One
+    // thread reaches the compile threshold several times sooner than 32 (journal/builder.md).
     return Workers.runInParallel(
+        1,
         settings.getWorkerCount(),
         task,
         () -> progress.reportProgress(phase, fraction.getAsDouble()));

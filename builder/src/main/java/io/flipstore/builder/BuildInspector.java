@@ -115,8 +115,10 @@ public final class BuildInspector {
     int partitionCount = manifest.getPartitionCount();
     AtomicInteger nextPartition = new AtomicInteger();
     Map<Integer, T> results = new ConcurrentSkipListMap<>();
+    int threadCount = Math.min(THREAD_COUNT, partitionCount);
     Workers.runInParallel(
-        Math.min(THREAD_COUNT, partitionCount),
+        threadCount,
+        threadCount,
         () -> {
           int partition;
           while ((partition = nextPartition.getAndIncrement()) < partitionCount) {

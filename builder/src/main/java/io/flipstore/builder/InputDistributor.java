@@ -14,6 +14,10 @@ final class InputDistributor implements RecordSink {
   /** What the first phase has learned of the records. */
   record Summary(List<RecordSample> samples, int maxRecordBytes) {}
 
+  // Larger buffers cost more in page faults and garbage collection than they save in writes.
+  private static final long USEFUL_TOTAL_BUFFER_BYTES = 512 << 20;
+  private static final long USEFUL_WORKER_BUFFER_BYTES = 16 << 20;
+
   private final BucketWriter writer;
   private final AtomicInteger maxRecordBytes;
   private final RecordSample sample = new RecordSample();
@@ -26,8 +30,7 @@ final class InputDistributor implements RecordSink {
   /** Reads all of {@code source} into {@code buckets}. */
   static Summary distributeRecords(BuildContext context, RecordSource source, BucketSet buckets)
       throws IOException {
-    // The other two thirds are left to the input readers, which may decode whole row groups.
-    long bufferBytes = context.settings().getWorkerMemoryBytes() / 3;
+    long bufferBytes = chooseBufferBytes(context.settings());
     HashFunction hashFunction = context.createHashFunction();
     AtomicInteger maxRecordBytes = new AtomicInteger();
     AtomicInteger nextWorkerIndex = new AtomicInteger();
@@ -43,6 +46,13 @@ final class InputDistributor implements RecordSink {
       reader.checkComplete();
       return new Summary(samples, maxRecordBytes.get());
     }
+  }
+
+  private static long chooseBufferBytes(BuildSettings settings) {
+    long usefulBytes =
+        Math.max(USEFUL_WORKER_BUFFER_BYTES, USEFUL_TOTAL_BUFFER_BYTES / settings.getWorkerCount());
+    // The other two thirds are left to the input readers, which may decode whole row groups.
+    return Math.min(usefulBytes, settings.getWorkerMemoryBytes() / 3);
   }
 
   @Override

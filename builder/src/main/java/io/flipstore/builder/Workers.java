@@ -17,22 +17,37 @@ import java.util.concurrent.Future;
 /** Runs one task on several threads, and stops all of them when one fails. */
 final class Workers {
   private static final long PROGRESS_INTERVAL_MILLIS = 100;
+  private static final long RAMP_UP_INTERVAL_MILLIS = 70;
 
   private Workers() {}
 
-  /** Returns each thread's result, or throws the first failure. No thread outlives the call. */
-  static <T> List<T> runInParallel(int threadCount, Callable<T> task, Runnable progressReporter)
+  /**
+   * Returns each thread's result, or throws the first failure. No thread outlives the call.
+   *
+   * @param initialThreadCount the threads that start at once. Their number then doubles at short
+   *     intervals, and all remaining threads start when one has finished.
+   */
+  static <T> List<T> runInParallel(
+      int initialThreadCount, int threadCount, Callable<T> task, Runnable progressReporter)
       throws IOException {
     try (ExecutorService executor =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("builder-", 0).factory())) {
       try {
         CompletionService<T> completions = new ExecutorCompletionService<>(executor);
-        for (int thread = 0; thread < threadCount; thread++) {
-          var _ = completions.submit(task);
-        }
         List<T> results = new ArrayList<>();
+        int startedCount = 0;
         while (results.size() < threadCount) {
-          Future<T> completed = completions.poll(PROGRESS_INTERVAL_MILLIS, MILLISECONDS);
+          int targetCount =
+              results.isEmpty()
+                  ? Math.min(Math.max(initialThreadCount, 2 * startedCount), threadCount)
+                  : threadCount;
+          for (; startedCount < targetCount; startedCount++) {
+            var _ = completions.submit(task);
+          }
+          Future<T> completed =
+              completions.poll(
+                  startedCount < threadCount ? RAMP_UP_INTERVAL_MILLIS : PROGRESS_INTERVAL_MILLIS,
+                  MILLISECONDS);
           if (completed != null) {
             results.add(getResult(completed));
           }

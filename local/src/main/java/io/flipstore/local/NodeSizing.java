@@ -60,6 +60,12 @@ record NodeSizing(int coreCount, long memoryBytes, int serverCount) {
     if (isLarge()) {
       // Relocation to a random address gives each process a private copy of the class archive.
       options.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+      // By default these timers wake an idle JVM six times a second, each time with cold caches.
+      options.addAll(
+          List.of(
+              "-XX:AsyncDeflationInterval=60000",
+              "-XX:ServiceThreadCleanupInterval=60000",
+              "-Dsun.net.httpserver.timerMillis=30000"));
     }
     return options;
   }

@@ -119,11 +119,14 @@ final class FailureDetector {
     boolean isUnavailable =
         getSilenceMillis(server, lastSelfSuspicionMillis + timeoutMillis) > timeoutMillis;
     long trustedSinceMillis = Math.max(lastSelfSuspicionMillis, zone.lastUnreachableMillis);
+    // Every term starts with all servers silent. That is no outage if most report within a timeout.
+    boolean isSeparateFailure =
+        trustedSinceMillis
+            < Math.max(server.lastAcknowledgementMillis, cluster.termStartMillis + timeoutMillis);
     server.hasCrashed =
         server.hasFailed
-            && server.lastAcknowledgementMillis > trustedSinceMillis
-            && server.heartbeat != null
-            && !server.heartbeat.isStopping();
+            && isSeparateFailure
+            && (server.heartbeat == null || !server.heartbeat.isStopping());
     boolean isGraceOver =
         isUnavailable
             && server.hasFailed

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * and clients have had time to learn so.
  */
 final class Repairer {
-  /** Fewer servers than this may well be stuck for reasons of their own. */
+  /** Fewer servers than this may well be stalled for reasons of their own. */
   private static final int MIN_COPIES_TO_SUSPECT_BLOB_STORE = 4;
 
   private final Cluster cluster;
@@ -135,11 +135,11 @@ final class Repairer {
     boolean canOwnerStay = canKeepPartition(owner, assignment.partition);
     boolean canCandidateStay = canKeepPartition(candidate, assignment.partition);
     if (canCandidateStay && (assignment.isMove || !canOwnerStay)) {
-      handOver(assignment, candidate);
+      finishHandoverIfSafe(assignment, candidate);
     } else if (!owner.placement.getRole().isServed()) {
       assignment.finishHandover(owner);
     } else if (canOwnerStay && (!assignment.isMove || isFaulty(candidate.server))) {
-      handOver(assignment, owner);
+      finishHandoverIfSafe(assignment, owner);
     } else {
       assignment.handoverStartMillis = Timing.DISTANT_FUTURE;
       if (isFaulty(candidate.server) && owner.server.zone.isReachable) {
@@ -177,12 +177,12 @@ final class Repairer {
     }
   }
 
-  /** A straggler may be stuck on one corrupt file only, so it is better than a failed server. */
+  /** A straggler may be stalled on one corrupt file only, so it is better than a failed server. */
   private static boolean isImprovement(Server current, Server target) {
     return !target.progress.isStraggler || current.hasFailed || current.isDraining();
   }
 
-  private void handOver(Assignment assignment, Share newOwner) {
+  private void finishHandoverIfSafe(Assignment assignment, Share newOwner) {
     if (canRemoveReplicas(assignment, newOwner)) {
       assignment.finishHandover(newOwner);
     }

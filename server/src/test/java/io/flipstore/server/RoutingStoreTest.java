@@ -4,8 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +31,15 @@ class RoutingStoreTest {
     return log.getUpdatesSince(0);
   }
 
+  private static List<byte[]> createSnapshotWithVersion(
+      long revision, VersionPhase phase, Map<String, Long> activeVersions) {
+    VersionRouting version = new VersionRouting(1, new BuildId(1), 0, phase, List.of(List.of()));
+    TableRouting table = new TableRouting("t", activeVersions, List.of(version));
+    RoutingLog log = new RoutingLog();
+    log.publish(new Routing("cluster", revision, Map.of(), Map.of(), Map.of("t", table)));
+    return log.getUpdatesSince(0);
+  }
+
   @Test
   void storesNewEpochAtOnceAndMinorChangesWithinOneMinute() throws IOException {
     RoutingStore store = openStore();
@@ -41,6 +54,19 @@ class RoutingStoreTest {
     List<byte[]> nextEpoch = createSnapshot("cluster", Routing.createRevision(1, 0));
     store.applyUpdates(nextEpoch, SECONDS.toNanos(61));
     assertThat(openStore().getWitness().routingSnapshot()).isEqualTo(nextEpoch.getFirst());
+  }
+
+  @Test
+  void storesNewVersionAtOnceButNotItsFlip() throws IOException {
+    RoutingStore store = openStore();
+    store.applyUpdates(createSnapshot("cluster", 1), 0);
+
+    store.applyUpdates(createSnapshotWithVersion(2, VersionPhase.STAGING, Map.of()), 1);
+    assertThat(openStore().getWitness().revision()).isEqualTo(2);
+
+    store.applyUpdates(createSnapshotWithVersion(3, VersionPhase.ACTIVATED, Map.of("a", 1L)), 2);
+    assertThat(store.getWitness().revision()).isEqualTo(3);
+    assertThat(openStore().getWitness().revision()).isEqualTo(2);
   }
 
   @Test

@@ -42,6 +42,18 @@ class FleetScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void newLeaderRepairsAPartitionWhoseCopiesFailedWithItsPredecessor() {
+    findZoneReplicasOfFirstPartition().forEach(SimulatedServer::killProcess);
+    cluster.electLeader();
+
+    cluster.scheduler.runFor(30_000);
+
+    assertThat(getTableStatus().coverage())
+        .extracting(ZoneCoverage::minReplicaCount)
+        .containsExactly(1, 2, 2);
+  }
+
+  @Test
   void partitionWithNoCopyInItsZoneGetsOneBeforeTheGracePeriodEnds() {
     findZoneReplicasOfFirstPartition().forEach(SimulatedServer::killProcess);
     cluster.scheduler.runFor(6_000);

@@ -41,3 +41,16 @@ reported latency, the echo baseline's included, contains about 40 µs of its wak
 ## A wrong first baseline
 The first echo run showed a p50 of 426 ms on loopback. Netty does not wake an event loop for a `write` without a flush, so
 requests waited for unrelated events. "Max send delay" was 3.8 ms, which ruled out the pacing at once.
+
+## A run that did not end
+One small `bench swap` run of about 75 had not ended after 15 minutes, and left no thread dump. Reading the code gave two
+candidates. Both are fixed, and neither is confirmed as the cause.
+
+- The reporter thread was stopped by an interrupt alone. HdrHistogram's `Recorder` clears an interrupt that arrives while it
+  waits for a writer, and a run ends on a whole second, which is when the reporter reads the recorders. `close` then joins
+  the thread forever. The threads now check a flag, and `LoadGeneratorTest` clears the interrupt deliberately.
+- A publish that waits for admission, or a blocked swap, printed nothing for up to two hours. The reason is now logged
+  once a minute.
+
+The old code did not hang in 2,925 start-and-stop cycles of the load generator on four contended cores, nor in 50 small
+swap runs. Five of those reached the 100 s limit of the experiment on an overloaded machine, all after printing their report.

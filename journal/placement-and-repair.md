@@ -30,6 +30,10 @@ zone's median rate, not the configured rate, so that a slow bucket does not make
 that is corrupt at the source makes its owner and candidate stragglers until the rollback; in a small group that
 left repair without a target, so a straggler is now a last resort when the owner has failed.
 
+A straggler was also no target of rebalancing for 30 windows. On 2 cores, an empty server with a cold JVM and a dead blob
+store needed one whole window to fail over to a peer; its moves were cancelled and it stayed empty until the test timed out.
+Fewer S3 attempts would have saved at most 1 of those 2 seconds. The wait now starts at 2 windows and doubles with each repeat.
+
 **Found only on real processes.** Servers between their first and second heartbeat counted as silent, which
 raised false "zone unreachable" warnings when 150 servers started. A `drain` sent just after a failover was
 refused, because the new leader had not yet heard of the other replicas.

@@ -66,7 +66,7 @@ final class Rebalancer {
     for (Server server : servers) {
       if (server.shares.getLoadBytes() > meanBytes) {
         sources.add(server);
-      } else if (cluster.nowMillis >= server.progress.penaltyEndMillis) {
+      } else if (cluster.nowMillis >= server.progress.moveBackoffEndMillis) {
         targets.add(server);
       }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 /** Finds the servers whose downloads have stalled or run at under half their zone's median rate. */
 final class StragglerDetector {
   private static final int PENALTY_WINDOW_COUNT = 30;
+  private static final int MIN_MOVE_BACKOFF_WINDOW_COUNT = 2;
 
   private final Cluster cluster;
   private final TurnScheduler turns;
@@ -56,10 +57,24 @@ final class StragglerDetector {
       if (!progress.isStraggler) {
         cluster.events.addWarning(
             "Server %s is a straggler: it downloads at %s/s", server.id, ByteSize.format(rate));
+        progress.moveBackoffMillis = computeMoveBackoffMillis(progress, windowMillis);
       }
       progress.penaltyEndMillis = cluster.nowMillis + PENALTY_WINDOW_COUNT * windowMillis;
+      progress.moveBackoffEndMillis = cluster.nowMillis + progress.moveBackoffMillis;
     }
     progress.isStraggler = isStraggler;
+  }
+
+  /**
+   * One stall, such as a cold start during a blob store outage, must not keep a server empty for
+   * the whole penalty. The backoff doubles while the server becomes a straggler repeatedly.
+   */
+  private long computeMoveBackoffMillis(TransferProgress progress, long windowMillis) {
+    long maxBackoffMillis = PENALTY_WINDOW_COUNT * windowMillis;
+    boolean isRepeated = cluster.nowMillis < progress.moveBackoffEndMillis + maxBackoffMillis;
+    return isRepeated
+        ? Math.min(2 * progress.moveBackoffMillis, maxBackoffMillis)
+        : MIN_MOVE_BACKOFF_WINDOW_COUNT * windowMillis;
   }
 
   /** Returns the upper median. A server that finished within one window counts at its full rate. */

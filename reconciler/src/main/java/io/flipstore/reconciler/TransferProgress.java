@@ -12,6 +12,11 @@ final class TransferProgress {
   /** Until when the server is a last choice for extra work, because it was a straggler. */
   long penaltyEndMillis = Timing.DISTANT_PAST;
 
+  /** Until when no partition moves to the server for balance, because it was a straggler. */
+  long moveBackoffEndMillis = Timing.DISTANT_PAST;
+
+  long moveBackoffMillis;
+
   private long completedBytes;
   private long partialBytes;
   private long windowStartBytes;

@@ -190,6 +190,21 @@ class FleetScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void newServerWhoseFirstDownloadStallsTakesItsShareSoonAfter() {
+    long fairShareBytes = initialDownloadedBytes / 6 / 3;
+    SimulatedServer added = cluster.addServer("b");
+    added.downloadRateFactor = 0;
+    cluster.scheduler.runFor(MINUTE_MILLIS / 2);
+    assertThat(getReconciler().getStatus().events())
+        .anyMatch(event -> event.message().contains(added.id + " is a straggler"));
+
+    added.downloadRateFactor = 1;
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+
+    assertThat(added.disk.getUsedBytes()).isGreaterThan(fairShareBytes * 85 / 100);
+  }
+
+  @Test
   void newZoneGetsCopiesWithoutAPublish() {
     cluster.addServers(List.of("d"), 4);
 

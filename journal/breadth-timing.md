@@ -31,7 +31,9 @@ breaks still takes the old path, bounded by the 40 MiB row limit.
 after 100 s (load 48). Eight of eight stack samples were in the projection that Spark generates for its file scan.
 At load 8 it finished in 78 s with `spark.sql.parquet.enableVectorizedReader=false`, and in 79 s with
 `spark.sql.codegen.factoryMode=NO_CODEGEN`. The defaults were not run to the end at that load, so neither setting is
-shown to help. Not fixed.
+shown to help. A standalone cluster took 92 s, of which 62 s were the two scans of the file's one row group. Spark alone,
+counting the same rows without Flipstore, did not finish in 100 s at load 90, and took 52 and 57 s with `NO_CODEGEN`.
+So the cost is in Spark's scan. Not fixed.
 
 ## Lookups
 
@@ -69,5 +71,34 @@ Median milliseconds per request, one at a time, every value checked. Redis and H
 Beside 200 tables, the median time from a publish request to `live` stayed at 1.4 s from a table's first 20 versions to
 its 260th (load 25 to 52).
 
-Ten times the documented sizes was reached for tables (200), files and value size, but not for record counts: 500 million
-keys did not fit in the 6 GB of disk that this pass had.
+## 30 million rows
+
+Keys are 64-bit integers. *Flat* rows have non-ASCII text with quotes, a double and an integer; *nested* rows a list and a
+struct. Single runs at load 45 to 100, so CPU time says more than elapsed time.
+
+| Input | Files | Seconds | CPU seconds | Peak resident GB, default heap |
+|---|---|---|---|---|
+| Flat CSV | 1 | 16 | 59 | 1.7 |
+| Flat CSV, zstd | 1 | 13 | 78 | 1.7 |
+| Flat CSV, gzip | 1; 500 | 24; 42 | 73; 80 | 1.7; 2.0 |
+| Flat TSV | 500 | 24 | 70 | 2.1 |
+| Flat Parquet, snappy; lz4 | 1; 5,000 | 9; 9 | 80; 102 | 4.5; 6.7 |
+| Nested Parquet, zstd; gzip | 1; 500 | 13; 8 | 84; 109 | 5.0; 6.8 |
+| Nested JSON Lines; with zstd | 1; 500 | 14; 6 | 84; 99 | 2.1; 2.1 |
+| Nested Avro, snappy | 1 | 12 | 142 | 5.3 |
+
+The two slow runs with 500 text files used no more CPU than the others, and were not repeated on an idle machine. Inputs
+with the same records gave partition files with the same checksum, also before and after the changes to the
+[readers](input-readers.md#nested-and-wide-parquet) and the [builder](builder.md#scaling-past-8-cores).
+
+On the nested table, with two servers at load 50 and every value compared with the generator's:
+
+| Request | Time |
+|---|---|
+| `push --wait`; `verify`; `inspect` | 28 s; 4.0 s; 2.1 s |
+| `get` of 1; 10,000 keys | 0.6 s; 1.0 s |
+| Java `getAll` of 100; 1,000; 10,000 | 2.2; 5.0; 30 ms |
+| `MGET` of the same | 7; 23; 132 ms |
+| HTTP batch of the same | 14; 31; 166 ms |
+| redis-py pipeline of 1,000; 10,000; 100,000 | 19; 134; 1,562 ms |
+| redis-py pipeline of 300,000 | **Timed out after 20 s**. Likely cause: it writes every command before it reads, while the gateway limits unanswered requests |

@@ -45,7 +45,44 @@ A killed build used to leave its partition files. Unlinking them at creation, as
 the S3 client uploads by path. Each build now locks a file in its directory and deletes the directories whose lock is free.
 A process id in the name would misjudge builds in containers that share the directory.
 
+## Scaling past 8 cores
+
+100 million records took 4.2 s on 30 cores, and 1.8 s when repeated in the same JVM. Progress stood still for about a
+second at the start of each phase, and async-profiler put 40% of the samples in C1's profiling code.
+
+The first guess, long C2 compilations, was wrong: the compilation log shows almost none during the stalls. In profiling
+code every thread updates the same counters, so an iteration takes microseconds, and each loop in turn must still reach
+its compile threshold. One thread gets there sooner. Single runs on 30 cores, in seconds:
+
+| Option | Time |
+|---|---|
+| All threads at once | 4.2, 4.7 |
+| 12 compiler threads | 4.3 |
+| `-XX:CompileThresholdScaling=0.1` | 3.5 |
+| `-XX:-TieredCompilation` | 3.1; rejected untried for small builds, which would run interpreted |
+| One thread for 100, 200 or 400 ms, then all | 3.8, 3.1, 3.6 |
+| One thread for 100 ms, then doubling every 50 ms | 3.2 |
+
+The builder now doubles its threads every 70 ms, and starts the rest once one has finished, so small builds do not wait.
+Million records/s in three alternating runs of `BuildBenchmark 100000000` with a 2 GiB heap:
+
+| Cores | Before | After |
+|---|---|---|
+| 1 (40 million records, both at once) | 2.23, 2.82, 2.78 | 3.24, 2.11, 3.02 |
+| 8 | 17.5, 15.5, 17.9 | 19.4, 18.6, 20.2 |
+| 16 | 22.1, 21.0, 22.1 | 28.1, 27.7, 28.2 |
+| 32 | 23.7, 24.2, 22.0 | 37.9, 34.7, 36.7 |
+
+This machine was slower than that of the steps above, where the old code gave 3.6 on one core, 23.6 on 8 and 34.4 on 32,
+and 47 for 500 million records.
+
+A large heap made builds slower: 30 threads filled 2 GiB of write buffers, which cost page faults and copying by the
+collector. With 16 KiB chunks, single builds of 30 million rows took 8.6 s in place of 9.6 (Parquet) and 10.7 in place of
+12.6 (Avro). The buffers now total 512 MiB, or 16 MiB per thread if that is more. Adding `-Xmn1g` and huge pages gave
+6.2 s for Parquet, but a fixed young generation does not suit small heaps; huge pages alone gave 11.4 s.
+
 ## What limits it
-About a fifth of the one-core profile is the kernel moving temporary files through the page cache. On 32 threads the kernel
-takes a third to a half, and records per CPU-second fall from 3.9 to 1.8 million. So scaling is near linear to 4 cores,
-6x on 8, and 9 to 12x on 32. That limit, 2.4 GB/s, is not the disk, and its cause was not profiled.
+
+A warm JVM builds 55 million records/s on 30 cores, at 2.1 million per CPU-second. In a profile of 500 million records the
+kernel has 31% of the samples, a third of them at spin locks, and three quarters in writes to the page cache. Reading also
+slowed to a fifth after about 23 GB, which matches the kernel's limit on dirty pages, so larger builds wait for the disk.

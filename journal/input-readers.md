@@ -23,7 +23,7 @@ reference in a differential test, at split sizes down to one byte.
 
 - Parquet: a split is a batch of rows, not a row group, so memory does not grow with threads and a file with one row
   group is still shared. Hardwood returns unsigned integers as signed, and reads a dot in a projected name as a path;
-  both are handled, and its results were compared with files from pyarrow and Spark. One reader per file limits one file
+  both are handled, and its results were compared with files from pyarrow and Spark. One reader per file limits one flat file
   to about 26 million records/s. Several readers on different row groups were not tried.
 - Avro: blocks are cut under a lock and decompressed outside it. Cutting them ourselves also makes a truncated last
   block an error.
@@ -34,3 +34,21 @@ reference in a differential test, at split sizes down to one byte.
 A wrong guess about a delimiter, an encoding or a title row would publish wrong keys. So the readers never switch dialect
 by themselves: they refuse a header that looks wrong, and name the option. A floating-point key is refused because it
 usually means that an integer column passed through a tool that turned 123 into 123.0.
+
+## Nested and wide Parquet
+
+Nested columns first went through Hardwood's row reader, under the file's lock. Several row readers on different row groups
+were rejected untried, because a file may have one row group. Every column is now read as arrays with offsets and null
+flags, from which all threads write JSON. Batches also grow with the column count: 2,000 columns had batches of about 30
+rows, and each column of a batch is a handoff between threads. Seconds for `flipstore build` in three alternating runs
+on 32 cores; "after" includes the [builder's changes](builder.md#scaling-past-8-cores), which were not timed apart:
+
+| One file | Before | After |
+|---|---|---|
+| 30 million rows with a list and a struct | 22.1, 22.5, 21.8 | 9.7, 8.2, 7.7 |
+| 5,000 rows of 2,000 columns | 6.2, 6.3, 6.4 | 4.6, 4.4, 4.3 |
+
+Both readers were compared on 677 columns, from Hardwood's test files and 60 random nested schemas written by PyArrow.
+Wherever the old one gave values, the new one gave the same. The comparison exposed two refusals of valid files, both
+fixed: some maps of nested lists, and a column whose name also occurs inside an earlier nested column, which Hardwood's
+projection matched first.

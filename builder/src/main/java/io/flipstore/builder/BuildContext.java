@@ -4,7 +4,9 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 
 /** What the phases of one build share. */
@@ -15,6 +17,8 @@ record BuildContext(
     BuildSettings settings,
     TemporaryDirectory directory,
     BuildProgress progress) {
+  /** The phases that have run in this JVM, whose code needs no further warm-up. */
+  private static final Set<BuildProgress.Phase> STARTED_PHASES = ConcurrentHashMap.newKeySet();
 
   BuildContext reserveRecordMemory(int maxRecordBytes) {
     return new BuildContext(
@@ -36,7 +40,7 @@ record BuildContext(
     // Until the JIT has optimized a loop, all threads update the same profile counters in it. One
     // thread reaches the compile threshold several times sooner than 32 (journal/builder.md).
     return Workers.runInParallel(
-        1,
+        STARTED_PHASES.add(phase) ? 1 : settings.getWorkerCount(),
         settings.getWorkerCount(),
         task,
         () -> progress.reportProgress(phase, fraction.getAsDouble()));

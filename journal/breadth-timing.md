@@ -91,6 +91,10 @@ The two slow runs with 500 text files used no more CPU than the others, and were
 with the same records gave partition files with the same checksum, also before and after the changes to the
 [readers](input-readers.md#nested-and-wide-parquet) and the [builder](builder.md#scaling-past-8-cores).
 
+On a standalone Spark 4.1.2 cluster, with 8 cores each and at the same time, PySpark built the nested Parquet file in 43 s
+and Scala the flat one in 34 s, with the same checksums as `flipstore build`. Avro's other codecs and `s3://` inputs were
+not run at this size.
+
 On the nested table, with two servers at load 50 and every value compared with the generator's:
 
 | Request | Time |

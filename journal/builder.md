@@ -64,6 +64,7 @@ its compile threshold. One thread gets there sooner. Single runs on 30 cores, in
 | One thread for 100 ms, then doubling every 50 ms | 3.2 |
 
 The builder now doubles its threads every 70 ms, and starts the rest once one has finished, so small builds do not wait.
+Later builds in the same JVM start all threads at once.
 Million records/s in three alternating runs of `BuildBenchmark 100000000` with a 2 GiB heap:
 
 | Cores | Before | After |

@@ -45,6 +45,55 @@ the other replica stopped. A server that the routing returns to rotation is now 
 Unexplained: in one of three manual kill tests on an overloaded machine (load average 45 on 32 cores), p99 rose to 217 ms
 and the load generator's own sender was 90 ms late. It did not recur there or on a quiet machine.
 
+## Overload
+On 147 servers, the start of a swap gave 42% errors and 0.8 extra requests per answer (fleet-run.md). `QueueingModel` reproduces it
+with the real dispatcher: FIFO servers, 3 zones of 2 groups, either 300 servers and 60 clients (sparse) or 24 and 6 (dense).
+Each cell is failed lookups / extra requests, for 20 s (10 s in the rows beyond capacity). Loads are multiples of one group's capacity.
+The last column is commit b908e48; the two before it have one of its mechanisms each.
+
+| Scenario | Before | Window and retry budget only | Spill only | Both |
+|---|---|---|---|---|
+| Swap at 1.7, 30 ms round trip, sparse | 71% / 87% | 0.5% / 13% | 0 / 4% | 0 / 4% |
+| The same, dense | 92% / 181% | 5.2% / 6.5% | 0 / 4% | 0 / 4% |
+| Swap at 1.3, server speeds differ by 2x, transferring group at half speed, sparse | 70% / 82% | 0.3% / 12% | 70% / 77% | 0.4% / 12% |
+| A 0.6 s backlog at 1.6, no swap, sparse | 86% / 122% | 0.01% / 7.5% | 86% / 85% | 0.03% / 7.5% |
+| 2.2, beyond both groups, sparse | 71% / 141% | 49% / 11% | 71% / 142% | 47% / 10% |
+| 3.0, dense | 88% / 188% | 84% / 12% | 88% / 187% | 84% / 15% |
+| 2.6, servers reply `OVERLOADED` beyond a 200 ms queue, sparse | 24% / 258% | 25% / 9% | 24% / 259% | 25% / 9% |
+| 400 ms round trip and a paused server, sparse | 0 / 116% | 0.02% / 22% | 0 / 118% | 0.03% / 22% |
+| The same, dense | 0 / 116% | 0.4% / 12% | 0 / 119% | 0.4% / 12% |
+
+With real processes (docs/client.md has the method; old and new clients alternated on one cluster), failed lookups at 75% of
+capacity fell from 71, 76 and 67% to 0, and hedges and failovers from 111-115% to 4%. At 130% they fell from 88-90% to 80-84%, and
+from 37-48% to 9-13%. In one rehearsal on a busy machine, with half the quota and a shorter server warm-up, the new client's first run also
+collapsed at a rate that its next run exceeded; the cause was not identified.
+
+**Failover window.** The evidence is per client and needs no per-server rate: a dead server never sends a duplicate answer.
+
+| Option | Outcome |
+|---|---|
+| A token bucket | Not built: one `getAll` on a paused server needs thousands of tokens at once |
+| Charge only when the duplicate arrives | Not built: that takes up to a second, in which every lookup is duplicated |
+| A window that frees a slot when its lookup ends | 77-93% extra at a 400 ms round trip. The oldest waiting lookup is about to be answered, so it held its slot for a millisecond |
+| **The same, but a losing slot is held for one more failover delay** | 11-22% there. The minimum window is most of the 22%, at 170 lookups/s per client |
+
+Costs: a `getAll` of 10,000 keys that first meets a dead zone needs two more round trips (p99 157 against 97 ms at 30 ms). The last
+two rows of the first table lose lookups that blind duplication saved. So does the loss of two zones at once at a 100 ms round trip (0.06%).
+
+**Spill.** Wrong guess: that the old client never used the transferring group. Ejection of slow servers already moved load there
+when traffic was dense and the round trip short (no error at 1.3). It failed when every reply was later than the hedge delay, so the
+controller compares the two groups with each other and not with a threshold. Its first form forgot a group's latency by 10% per
+interval without samples; that is now 2%, so that a client with few lookups does not mistake no samples for speed.
+
+**Not fixed.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
+the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit is in bytes, about 3 s in the throttled experiment.
+
+## Descriptors
+Overloaded clients connected to all 300 servers of the model. A group holds every partition, so two groups in different zones
+cover the loss of two zones. By itself this cut the peak from 300 to 211 connections under overload, and from 185 to 150 after
+the loss of a zone. A plain limit with LRU eviction was rejected by reasoning: a batch that needs more servers than the limit would close
+its own connections. A limit without the exception for lookups that have no other replica failed lookups in the model when one group was left.
+
 ## Version tokens raise the floor
 A token could apply to its own request only, which keeps a canary version from spreading. But then one client would return
 version 5 for a request with a token and version 4 for the next request without one. So every delivered version raises the

@@ -38,9 +38,42 @@ of 80 to 120, so these are only a guide.
 
 Each server needs the same large update. As JSON it was encoded once per server, and the JDK's HTTP server
 keeps, per connection, a buffer of twice the largest write. The two changes were made together, so their
-separate gains are unknown. Updates are now shared arrays. The leader still sends about 110 MB/s while all 20
-tables swap, and a snapshot to every server after a failover. If that becomes the limit, servers could fetch
-routing from each other, as clients do.
+separate gains are unknown. Updates are now shared arrays.
 
 Heartbeats are aligned to slots of 100 servers, and a cycle waits 10 ms for its slot: 1,000 heartbeats a
 second took 14 to 19 commits.
+
+## The leader's CPU during 20 swaps
+
+The fleet run's leader used 1.1 to 1.5 cores. The same kind of setup as above reproduced it: 1,000 played servers, 20 tables of
+1,024 partitions (the fleet had about 130 each), and a status request every second. I had guessed JSON parsing of heartbeats.
+async-profiler gave it 7%. Status took 31%, half of that in the finish estimate, which walked every share of every server once
+per pending version. Routing deltas took 13% to write, at 55 MB/s.
+
+| Change, cumulative; one run each with the profiler on and other builds running | Leader's cores | Status |
+|---|---|---|
+| None | 1.09-1.14 | 31% |
+| Each server's remaining bytes in one cached array; shares found by server; blockers sorted once | 1.06-1.09 | 19% |
+
+The total hardly moved: the rest is flat and mostly cache misses, and the other load on the machine differed. The next cost was
+the number of revisions. Each batch of heartbeats made one, and each repeats the header of every version of every changed table.
+The readiness of staged partitions is now published twice per heartbeat interval; flips and assignments still go out at once.
+docs/scale-one-machine.md has the result.
+
+## Routing after a failover
+
+A new leader has no deltas from its predecessor's revisions, and sent each server a snapshot: 657 MB in the setup above.
+
+| Option | Verdict |
+|---|---|
+| One digest of the whole routing | Not built. Staged readiness is not durable, so it would never match during a swap |
+| The leader fetches the old routing from a server | Not built. Servers are at about ten different revisions, and it needs I/O in the loop |
+| **A digest per version's placement, and one for the servers** | 2 MB with no swap running. Costs each heartbeat up to 61 numbers |
+
+## Clients fell back to snapshots
+
+Found by reading the code. Each server encoded one delta per heartbeat, from its own previous revision. A client follows two
+servers whose heartbeats are in different slots, so the second server's delta did not start at the client's revision, and its
+history did not contain that revision either. While the routing changed, a client therefore fetched a snapshot at nearly every
+push. Small clusters hid it, because all their servers share one slot. Servers now pass on the leader's deltas unchanged. The
+gain was not measured by itself.

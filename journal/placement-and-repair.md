@@ -37,3 +37,15 @@ Fewer S3 attempts would have saved at most 1 of those 2 seconds. The wait now st
 **Found only on real processes.** Servers between their first and second heartbeat counted as silent, which
 raised false "zone unreachable" warnings when 150 servers started. A `drain` sent just after a failover was
 refused, because the new leader had not yet heard of the other replicas.
+
+## Repair without the grace period
+
+In the fleet run two killed servers held both copies of a partition of one zone, and its lookups crossed zones for two minutes.
+Repairing every uncovered partition at once has two bad cases. With one group per zone, each step of a rolling restart uncovers
+partitions. And after an outage of a whole zone, the last servers to start look like failures as soon as half are back.
+
+So one copy is reassigned at once only if its server announced no shutdown, and fell silent after its zone's last outage. The
+first version also required a heartbeat in the current term. The promise check then killed two servers together with the leader,
+as the loss of a rack would, and nothing was repaired. The silence at the start of a term now counts as an outage only if it
+outlasts one server timeout. A new leader does not know of an announced shutdown, so a failover during a slow restart of a
+zone with one group can cause one unnecessary repair.

@@ -1,6 +1,7 @@
 package io.flipstore.local;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.stream.Gatherers;
 
 /** One start of a whole cluster: the members in batches, then the gateways. Not thread-safe. */
 final class ClusterStarter {
+  /** After this the remaining nodes start without the class archive. */
+  private static final Duration ARCHIVE_TIMEOUT = Duration.ofMinutes(2);
+
   private final ClusterDirectory directory;
   private final NodeProcesses processes;
   private final LocalClusterOptions options;
@@ -42,7 +46,7 @@ final class ClusterStarter {
       List<LocalNode> firstBatch = members.subList(0, firstServerIndex + 1);
       startBatch(firstBatch);
       firstBatch.clear();
-      missingArchive.get().startCreation().waitFor();
+      missingArchive.get().startCreation().waitFor(ARCHIVE_TIMEOUT);
     }
     int batchSize = Math.max(16, 2 * sizing.coreCount());
     for (List<LocalNode> batch :

@@ -57,10 +57,10 @@ It was meant to confirm both changes, and does so only in part.
 - The swap completed in 309 s, through a stalled and a corrupt blob host. No blob host trickled, so the seeder rule has met
   that case only in `DownloadFaultTest`, and the candidate rule only in the simulation.
 
-## Not fixed
-- Failover still has no budget: at the longest delay, a lookup can go to two more replicas.
-- Two killed servers held both copies of a partition of one zone. Its lookups crossed zones without errors, but the copy was
-  restored only after the 2-minute repair grace period. A partition with no copy left in a zone could skip that wait.
-- A new leader reports every partition as uncovered until the first heartbeats arrive, about 2 s.
-- The leader used 1.1-1.5 cores throughout the swap, with a status request every second. It was not profiled.
-- While downloads trickled, `status` estimated days to finish.
+## Fixed afterwards, and not run on separate machines
+- Failover had no budget: at the longest delay, a lookup could go to two more replicas. See client.md.
+- Two killed servers held both copies of a partition of one zone, and the repair waited for the grace period. See placement-and-repair.md.
+- The leader used 1.1-1.5 cores throughout the swap, with a status request every second. See leader-loop.md.
+- A new leader reported every partition as uncovered for about 2 s. It now omits the zone. Presuming the last state was rejected,
+  because an operator who waits for coverage before the next restart would be misled.
+- While downloads trickled, `status` estimated days to finish. The estimate now ends at the deadline.

@@ -53,15 +53,37 @@ docs/scale-one-machine.md has the figures. The first attempt, 999 servers with 2
 stayed near or above 100 on 32 cores, so its flip and failover times mostly measure scheduling delay. The two dimensions were
 then run separately, and each met the control plane's goals. That does not show that both together would on real machines.
 
-Observed and not resolved:
+That attempt had flips of 13 to 16 s, a failover of 14 s and 2.5% errors, and one node exited with 48 MiB of heap. None has with 64.
 
-- Under overload, client processes ran out of descriptors although each had about 2,500 to spare. The likely cause is failover
-  connections to other zones.
-- One node exited in the first attempt, and its log was not kept. The minimum server heap went from 48 to 64 MiB on the guess
-  that it ran out. The run was not repeated at that size.
-- With 999 servers downloading from one blob service, the leader marked hundreds of them as stragglers, and lookups took seconds
-  during swaps while the cores were not saturated on average. All servers share one disk; that cause was not isolated.
-- The leader logged three "zone is unreachable" warnings in each run with 999 servers, none within 15 s of a failover. With 150
-  servers the same warning appeared once while servers first joined.
-- The run with 150 servers ended before the full restart because `jcmd` could not attach to a client process. The script now
-  continues without the heap figure.
+### Where the cores go
+
+CPU time per thread, sampled from every fifth server, and async-profiler on six servers of a smaller cluster:
+
+| Cost with 999 servers | Cores | Change |
+|---|---|---|
+| Lookups, 20,000/s at about 0.5 ms each, and accepting connections | 10 to 15 | None. The profile is flat: each wake-up finds cold caches. Rereading one small file costs 0.4 ms |
+| Pings, 60,000/s | Not run by itself | `client.ping_interval` |
+| Heartbeats | 2.5 | None |
+| The servers' C1 compilers, during the first minutes | 1.3 to 5 | None |
+| The load processes' C2 compilers | 3.7 | C1 only |
+| Idle timers of the JVM and its HTTP server | About 0.8, extrapolated from 102 servers | Longer intervals in large clusters |
+
+### Three observations that misled
+
+- **"Lookups take seconds while the cores are not saturated."** They are saturated. An event loop that waits in io_uring counts
+  as waiting for I/O, and the mean over a swap includes 15 idle seconds before its publish. While all servers download, the run
+  queue exceeds 1,000. A server's first download also loads about 1,000 classes. Starved downloads time out, and are the stragglers.
+- **The routing file's fsync** was my suspect for that, and is not the cause: the delay starts with the downloads, before any flip.
+  A flip did make every server encode and sync a snapshot before it told its clients, so flips are now stored later. That gain
+  was not measured by itself.
+- **Three "zone is unreachable" warnings per run** came from the script. Ending 1,000 processes takes more than the server
+  timeout, and the coordinators outlived their servers. With the coordinators killed first there was none.
+
+The script also reported "the last failed lookup" 15 s after the full restart, whether or not lookups still failed. The 102 s once
+given for 150 clients was that artifact. It now waits for recovery.
+
+### Not resolved
+
+After the full restart 2,028 clients had not recovered within 50 s. Each retries every server about once a second, and a handshake
+that takes over 5 s starts again. A limit on connection attempts that would help here, about 50 a second, would delay recovery
+on real machines by up to 20 s, so it was not added without a measurement there.

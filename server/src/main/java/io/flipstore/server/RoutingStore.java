@@ -7,6 +7,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.service.AtomicFiles;
 import io.flipstore.service.RepeatedErrorLog;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -31,10 +33,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>The checksum covers all later bytes.
- *
- * <p>A new epoch or a changed set of versions is stored before it is applied. Other changes are
- * stored within a minute, so that a flip waits for no disk write. Coordinators that lose a flip
- * still have its version, and decide on it again.
  */
 final class RoutingStore {
   private static final int MAGIC = 0x46535254; // "FSRT"
@@ -47,10 +45,19 @@ final class RoutingStore {
   private static final RepeatedErrorLog ERRORS =
       new RepeatedErrorLog(LoggerFactory.getLogger(RoutingStore.class));
 
-  /** The part of the routing that must be on disk before the server acts on it. */
-  record CriticalState(long epoch, List<VersionIdentity> versions) {}
+  /**
+   * The part of the routing that must be on disk before the server acts on it. Without the flips, a
+   * lease override could serve a retired version, and pre-flip coordinator disks would pass the
+   * start gate.
+   */
+  record CriticalState(long epoch, List<VersionState> versions) {}
 
-  record VersionIdentity(String table, long version, BuildId buildId) {}
+  record VersionState(
+      String table,
+      long version,
+      BuildId buildId,
+      VersionPhase phase,
+      Map<String, Long> activeVersions) {}
 
   /** The revision of the current routing, with its {@link RoutingLog#getDigests() digests}. */
   record Position(long revision, List<Long> digests) {}
@@ -165,10 +172,16 @@ final class RoutingStore {
   }
 
   private static CriticalState getCriticalState(Routing routing) {
-    List<VersionIdentity> versions = new ArrayList<>();
+    List<VersionState> versions = new ArrayList<>();
     for (TableRouting table : routing.tables().values()) {
       for (VersionRouting version : table.versions()) {
-        versions.add(new VersionIdentity(table.name(), version.version(), version.buildId()));
+        versions.add(
+            new VersionState(
+                table.name(),
+                version.version(),
+                version.buildId(),
+                version.phase(),
+                table.activeVersions()));
       }
     }
     return new CriticalState(Routing.getEpoch(routing.revision()), versions);

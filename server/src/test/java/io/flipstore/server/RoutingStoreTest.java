@@ -57,7 +57,7 @@ class RoutingStoreTest {
   }
 
   @Test
-  void storesNewVersionAtOnceButNotItsFlip() throws IOException {
+  void storesNewVersionAndItsFlipAtOnce() throws IOException {
     RoutingStore store = openStore();
     store.applyUpdates(createSnapshot("cluster", 1), 0);
 
@@ -65,8 +65,7 @@ class RoutingStoreTest {
     assertThat(openStore().getWitness().revision()).isEqualTo(2);
 
     store.applyUpdates(createSnapshotWithVersion(3, VersionPhase.ACTIVATED, Map.of("a", 1L)), 2);
-    assertThat(store.getWitness().revision()).isEqualTo(3);
-    assertThat(openStore().getWitness().revision()).isEqualTo(2);
+    assertThat(openStore().getWitness().revision()).isEqualTo(3);
   }
 
   @Test

@@ -19,6 +19,10 @@ final class DownloadOrder {
       return pendingBytes <= TransferTurnRules.SMALL_WORK_BYTES;
     }
 
+    private boolean hasDeadline() {
+      return deadlineRemainingMillis != Long.MAX_VALUE;
+    }
+
     /** Sizes within a factor of 8 share a class, so that servers agree on similar builds. */
     private int getSizeClass() {
       return (Long.SIZE - Long.numberOfLeadingZeros(pendingBytes)) / 3;
@@ -30,13 +34,16 @@ final class DownloadOrder {
           .thenComparingLong(PendingBuild::deadlineRemainingMillis)
           .thenComparingLong(PendingBuild::pendingBytes);
   private static final Comparator<PendingBuild> BY_SIZE =
-      Comparator.comparingInt(PendingBuild::getSizeClass).thenComparing(BY_DEADLINE);
+      Comparator.comparingInt(PendingBuild::getSizeClass)
+          .thenComparing(PendingBuild::hasDeadline)
+          .thenComparing(BY_DEADLINE);
 
   private DownloadOrder() {}
 
   /**
-   * Sorts by earliest deadline, except that much smaller work goes first if every deadline can
-   * still be met. So a small table or a repair does not wait behind a large table.
+   * Sorts by earliest deadline, with two exceptions if every deadline can still be met: much
+   * smaller work goes first, and a missing copy of a served version precedes a swap of similar
+   * size.
    *
    * @param bytesPerSecond the average rate, including the waits for turns
    */

@@ -40,6 +40,16 @@ class DownloadOrderTest {
   }
 
   @Test
+  void missingCopyOfServedVersionGoesBeforeSwapOfSimilarSizeOnlyWithSlack() {
+    PendingBuild served = createBuild(20_000, Long.MAX_VALUE);
+    PendingBuild staging = createBuild(21_000, 1800);
+    PendingBuild urgent = createBuild(21_000, 500);
+
+    assertThat(sortBuilds(staging, served)).containsExactly(served, staging);
+    assertThat(sortBuilds(served, urgent)).containsExactly(urgent, served);
+  }
+
+  @Test
   void largeTableWithoutSlackYieldsOnlyToTinyWork() {
     PendingBuild large = createBuild(70_000, 900);
     PendingBuild tiny = createBuild(1, 1800);

@@ -216,19 +216,23 @@ class LookupServerTest {
   void fullQueueGivesOverloadErrorsAndEveryRequestAReply()
       throws IOException, InterruptedException {
     int requestCount = 100_000;
+    // The large values at the front hold the queue up, however fast the disk answers the rest.
+    IntFunction<String> keys = requestId -> requestId <= 200 ? "megabyte" : "absent-" + requestId;
     Thread sender =
         Thread.ofPlatform()
             .start(() -> {
               try {
-                sendLookups(connection, requestCount, requestId -> "absent-" + requestId);
+                sendLookups(connection, requestCount, keys);
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
             });
     for (int i = 0; i < requestCount; i++) {
       ByteBuf frame = connection.receiveFrame();
-      if (Frames.getType(frame, 0) != FrameType.ABSENT) {
+      if (Frames.getType(frame, 0) == FrameType.ERROR) {
         assertThat(readError(frame).code()).isEqualTo(ErrorCode.OVERLOADED);
+      } else {
+        assertAnswer(keys.apply(Frames.getRequestId(frame, 0)), frame);
       }
     }
     sender.join();

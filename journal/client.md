@@ -17,6 +17,18 @@ Result (`deploy/measure-client`, commit fac6b7c): 222,000, 677,000 and 567,000 l
 included. The low figure was the first load on a new virtual machine; its cause was not identified. A profile showed no client
 method above 3% of samples, so the path was not tuned further.
 
+A later profile with 512 lookups in flight put 54% of the I/O thread in the load generator's callback and the calls that it makes,
+and 5% in a map lookup of the version rule, which the request now carries. A connection is also flushed at 4 KiB, so that servers work while the client still encodes.
+
+| Alternating runs | Before | After | Changes between them |
+|---|---|---|---|
+| 512 in flight, lookups per CPU-second | 392,000; 503,000; 355,000 | 865,000; 918,000; 1,142,000 | Both, and those of "Overload"; not separated |
+| `getAll` of 1,000 cached keys, p50 in ms | 2.19, 2.00, 1.88 | 1.80, 1.67, 1.78 | Both, and a batch hedge delay that adapts in steps of 10% instead of 1%. p99 did not change; CPU per key rose by 7-24% |
+| `getAll` of 1,000 from disk while one of two servers has the transfer turn (3 MB/s), p50 / p99 | 16.8 / 30, 18.2 / 29 | 13.1 / 19, 13.8 / 21 | All, with the spill. Hedges fell from 4% to 0.8-1.7% |
+
+Wrong guess: page faults of the load generator's growing heap. A pre-touched heap gave 792,000. Without a transfer turn the batch from
+disk takes 12 ms, of which each server's event loop spends about 10 on its 500 reads, 58% of that in submitting them to the kernel.
+
 ## Hedging and ejection
 At fleet scale a client sends each server a few requests a second, too few for per-server quantiles. The hedge delay is
 therefore one quantile over all servers, and ejection uses a signal that one request provides: silence since that request

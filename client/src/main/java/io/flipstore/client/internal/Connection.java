@@ -22,6 +22,7 @@ interface Connection {
 
   long getNanosSinceInput(long nowNanos);
 
+  /** May flush. If that closes the connection, the listener is called before this returns. */
   void writeLookup(Attempt attempt);
 
   void writePing(long nowNanos);

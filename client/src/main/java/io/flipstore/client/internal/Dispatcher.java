@@ -93,7 +93,7 @@ final class Dispatcher implements LookupSender.Router {
         requestsAwaitingRouting.add(request);
       }
     } else if (state.floorMode == FloorMode.NONE
-        || state.getVersionRule(request.table).tryDeliver(lookup.version)) {
+        || Objects.requireNonNull(request.versionRule).tryDeliver(lookup.version)) {
       releaseRequest(request);
       request.completeFuture();
     } else {
@@ -190,9 +190,14 @@ final class Dispatcher implements LookupSender.Router {
           new KeyLookup(request, index, version.version(), version.buildId().value(), partition);
     }
     request.lookups = lookups;
+    request.versionRule = table.versionRule;
     request.unansweredCount = lookups.length;
     request.valueBytes = 0;
     for (KeyLookup lookup : lookups) {
+      if (lookup.isDone) {
+        // A failed write of the earlier keys has ended the request, or started it again.
+        return;
+      }
       lookup.isLatencySample = !request.isLargeBatch() && lookup.version != WarmUp.VERSION;
       if (!sender.trySendToNextReplica(
           lookup, version.partitions().get(lookup.partition), nowNanos)) {

@@ -7,7 +7,6 @@ package io.flipstore.client.internal;
  */
 final class HedgeDelay {
   private static final double TARGET_BUDGET_SHARE = 0.6;
-  private static final double STEP = 0.01;
   private static final double INITIAL_DELAY_NANOS = 1_000_000;
 
   private final double minDelayNanos;
@@ -16,12 +15,13 @@ final class HedgeDelay {
   private final double timelyFactor;
   private double delayNanos;
 
-  HedgeDelay(ClientSettings settings) {
+  /** {@code step} is the relative increase for each late reply. */
+  HedgeDelay(ClientSettings settings, double step) {
     minDelayNanos = (double) settings.minHedgeDelay().toNanos();
     maxDelayNanos = (double) settings.maxHedgeDelay().toNanos();
     double lateShare = settings.hedgeBudget() * TARGET_BUDGET_SHARE;
-    lateFactor = Math.exp(STEP * (1 - lateShare));
-    timelyFactor = Math.exp(-STEP * lateShare);
+    lateFactor = Math.exp(step * (1 - lateShare));
+    timelyFactor = Math.exp(-step * lateShare);
     delayNanos = Math.max(minDelayNanos, Math.min(maxDelayNanos, INITIAL_DELAY_NANOS));
   }
 

@@ -7,6 +7,10 @@ package io.flipstore.client.internal;
 final class HedgePolicy {
   static final int MAX_BURST_HEDGES = 256;
   static final int RESERVED_HEDGES = 32;
+  private static final double KEY_DELAY_STEP = 0.01;
+
+  /** Larger, because batches supply few samples and each late one can spend many tokens. */
+  private static final double BATCH_DELAY_STEP = 0.1;
 
   /** The delay for single keys and small batches, with one sample per key. */
   final HedgeDelay keyDelay;
@@ -18,8 +22,8 @@ final class HedgePolicy {
   private double tokens;
 
   HedgePolicy(ClientSettings settings) {
-    keyDelay = new HedgeDelay(settings);
-    batchDelay = new HedgeDelay(settings);
+    keyDelay = new HedgeDelay(settings, KEY_DELAY_STEP);
+    batchDelay = new HedgeDelay(settings, BATCH_DELAY_STEP);
     budget = settings.hedgeBudget();
     tokens = budget > 0 ? MAX_BURST_HEDGES / 4.0 : 0;
   }

@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import io.flipstore.client.LookupResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One call of the client API: keys that must all be answered from one version. */
 final class Request<T> extends TimerQueue.Entry {
@@ -18,6 +19,9 @@ final class Request<T> extends TimerQueue.Entry {
 
   /** The lookups of the version now requested; a version change replaces them all. */
   KeyLookup[] lookups = NO_LOOKUPS;
+
+  /** The rule of the table; null until the first lookups start. */
+  @Nullable VersionRule versionRule;
 
   int unansweredCount;
   long valueBytes;

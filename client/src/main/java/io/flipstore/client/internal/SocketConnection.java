@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** A connection over TCP, with TLS if it is configured. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach exceptionCaught or channelInactive.
 final class SocketConnection extends ByteToMessageDecoder implements Connection {
+  /** Lets a server start on a large batch while the client encodes the rest. */
+  private static final int EARLY_FLUSH_BYTES = 4096;
+
   private final Endpoint endpoint;
   private final ConnectionPool pool;
   private final InFlightTable inFlight = new InFlightTable();
@@ -110,6 +113,9 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
       Frames.writeLookup(getOutput(), attempt.requestId, lookup.version, lookup.buildId, key);
     }
     expectInput(attempt.sentNanos);
+    if (getOutput().readableBytes() >= EARLY_FLUSH_BYTES) {
+      flushOutput();
+    }
   }
 
   @Override

@@ -66,3 +66,18 @@ At p50 the gateway adds 0.11 to 0.28 ms, about one echo round trip, so the extra
 mostly noise, as the echo row shows. Polling helped RESP's median but not HTTP's, showed no gain at p99 and occupies a core
 of every application host, so it was removed; 5b5e510 has it as `gateway.busy_poll`. Four threads were slower than one.
 None of the variants has been measured on an idle machine.
+
+## Where the added latency comes from
+A second look, with all paths running at the same time so that they share the host's noise (docs/gateway.md has the table).
+
+| Guess | Test | Result |
+|---|---|---|
+| Thread hand-offs or timer system calls | `strace` of the event loop | Wrong. Only `epoll_pwait2`, `recvfrom` and `sendto`, at most six calls per lookup |
+| ZGC faults in new pages | Page fault counts; a second gateway with a pre-touched 256 MB heap | Wrong. At most 31 faults in 5 s, and no lower latency |
+| Any extra process costs this much | A 15-line epoll relay in C before the echo service | Largely. It adds 0.10 ms at p50 and 0.36 ms at p99; the gateway 0.13 and 0.89 |
+| Waking an idle virtual CPU is slow | A `SCHED_IDLE` spinner on every core | At p50: the echo fell from 0.18 to 0.12-0.14 ms and RESP from 0.33 to 0.22-0.24. p99 did not improve |
+| Polling removes the gateway's two wake-ups | `busy_poll=1ms` beside a default gateway | Added latency fell from 0.13 to 0.05 ms at p50 and from 0.89 to 0.41 at p99; lower in all six windows |
+
+So removing polling was a mistake caused by noisy measurements, and `gateway.busy_poll` is back. It stays off by default
+because it used a whole core where blocking used 0.6. In an earlier run on a contended host, even the echo had a p50 of 1.3 to
+3.6 ms and the relay added 0.9 to 2.3 ms, so the host decides more than the gateway's code does.

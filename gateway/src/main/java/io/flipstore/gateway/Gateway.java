@@ -70,7 +70,7 @@ public final class Gateway implements AutoCloseable {
     SslContext sslContext = createSslContext(configuration.findTls().orElse(null), httpAddress);
     FloorStore floors = settings.shared() ? null : openFloors(context);
     EventLoopGroup eventLoops =
-        ClusterClient.TRANSPORT.createEventLoopGroup(clientSettings.ioThreads(), "gateway");
+        BusyPollStrategy.createEventLoops(clientSettings.ioThreads(), settings.busyPoll());
     closeActions.push(
         () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
     ClusterClient client = startClient(clientSettings, eventLoops, floors);

@@ -1,5 +1,7 @@
 package io.flipstore.gateway;
 
+import java.time.Duration;
+
 /**
  * The {@code gateway} section of the configuration.
  *
@@ -10,9 +12,15 @@ package io.flipstore.gateway;
  * @param requireVersionToken false lets a shared gateway answer lookups without a token, whose
  *     callers may then see versions go backward
  * @param maxConnections the limit on open connections, HTTP and RESP together
+ * @param busyPoll how long a thread polls after an event before it blocks, which saves two wake-ups
+ *     per lookup: about 0.1 ms at p50 and 0.4 ms at p99 on a virtual machine. Off because it
+ *     occupies a core of the application host under load; turn it on where a core is spare. See
+ *     journal/gateway.md.
  */
-public record GatewaySettings(boolean shared, boolean requireVersionToken, int maxConnections) {
-  public static final GatewaySettings DEFAULTS = new GatewaySettings(false, true, 10_000);
+public record GatewaySettings(
+    boolean shared, boolean requireVersionToken, int maxConnections, Duration busyPoll) {
+  public static final GatewaySettings DEFAULTS =
+      new GatewaySettings(false, true, 10_000, Duration.ZERO);
 
   public GatewaySettings {
     if (maxConnections < 1) {

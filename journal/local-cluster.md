@@ -74,8 +74,9 @@ CPU time per thread, sampled from every fifth server, and async-profiler on six 
   as waiting for I/O, and the mean over a swap includes 15 idle seconds before its publish. While all servers download, the run
   queue exceeds 1,000. A server's first download also loads about 1,000 classes. Starved downloads time out, and are the stragglers.
 - **The routing file's fsync** was my suspect for that, and is not the cause: the delay starts with the downloads, before any flip.
-  A flip did make every server encode and sync a snapshot before it told its clients, so flips are now stored later. That gain
-  was not measured by itself.
+  A flip did make every server encode and sync a snapshot before it told its clients, so commit `c7bf866` stored flips later. That gain
+  was not measured by itself, and commit `823d4a2` reverted it: a review found that a lease override would then serve a retired
+  version, and that pre-flip coordinator disks would pass the start gate. The simulation stores every revision, so it could not show this.
 - **Three "zone is unreachable" warnings per run** came from the script. Ending 1,000 processes takes more than the server
   timeout, and the coordinators outlived their servers. With the coordinators killed first there was none.
 

@@ -42,8 +42,23 @@ Only prefetching is a gain beyond the drift between the two equal runs. The othe
 On three 8-core machines the result was 769, 719 and 683 at pipeline 16, against Valkey's 703, 687 and 599: a smaller lead than on
 the 32-core machine of docs/performance.md.
 
-**Why not twice Valkey at pipeline 16.** A batch costs one receive and one send, about 9 µs in the kernel for any server. Valkey takes
-about 21 µs per batch, so twice its rate leaves under 0.1 µs for each lookup. Ours takes about 0.35 µs.
+## Why not twice Valkey at pipeline 16
+
+A second attempt, with four alternating rounds on the 32-core machine:
+
+| Build | Pipeline 16 |
+|---|---|
+| Before | 1,148, 985, 1,151, 753 |
+| Frames decoded in batches from a heap buffer, each key hashed once | 1,179, 957, 840, 896 |
+| The same with a 64 MiB cache instead of 128 | 841, 1,046, 787, 769 |
+| Batches, and bucket headers stored apart from the entries. Commit `377a034` | 995, 790, 748, 770 |
+
+Both guesses were wrong. Netty's buffer checks stood out in the profile, but removing them gained nothing that I could measure. Batches
+stay only because they replace the second decoding loop of the prefetcher. Separate headers were meant to spread over the processor's
+cache sets, and lost in every round, probably to a second address translation under nested paging.
+
+The profile of that last build had 43% of its time in the kernel, and about a third waiting for the cache entries' memory. An echo server,
+which does no lookup at all, stays below twice Valkey's rate at pipeline 16 (docs/performance.md), so the goal is above this machine's roofline.
 
 ## A leak
 

@@ -38,12 +38,46 @@ Small runs, alternating on one machine per row:
 
 - **Pacing with direct writes** is the one large gain: 8 to 12 times on the quiet machine.
 - **The control did not reach 200 ms.** In the dense runs the network limited an unpaced download to about the paced rate,
-  and 16 GB of memory held all data, so no page cache was flushed. A memory cap would be needed.
+  and 16 GB of memory held all data, so no page cache was flushed. Under a memory limit it reached 18 to 48 ms (docs/performance.md).
+  This disk takes about 2 GB/s, so that transfer lasts only a quarter of a window.
 - **Adaptive against fixed** shows no difference beyond the noise. Adaptive stays the default because it equals fixed until reads
   take over 2 ms, which a slower disk would cause. That case was not measured.
 - **Turns against half the rate** is not decided by these runs: 1.43 lies inside the default's spread, and the small set-up has
   one disk, so steering cannot help there. Swap time was about equal (62 s against 55 to 68). Turns stay because they keep
   lookups off a writing disk at no cost in time.
+
+## Deletion
+
+`iostat` beside a 12-server run showed the second swap's worst window coming after its downloads: servers discarded 4.4 GB/s, and the
+mean read took 2 ms instead of 0.14. I had guessed that freeing a byte costs 1/16 of writing one. With online discard it costs about half.
+The benchmark also counted much of that time as steady, because deletion starts when the old version is retired; it now waits for the deletion.
+
+fio reading 3,400 blocks/s beside one file that is truncated and synced in steps, one run each:
+
+| Step; MB/s freed | None | 8 MiB; 1,280 | 8 MiB; 320 | 2 MiB; 320 (chosen) | 512 KiB; 320 | 2 MiB; 80 |
+|---|---|---|---|---|---|---|
+| Read p99 | 0.21 | 1.22 | 0.82 | 0.53 | 0.35 | 0.34 |
+
+512 KiB steps need four times the journal commits, and 80 MB/s would take 15 minutes per group for 70 GB.
+
+## What is left: halted virtual CPUs
+
+Paced writes raised fio's read p99 by only 0.12 ms, yet a swap doubled the p99 of lookups. I suspected the JIT compiler, the collector
+and the disk. One small run each, with 16 million keys; the ranges are of one-second windows during the first swap's downloads:
+
+| Variant | Steady | Swap | A socket round trip in C, at the same time |
+|---|---|---|---|
+| Default | 0.7-1.4 | 1.1-3.4 | 0.2-1.3 |
+| 50 s of warm-up | 0.8-1.8 | 1.5-3.5 | 0.3-1.8 |
+| C1 compiler only | 0.9-1.7 | 1.6-3.0 | 0.4-1.0 |
+| SerialGC with a 700 MB young generation | 0.8-1.5 | 1.6-4.1 | 0.3-1.8 |
+| Hot keys, so few disk reads | 0.5-1.8 | 1.4-3.7 | 0.3-3.1 |
+| On 8 cores, each kept awake by an idle-priority loop | 0.4-0.6 | 0.4-0.6 | 0.2-0.3 |
+
+All three suspects were innocent. A lookup wakes four or five threads, and each wake-up of a halted virtual CPU waits for the host's
+scheduler, which is busier during a swap. The last variant changed both the core count and the halting. On the dense machines the same loops had made
+things worse, probably because there the host's own tunnel process needs those cores. Polling in the server alone would leave the client's and the
+interrupt's wake-ups, so it is left to the machine's configuration.
 
 ## Hedging
 

@@ -58,7 +58,7 @@ stay only because they replace the second decoding loop of the prefetcher. Separ
 cache sets, and lost in every round, probably to a second address translation under nested paging.
 
 The profile of that last build had 43% of its time in the kernel, and about a third waiting for the cache entries' memory. An echo server,
-which does no lookup at all, stays below twice Valkey's rate at pipeline 16 (docs/performance.md), so the goal is above this machine's roofline.
+which does no lookup at all, reaches only 1.6 to 2.0 times Valkey's rate at pipeline 16 (docs/performance.md), so the goal is at or above this machine's roofline.
 
 ## A leak
 

@@ -41,7 +41,7 @@ Small runs, alternating on one machine per row:
   and 16 GB of memory held all data, so no page cache was flushed. Under a memory limit it reached 18 to 48 ms (docs/performance.md).
   This disk takes about 2 GB/s, so that transfer lasts only a quarter of a window.
 - **Adaptive against fixed** shows no difference beyond the noise. Adaptive stays the default because it equals fixed until reads
-  take over 2 ms, which a slower disk would cause. That case was not measured.
+  take over 2 ms, which a slower disk would cause. Three later pairs at a 2 GB/s limit did not separate them either, except for one slow run of fixed.
 - **Turns against half the rate** is not decided by these runs: 1.43 lies inside the default's spread, and the small set-up has
   one disk, so steering cannot help there. Swap time was about equal (62 s against 55 to 68). Turns stay because they keep
   lookups off a writing disk at no cost in time.
@@ -76,8 +76,11 @@ and the disk. One small run each, with 16 million keys; the ranges are of one-se
 
 All three suspects were innocent. A lookup wakes four or five threads, and each wake-up of a halted virtual CPU waits for the host's
 scheduler, which is busier during a swap. The last variant changed both the core count and the halting. On the dense machines the same loops had made
-things worse, probably because there the host's own tunnel process needs those cores. Polling in the server alone would leave the client's and the
+things worse, for a reason that I did not find. Polling in the server alone would leave the client's and the
 interrupt's wake-ups, so it is left to the machine's configuration.
+
+The loops also spoiled `compare-swap-settings`: downloads ran at 91 MB/s whatever their limit, and p99 was 4.4 and 5.2. `local start` gives each
+node its own session, and with scheduler autogroups the idle policy does not yield across sessions. Those runs are not in the docs.
 
 ## Hedging
 

@@ -78,7 +78,7 @@ final class PlanCommand implements Callable<Integer> {
       defaultValue = "20k",
       converter = CountConverter.class,
       description =
-          "Most lookups per second for one server. The default is half of the lowest measured rate of one core that reads from disk.")
+          "Most lookups per second for one server. The default is about half of the lowest measured rate of one core that reads from disk.")
   private Long serverRate;
 
   @Option(

@@ -38,8 +38,8 @@ final class RoutingBuilder {
       }
     }
     // Servers read the routing once per heartbeat, and staged readiness only helps them to find
-    // peers.
-    // A revision for every batch of reports would multiply the deltas that each of them receives.
+    // peers. A revision for every batch of reports would multiply the deltas that each of them
+    // receives.
     boolean isStagedReadinessDue =
         cluster.nowMillis - stagedReadinessMillis >= cluster.getRoundTripMillis() / 4;
     if (isStagedReadinessDue) {

@@ -16,7 +16,6 @@ final class Share {
   private final NavigableSet<Integer> partitions = new TreeSet<>();
   private final NavigableSet<Integer> pendingPartitions = new TreeSet<>();
   private long assignedBytes;
-  private int pendingCount;
   private long pendingBytes;
   private long projectedBytes;
   private int projectedCount;
@@ -46,7 +45,7 @@ final class Share {
 
   /** Returns whether the server has reported an assigned {@code partition} ready. */
   boolean isReady(int partition) {
-    return pendingCount == 0 || !pendingPartitions.contains(partition);
+    return !pendingPartitions.contains(partition);
   }
 
   boolean isServing(int partition) {
@@ -108,7 +107,7 @@ final class Share {
   /** Applies a heartbeat's report, and returns the size of the partitions that became ready. */
   long applyReport(@Nullable BuildReport newReport) {
     report = newReport;
-    if (pendingCount > 0) {
+    if (!pendingPartitions.isEmpty()) {
       server.shares.invalidateTotals(); // The partial bytes may have changed.
     }
     List<Integer> readyPartitions = newReport == null ? List.of() : newReport.readyPartitions();
@@ -133,7 +132,6 @@ final class Share {
     boolean isChanged =
         isPending ? pendingPartitions.add(partition) : pendingPartitions.remove(partition);
     if (isChanged) {
-      pendingCount = pendingPartitions.size();
       pendingBytes += (isPending ? 1 : -1) * placement.getPartitionBytes(partition);
       placement.invalidateReplicas(partition);
       server.shares.invalidateTotals();

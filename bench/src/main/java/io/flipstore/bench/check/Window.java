@@ -42,7 +42,7 @@ public record Window(
           swaps.stream().anyMatch(swap -> overlapsSwap(start, end, swap))
               || deletions.stream()
                   .anyMatch(deletion ->
-                      deletion.startMillis() < end * 1000 && deletion.endMillis() > start * 1000);
+                      overlaps(start, end, deletion.startMillis(), deletion.endMillis()));
       intervalsByZone.forEach((zone, members) ->
           windows.add(
               new Window(start, end, zone, isDuringSwap, RequestTotals.sumIntervals(members))));
@@ -51,8 +51,13 @@ public record Window(
   }
 
   static boolean overlapsSwap(long startSecond, long endSecond, Publish swap) {
-    return swap.publishedMillis() < endSecond * 1000
-        && (swap.finishedMillis() == 0
-            || swap.finishedMillis() + SWAP_CLEANUP_MILLIS > startSecond * 1000);
+    long endMillis =
+        swap.finishedMillis() == 0 ? Long.MAX_VALUE : swap.finishedMillis() + SWAP_CLEANUP_MILLIS;
+    return overlaps(startSecond, endSecond, swap.publishedMillis(), endMillis);
+  }
+
+  private static boolean overlaps(
+      long startSecond, long endSecond, long startMillis, long endMillis) {
+    return startMillis < endSecond * 1000 && endMillis > startSecond * 1000;
   }
 }

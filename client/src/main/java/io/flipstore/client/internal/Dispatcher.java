@@ -86,9 +86,8 @@ final class Dispatcher implements LookupSender.Router {
       return;
     }
     if (lookup.version < request.minVersion) {
-      // The predecessor of the token's version is still served; see TableView.selectVersion. The
-      // activation
-      // may have arrived while the lookup was in flight.
+      // The predecessor of the token's version is still served; see TableView.selectVersion.
+      // The activation may have arrived while the lookup was in flight.
       if (findTableOrReroute(lookup, nowNanos) != null) {
         requestsAwaitingRouting.add(request);
       }

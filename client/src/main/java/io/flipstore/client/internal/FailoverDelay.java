@@ -12,16 +12,15 @@ import java.util.concurrent.TimeUnit;
 final class FailoverDelay {
   private static final double GROWTH_FACTOR = 1.25;
   private static final double DECAY_FACTOR = 0.965; // A half-life of 2 seconds.
-  private static final long DECAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The answers that one pause has delayed arrive together, and count once. */
   private static final long GROWTH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final long minNanos;
   private final long maxNanos;
+  private final ExponentialDecay decay;
   private long delayNanos;
   private long lastGrowthNanos;
-  private long lastDecayNanos;
 
   FailoverDelay(ClientSettings settings, long nowNanos) {
     minNanos = settings.failoverDelay().toNanos();
@@ -29,7 +28,7 @@ final class FailoverDelay {
     maxNanos = Math.max(minNanos, settings.timeout().toNanos() / 3);
     delayNanos = minNanos;
     lastGrowthNanos = nowNanos;
-    lastDecayNanos = nowNanos;
+    decay = new ExponentialDecay(/* restingValue= */ 0, DECAY_FACTOR, nowNanos);
   }
 
   long getNanos() {
@@ -37,11 +36,7 @@ final class FailoverDelay {
   }
 
   void recordAnswer(long latencyNanos, long nowNanos) {
-    if (nowNanos - lastDecayNanos >= DECAY_INTERVAL_NANOS) {
-      double intervalCount = (double) (nowNanos - lastDecayNanos) / DECAY_INTERVAL_NANOS;
-      delayNanos = Math.max(minNanos, (long) (delayNanos * Math.pow(DECAY_FACTOR, intervalCount)));
-      lastDecayNanos = nowNanos;
-    }
+    delayNanos = Math.max(minNanos, (long) decay.decayValue((double) delayNanos, nowNanos));
     if (latencyNanos > delayNanos / 2 && nowNanos - lastGrowthNanos >= GROWTH_INTERVAL_NANOS) {
       delayNanos = Math.min(maxNanos, (long) (delayNanos * GROWTH_FACTOR));
       lastGrowthNanos = nowNanos;

@@ -1,7 +1,5 @@
 package io.flipstore.client.internal;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * A balance that lookups increase and useless extra requests decrease. It decays toward {@link
  * #INITIAL_BALANCE}, so it is proportional to the recent lookup rate and recovers without traffic.
@@ -12,14 +10,13 @@ final class RetryBudget {
   private static final double CREDIT_PER_LOOKUP = 0.05;
   private static final double CREDIT_PER_SUCCESS = 3;
   private static final double COST_PER_WASTE = CREDIT_PER_SUCCESS + 1;
-  private static final long DECAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final double DECAY_FACTOR = 0.95; // A time constant of 2 seconds.
 
+  private final ExponentialDecay decay;
   private double balance = INITIAL_BALANCE;
-  private long lastDecayNanos;
 
   RetryBudget(long nowNanos) {
-    lastDecayNanos = nowNanos;
+    decay = new ExponentialDecay(INITIAL_BALANCE, DECAY_FACTOR, nowNanos);
   }
 
   int getBalance() {
@@ -27,13 +24,7 @@ final class RetryBudget {
   }
 
   void recordLookups(int lookupCount, long nowNanos) {
-    if (nowNanos - lastDecayNanos >= DECAY_INTERVAL_NANOS) {
-      double intervalCount = (double) (nowNanos - lastDecayNanos) / DECAY_INTERVAL_NANOS;
-      balance =
-          INITIAL_BALANCE + (balance - INITIAL_BALANCE) * Math.pow(DECAY_FACTOR, intervalCount);
-      lastDecayNanos = nowNanos;
-    }
-    balance += CREDIT_PER_LOOKUP * lookupCount;
+    balance = decay.decayValue(balance, nowNanos) + CREDIT_PER_LOOKUP * lookupCount;
   }
 
   /** Records an extra request that supplied the answer. */

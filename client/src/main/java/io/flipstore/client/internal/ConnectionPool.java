@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import io.flipstore.client.internal.FallbackGroups.Rank;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerState;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,10 +28,16 @@ final class ConnectionPool {
   final SplittableRandom random;
 
   private final long fallbackSeed;
+
+  // Separate limiters, so that a zone that is known to be dead does not delay other reconnects.
+  private final ReconnectLimiter availableServerLimiter;
+  private final ReconnectLimiter unavailableServerLimiter;
+
   private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
   private Map<String, Endpoint> endpointsByAddress = new HashMap<>();
   private List<Endpoint> endpoints = List.of();
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
+  private boolean hasTransferTurnInZone;
 
   ConnectionPool(
       ClientState state,
@@ -44,6 +51,8 @@ final class ConnectionPool {
     this.connectionFactory = connectionFactory;
     this.random = random;
     fallbackSeed = random.nextLong();
+    availableServerLimiter = new ReconnectLimiter(eventLoop);
+    unavailableServerLimiter = new ReconnectLimiter(eventLoop);
   }
 
   @Nullable Endpoint findEndpoint(int serverNumber) {
@@ -74,6 +83,7 @@ final class ConnectionPool {
                 .filter(server -> !server.zone().equals(zone))
                 .toList(),
             fallbackSeed);
+    hasTransferTurnInZone = false;
     for (ServerInfo server : routing.servers().values()) {
       Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
       endpointsByNumber[server.number()] = endpoint;
@@ -82,6 +92,7 @@ final class ConnectionPool {
       endpoint.fallbackRank =
           isFullMesh || !endpoint.isCrossZone ? Rank.PRIMARY : fallbackGroups.getRank(server);
       endpoint.hasTransferTurn = routing.hasTransferTurn(server);
+      hasTransferTurnInZone |= endpoint.hasTransferTurn && !endpoint.isCrossZone;
       endpoint.isPreconnected =
           state.settings.isWarmUpEnabled() && (isFullMesh || !endpoint.isCrossZone);
       endpoint.preconnect(nowNanos);
@@ -89,6 +100,21 @@ final class ConnectionPool {
     endpoints = List.copyOf(endpointsByAddress.values());
     // Closing retries lookups, which must not happen in the middle of a routing change.
     unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
+  }
+
+  boolean hasTransferTurnInZone() {
+    return hasTransferTurnInZone;
+  }
+
+  ReconnectLimiter getReconnectLimiter(ServerState serverState) {
+    return serverState == ServerState.UNAVAILABLE
+        ? unavailableServerLimiter
+        : availableServerLimiter;
+  }
+
+  void recordHandshake() {
+    availableServerLimiter.recordHandshake();
+    unavailableServerLimiter.recordHandshake();
   }
 
   /** Returns whether {@code endpoint} has a connection, or one more is within the limit. */

@@ -91,6 +91,7 @@ final class Endpoint {
     isDown = false;
     lastFailure = null;
     backoffNanos = MIN_BACKOFF_NANOS;
+    pool.recordHandshake();
   }
 
   void recordClose(ConnectionFailure failure, boolean wasEstablished) {
@@ -146,22 +147,26 @@ final class Endpoint {
   @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
   private void scheduleReconnect() {
     isReconnectScheduled = true;
-    pool.eventLoop.schedule(this::reconnect, applyJitter(backoffNanos), TimeUnit.NANOSECONDS);
+    pool.eventLoop.schedule(
+        () -> pool.getReconnectLimiter(state).submitReconnect(this::tryReconnect),
+        applyJitter(backoffNanos),
+        TimeUnit.NANOSECONDS);
     long limitNanos =
         state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
     backoffNanos = Math.min(limitNanos, 2 * backoffNanos);
   }
 
-  private void reconnect() {
+  private boolean tryReconnect() {
     isReconnectScheduled = false;
-    if (isRemoved) {
-      return;
+    if (isRemoved || connection != null) {
+      return false;
     }
-    if (pool.isWithinConnectionLimit(this)) {
-      acquireConnection(System.nanoTime());
-    } else {
+    if (!pool.isWithinConnectionLimit(this)) {
       scheduleReconnect();
+      return false;
     }
+    acquireConnection(System.nanoTime());
+    return true;
   }
 
   private long applyJitter(long maxNanos) {

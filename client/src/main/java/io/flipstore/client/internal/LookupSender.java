@@ -77,7 +77,8 @@ final class LookupSender {
       attempt.endpoint.health.clearStalls();
     }
     if (!attempt.endpoint.isCrossZone) {
-      spillController.recordAnswer(attempt.endpoint.hasTransferTurn, latencyNanos, nowNanos);
+      spillController.recordAnswer(
+          pool.hasTransferTurnInZone(), attempt.endpoint.hasTransferTurn, latencyNanos, nowNanos);
     }
     if (lookup.failoverWindow != null) {
       lookup.failoverWindow.recordAnswer(attempt, nowNanos);

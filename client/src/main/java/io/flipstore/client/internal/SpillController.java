@@ -30,9 +30,17 @@ final class SpillController {
     return spillShare;
   }
 
-  /** Records an answer from a server of the client's zone. */
-  void recordAnswer(boolean isTransferring, long latencyNanos, long nowNanos) {
-    (isTransferring ? transferring : preferred).addSample(latencyNanos);
+  /**
+   * Records an answer from a server of the client's zone. While no group has the turn, it counts
+   * for both means, so that the next turn starts from equal ones.
+   */
+  void recordAnswer(boolean hasZoneTurn, boolean isTransferring, long latencyNanos, long nowNanos) {
+    if (!isTransferring) {
+      preferred.addSample(latencyNanos);
+    }
+    if (isTransferring || !hasZoneTurn) {
+      transferring.addSample(latencyNanos);
+    }
     if (nowNanos - intervalStartNanos < INTERVAL_NANOS) {
       return;
     }
@@ -43,7 +51,8 @@ final class SpillController {
     boolean isPreferredSlower = isSlower(preferredNanos, transferringNanos);
     // One slow interval is more likely a pause than saturation.
     if (isPreferredSlower && wasPreferredSlower) {
-      spillShare = Math.min(1, spillShare + STEP);
+      boolean isFarSlower = isSlower(preferredNanos / 2, transferringNanos);
+      spillShare = Math.min(1, spillShare + (isFarSlower ? 2 * STEP : STEP));
     } else if (isSlower(transferringNanos, preferredNanos)) {
       spillShare = Math.max(0, spillShare - STEP);
     } else {

@@ -55,6 +55,14 @@ class OverloadTest {
 
   @ParameterizedTest
   @EnumSource
+  void avoidsTransferringGroupFromTheStartOfItsTurnOnASlowNetwork(Topology topology) {
+    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 5);
+    model.startTransfer();
+    assertThat(model.runLoad(GROUP_CAPACITY, 1, 2).groupZeroShare()).isLessThan(0.05);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void sendsFewExtraRequestsWhenAllServersAreSaturated(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
     assertThat(model.runLoad(2.2 * GROUP_CAPACITY, 1, 8).extraShare()).isLessThan(0.11);

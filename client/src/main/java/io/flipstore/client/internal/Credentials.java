@@ -5,17 +5,20 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The TLS context and the current token of one client. Thread-safe. */
 final class Credentials {
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private final @Nullable Path tokenFile;
   private final @Nullable SslContext sslContext;
   private final AtomicBoolean isReloadScheduled = new AtomicBoolean();
   private volatile String token;
-  private boolean hasReloadFailed;
+  private long nextWarningNanos = System.nanoTime();
 
   Credentials(ClientSettings settings) {
     tokenFile = settings.tokenFile();
@@ -54,16 +57,16 @@ final class Credentials {
   synchronized void reloadToken() {
     try {
       token = readToken(tokenFile);
-      hasReloadFailed = false;
     } catch (IOException e) {
-      if (!hasReloadFailed) {
+      // Near the open file limit, failures alternate with successes many times a second.
+      if (System.nanoTime() - nextWarningNanos >= 0) {
+        nextWarningNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
         LoggerFactory.getLogger(Credentials.class)
             .warn(
                 "Cannot reread token_file {}; keeping the previous token: {}",
                 tokenFile,
                 e.toString());
       }
-      hasReloadFailed = true;
     }
   }
 

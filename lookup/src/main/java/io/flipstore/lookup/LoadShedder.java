@@ -25,6 +25,7 @@ final class LoadShedder {
   private long timeoutNanos;
   private long periodEndNanos = Long.MIN_VALUE;
   private long maxPeriodEndNanos;
+  private long lastStartNanos;
 
   /** Sets the client's timeout. With {@link Hello#UNKNOWN_TIMEOUT} nothing is refused. */
   void setTimeoutMillis(int timeoutMillis) {
@@ -41,9 +42,14 @@ final class LoadShedder {
     long waitLimitNanos =
         isShedding && read.extent == null ? timeoutNanos / WAIT_LIMIT_DIVISOR : timeoutNanos;
     if (nowNanos - read.arrivalNanos < waitLimitNanos) {
+      lastStartNanos = nowNanos;
       return false;
     }
     if (!isShedding) {
+      if (nowNanos - lastStartNanos >= timeoutNanos / 2) {
+        // The server, the disk or the client was paused, which is no evidence of overload.
+        return true;
+      }
       maxPeriodEndNanos = nowNanos + MAX_PERIOD_TIMEOUTS * timeoutNanos;
     }
     periodEndNanos = Math.min(nowNanos + timeoutNanos, maxPeriodEndNanos);

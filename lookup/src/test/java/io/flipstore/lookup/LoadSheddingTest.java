@@ -148,25 +148,37 @@ class LoadSheddingTest {
   @Test
   void stopsSheddingOneTimeoutAfterTheLastRefusal() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
-    client.sendLookups(100);
-    pauseDisk(TIMEOUT_MILLIS);
-    advanceClock(TIMEOUT_MILLIS);
+    client.sendLookups(2 * READS_PER_TIMEOUT);
+    advanceClock(2 * TIMEOUT_MILLIS);
+    int refusalCount = client.refusalMillis.size();
+    assertThat(refusalCount).isPositive();
     client.sendLookups(READS_PER_TIMEOUT - 10);
     advanceClock(TIMEOUT_MILLIS);
-    assertThat(client.refusalMillis).hasSize(100 - ReadScheduler.SLOT_COUNT);
+    assertThat(client.refusalMillis).hasSize(refusalCount);
     assertThat(client.countPendingLookups()).isZero();
+  }
+
+  @Test
+  void refusesOnlyExpiredLookupsAfterAPauseLongerThanTheTimeout() throws IOException {
+    Client client = connectClient(TIMEOUT_MILLIS);
+    client.concurrency = READS_PER_TIMEOUT / 2;
+    advanceClock(TIMEOUT_MILLIS);
+    pauseDisk(2 * TIMEOUT_MILLIS);
+    advanceClock(3 * TIMEOUT_MILLIS);
+    assertThat(client.refusalMillis).isNotEmpty().allMatch(millis -> millis >= TIMEOUT_MILLIS);
   }
 
   @Test
   void stopsSheddingAClosedLoopAfterTenTimeouts() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
     client.concurrency = READS_PER_TIMEOUT / 2;
-    pauseDisk(2 * TIMEOUT_MILLIS);
-    advanceClock(10 * TIMEOUT_MILLIS);
-    assertThat(client.refusalMillis).isNotEmpty();
-    client.refusalMillis.clear();
+    client.sendLookups(2 * READS_PER_TIMEOUT);
+    advanceClock(11 * TIMEOUT_MILLIS);
+    assertThat(client.refusalMillis).contains(TIMEOUT_MILLIS / 10);
+    int refusalCount = client.refusalMillis.size();
     advanceClock(3 * TIMEOUT_MILLIS);
-    assertThat(client.refusalMillis).isEmpty();
+    assertThat(client.refusalMillis).hasSize(refusalCount);
+    assertThat(client.answerMillis.getLast()).isEqualTo(TIMEOUT_MILLIS / 2);
   }
 
   @Test

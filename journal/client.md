@@ -97,8 +97,9 @@ when traffic was dense and the round trip short (no error at 1.3). It failed whe
 controller compares the two groups with each other and not with a threshold. Its first form forgot a group's latency by 10% per
 interval without samples; that is now 2%, so that a client with few lookups does not mistake no samples for speed.
 
-**Not fixed.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
-the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit is in bytes, about 3 s in the throttled experiment.
+**The server's part.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
+the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit was then only in bytes, about 3 s in the throttled experiment.
+It now has a time limit too (read-path.md, "Load shedding").
 
 ## Descriptors
 Overloaded clients connected to all 300 servers of the model. A group holds every partition, so two groups in different zones

@@ -92,6 +92,11 @@ collapsed at a rate that its next run exceeded; the cause was not identified.
 Costs: a `getAll` of 10,000 keys that first meets a dead zone needs two more round trips (p99 157 against 97 ms at 30 ms). The last
 two rows of the first table lose lookups that blind duplication saved. So does the loss of two zones at once at a 100 ms round trip (0.06%).
 
+**Spill between turns.** Without a turn the transferring mean had no samples and decayed to zero. On a network whose mean latency exceeds
+2.5 ms the share therefore rose to 1, and the next turn started unsteered. Such answers now count for both means. That exposed a test that had passed
+with the defect's help: at a 30 ms round trip, the share now had to rise from 0, and p99 was 313 ms against a limit of 300. The step now doubles
+while the preferred group is three times slower.
+
 **Spill.** Wrong guess: that the old client never used the transferring group. Ejection of slow servers already moved load there
 when traffic was dense and the round trip short (no error at 1.3). It failed when every reply was later than the hedge delay, so the
 controller compares the two groups with each other and not with a threshold. Its first form forgot a group's latency by 10% per

@@ -1,6 +1,6 @@
 # The fleet run
 
-Sizes: 30, then 99, then 1,000 virtual machines, whose network is a user-space tunnel. docs/scale.md has the results. This
+Sizes: 30, 99, 1,000, 211, 39 and 466 virtual machines, whose network is a user-space tunnel. docs/scale.md has the results. This
 entry has the plan's wrong guesses and the two failures that only the largest size showed.
 
 ## Rehearsals
@@ -57,10 +57,31 @@ It was meant to confirm both changes, and does so only in part.
 - The swap completed in 309 s, through a stalled and a corrupt blob host. No blob host trickled, so the seeder rule has met
   that case only in `DownloadFaultTest`, and the candidate rule only in the simulation.
 
-## Fixed afterwards, and not run on separate machines
+## Fixed before the third run
 - Failover had no budget: at the longest delay, a lookup could go to two more replicas. See client.md.
 - Two killed servers held both copies of a partition of one zone, and the repair waited for the grace period. See placement-and-repair.md.
 - The leader used 1.1-1.5 cores throughout the swap, with a status request every second. See leader-loop.md.
 - A new leader reported every partition as uncovered for about 2 s. It now omits the zone. Presuming the last state was rejected,
   because an operator who waits for coverage before the next restart would be misled.
 - While downloads trickled, `status` estimated days to finish. The estimate now ends at the deadline.
+
+## The third run (commit 1165370, 466 machines)
+The first one in which every step completed. It was sized from the second: at most 2,500 lookups/s on each server of the preferred group,
+and 11,000 on each load host. So it does not show that the client's changes alone would have saved the second run. 1,000 machines take
+11 minutes just to start, and were not affordable again.
+
+A rehearsal on 39 machines (30 servers, 160 million keys, 42,000 lookups/s, two swaps, the second with faults) had no error in 22.8 million
+answers, and tested two ideas against the network's tail:
+
+| Idea | Result |
+|---|---|
+| Keep idle cores from halting, which removed most of the tail on one machine | Wrong guess. Steady p99 rose from 6-10 to 29-39 ms at once, for the echo too. The hosts probably limit each machine's CPU time |
+| 2-core servers in one zone, half as many | Its worst p99 in the swap with faults was 11 ms, against 33 in the 1-core zones, each of which also lost a server. Not used, because the run was to have as many machines as possible |
+
+What the run showed:
+- The tail belongs to the machines. In every window the lookups' worst p99 was within 7 ms of the echo's, and the worst window had no swap.
+- The blob hosts trickled (about 1,400 warnings of downloads under `min_download_rate`), yet no table was held back. 282 warnings of wrong checksums came from the corrupt host.
+- The two swaps moved 1,357 GB for 1,216 GB of replicas. The rest includes the corrupt files, stragglers' candidates and rebalancing; I did not split it.
+- A new leader used 1.9, 1.3, 1.7, 1.4, 1.2 and 1.1 cores in its first six 10-second periods, where the old one used 0.9. I assume JIT compilation,
+  since a follower runs none of the leader's code, and did not profile it.
+- The ramp ended at 2 million lookups/s without an error, so the rate at which lookups fail on this fleet is unknown.

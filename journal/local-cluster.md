@@ -83,8 +83,23 @@ CPU time per thread, sampled from every fifth server, and async-profiler on six 
 The script also reported "the last failed lookup" 15 s after the full restart, whether or not lookups still failed. The 102 s once
 given for 150 clients was that artifact. It now waits for recovery.
 
-### Not resolved
+### Recovery after a full restart
 
-After the full restart 2,028 clients had not recovered within 50 s. Each retries every server about once a second, and a handshake
-that takes over 5 s starts again. A limit on connection attempts that would help here, about 50 a second, would delay recovery
-on real machines by up to 20 s, so it was not added without a measurement there.
+On commit `c7bf866`, 2,028 clients had not recovered 50 s after all servers served. Each retried every server about once a second, which is up to
+900,000 attempts a second in all.
+
+| Option | Outcome |
+|---|---|
+| A fixed limit on attempts, or a backoff that grows with the number of dead servers | Not built: it delays recovery on real machines by 15 to 20 s |
+| A limit on concurrent handshakes | Not built: servers that drop packets hold their slots for 5 s, so finding the live ones would take minutes |
+| **A token bucket to which each successful handshake adds 4** | Chosen. It costs 20 attempts a second while all fail, and grows exponentially if over a quarter succeed. If only a few of 333 return, and the routing does not announce them, finding them takes up to 17 s |
+
+Wrong guess: that the retries were the whole cause. With the bucket alone, lookups still failed 300 s after all servers served. The script had two faults:
+
+- The load processes competed with 999 servers for the cores, and sent up to 9 s late. They now have their own cores.
+  That also took the flip's p99 from 12-13 s to 2.4-2.7, and the restart from 105 to 222 s.
+- 52 clients shared one process's 20,000 descriptors, sized for their own zone. In the outage they connected to other zones too, and then had none left
+  to return with. This also logged 247,000 warnings about the token file, which are now limited.
+
+With both changed, failures ended 91 s after all servers served. The bucket's gain was not measured by itself, since the old client did not run
+under the corrected script.

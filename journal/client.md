@@ -102,6 +102,11 @@ when traffic was dense and the round trip short (no error at 1.3). It failed whe
 controller compares the two groups with each other and not with a threshold. Its first form forgot a group's latency by 10% per
 interval without samples; that is now 2%, so that a client with few lookups does not mistake no samples for speed.
 
+**Retry budgets per zone.** With one budget, a full zone emptied it, because each refused lookup was retried on that zone's other replica and
+refused again. Later refusals then failed without trying a healthy zone. Servers had rarely refused; once they shed load, the promise check
+lost up to 483 lookups this way, and the model 33% of single keys with one full zone. Each zone now has a budget, and the model loses none with one or two full zones.
+Not built: charging only lookups that every replica refused, which under total overload would allow five retries each.
+
 **The server's part.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
 the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit was then only in bytes, about 3 s in the throttled experiment.
 It now has a time limit too (read-path.md, "Load shedding").

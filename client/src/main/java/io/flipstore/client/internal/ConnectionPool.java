@@ -88,6 +88,7 @@ final class ConnectionPool {
       Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
       endpointsByNumber[server.number()] = endpoint;
       endpoint.applyState(server.state(), nowNanos);
+      endpoint.zone = server.zone();
       endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
       endpoint.fallbackRank =
           isFullMesh || !endpoint.isCrossZone ? Rank.PRIMARY : fallbackGroups.getRank(server);

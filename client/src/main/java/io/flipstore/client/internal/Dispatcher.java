@@ -104,14 +104,15 @@ final class Dispatcher implements LookupSender.Router {
     KeyLookup lookup = attempt.lookup;
     if (error.code() != ErrorCode.PERMISSION_DENIED) {
       attempt.endpoint.health.recordLateReply(nowNanos);
-      boolean isRetryAllowed =
-          error.code() != ErrorCode.OVERLOADED || sender.recordOverload(lookup);
+      if (error.code() == ErrorCode.OVERLOADED) {
+        sender.recordOverload(attempt, nowNanos);
+      }
       lookup.recordError(error);
       lookup.isServerBehind |=
           error.routingRevision() < routing.getRevision()
               && error.code() == ErrorCode.UNKNOWN_VERSION
               && attempt.endpoint.health.recordRoutingLag(error.routingRevision(), nowNanos);
-      sender.retryLookup(lookup, isRetryAllowed, nowNanos);
+      sender.retryLookup(lookup, nowNanos);
     } else if (!lookup.isDone) {
       String message = "The token has no read right on table '" + lookup.request.table + "'";
       failRequest(lookup.request, new AccessDeniedException(message));
@@ -120,7 +121,7 @@ final class Dispatcher implements LookupSender.Router {
 
   void handleConnectionLoss(Attempt attempt, long nowNanos) {
     attempt.isRepeatable = attempt.lookup.attemptCount < MAX_ATTEMPTS;
-    sender.retryLookup(attempt.lookup, /* isRetryAllowed= */ true, nowNanos);
+    sender.retryLookup(attempt.lookup, nowNanos);
   }
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
@@ -208,7 +209,7 @@ final class Dispatcher implements LookupSender.Router {
 
   @Override
   public void handleNoReplica(KeyLookup lookup, TableView table, long nowNanos) {
-    boolean isOverloaded = lookup.lastErrorCode == ErrorCode.OVERLOADED;
+    boolean isOverloaded = lookup.isRefusedAsOverloaded();
     if (!isOverloaded && lookup.highestServerRevision > routing.getRevision()) {
       lookup.request.cancelLookups();
       requestsAwaitingRouting.add(lookup.request);

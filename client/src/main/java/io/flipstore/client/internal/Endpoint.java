@@ -24,6 +24,7 @@ final class Endpoint {
 
   // Derived from routing by the pool.
   ServerState state = ServerState.SERVING;
+  String zone = "";
   boolean isCrossZone;
   Rank fallbackRank = Rank.PRIMARY;
   boolean hasTransferTurn;

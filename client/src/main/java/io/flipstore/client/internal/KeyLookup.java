@@ -55,6 +55,10 @@ final class KeyLookup extends TimerQueue.Entry {
     highestServerRevision = Math.max(highestServerRevision, error.routingRevision());
   }
 
+  boolean isRefusedAsOverloaded() {
+    return lastErrorCode == ErrorCode.OVERLOADED;
+  }
+
   boolean hasTried(Endpoint endpoint) {
     for (Attempt attempt = lastAttempt; attempt != null; attempt = attempt.previous) {
       if (attempt.endpoint == endpoint && !attempt.isRepeatable) {

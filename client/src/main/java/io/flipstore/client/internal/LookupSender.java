@@ -2,7 +2,6 @@ package io.flipstore.client.internal;
 
 import io.flipstore.client.internal.FallbackGroups.Rank;
 import io.flipstore.protocol.routing.Replica;
-import io.flipstore.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ final class LookupSender {
   // Separate windows, so that congested servers cannot take the slots that a dead one needs.
   private final FailoverWindow silentServerWindow;
   private final FailoverWindow slowServerWindow;
-  private final RetryBudget overloadBudget;
+  private final OverloadBudgets overloadBudgets = new OverloadBudgets();
 
   private final TimerQueue<KeyLookup> hedgeQueue = new TimerQueue<>();
   private final TimerQueue<KeyLookup> batchHedgeQueue = new TimerQueue<>();
@@ -53,10 +52,10 @@ final class LookupSender {
     this.hedgePolicy = hedgePolicy;
     failoverDelay = new FailoverDelay(state.settings, nowNanos);
     spillController = new SpillController(state.settings, nowNanos);
-    selector = new ReplicaSelector(pool, hedgePolicy, failoverDelay, spillController);
+    selector =
+        new ReplicaSelector(pool, hedgePolicy, failoverDelay, spillController, overloadBudgets);
     silentServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 2, nowNanos);
     slowServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 1, nowNanos);
-    overloadBudget = new RetryBudget(nowNanos);
     timeoutNanos = state.settings.timeout().toNanos();
   }
 
@@ -65,7 +64,7 @@ final class LookupSender {
     hedgePolicy.recordLookups(lookupCount);
     silentServerWindow.recordLookups(lookupCount, nowNanos);
     slowServerWindow.recordLookups(lookupCount, nowNanos);
-    overloadBudget.recordLookups(lookupCount, nowNanos);
+    overloadBudgets.recordLookups(lookupCount, nowNanos);
   }
 
   /** Updates the latency statistics. Call it before the lookup is marked as done. */
@@ -97,15 +96,13 @@ final class LookupSender {
   }
 
   /**
-   * Records an OVERLOADED reply before {@link KeyLookup#recordError} does, and returns whether the
-   * lookup may be retried. Only a retry that is refused too costs budget.
+   * Records an OVERLOADED reply before {@link KeyLookup#recordError} does. Only a retry that is
+   * refused too costs budget.
    */
-  boolean recordOverload(KeyLookup lookup) {
-    if (lookup.lastErrorCode == ErrorCode.OVERLOADED) {
-      overloadBudget.recordWaste();
+  void recordOverload(Attempt attempt, long nowNanos) {
+    if (attempt.lookup.isRefusedAsOverloaded()) {
+      overloadBudgets.recordRefusedRetry(attempt.endpoint.zone, nowNanos);
     }
-    // With a threshold of zero, the cost of the retries in flight would be cut off.
-    return overloadBudget.getBalance() > RetryBudget.INITIAL_BALANCE / 2;
   }
 
   boolean trySendToNextReplica(KeyLookup lookup, List<Replica> replicas, long nowNanos) {
@@ -115,7 +112,9 @@ final class LookupSender {
       return false;
     }
     lookup.needsLastResort |=
-        lookup.inFlightCount == 0 && endpoint.fallbackRank == Rank.LAST_RESORT;
+        lookup.inFlightCount == 0
+            && !lookup.isRefusedAsOverloaded()
+            && endpoint.fallbackRank == Rank.LAST_RESORT;
     if (!canConnect(lookup, endpoint)) {
       return false;
     }
@@ -125,14 +124,14 @@ final class LookupSender {
   }
 
   /** Replaces an attempt that ended with an error or a closed connection. */
-  void retryLookup(KeyLookup lookup, boolean isRetryAllowed, long nowNanos) {
+  void retryLookup(KeyLookup lookup, long nowNanos) {
     lookup.inFlightCount--;
     lookup.isLatencySample = false;
     TableView table = lookup.isDone ? null : router.findTableOrReroute(lookup, nowNanos);
     if (table == null) {
       return;
     }
-    if (isRetryAllowed && trySendToNextReplica(lookup, table.getReplicas(lookup), nowNanos)) {
+    if (trySendToNextReplica(lookup, table.getReplicas(lookup), nowNanos)) {
       state.retryCount.increment();
     } else if (lookup.inFlightCount == 0) {
       router.handleNoReplica(lookup, table, nowNanos);

@@ -35,16 +35,19 @@ final class ReplicaSelector {
   private final HedgePolicy hedgePolicy;
   private final FailoverDelay failoverDelay;
   private final SpillController spillController;
+  private final OverloadBudgets overloadBudgets;
 
   ReplicaSelector(
       ConnectionPool pool,
       HedgePolicy hedgePolicy,
       FailoverDelay failoverDelay,
-      SpillController spillController) {
+      SpillController spillController,
+      OverloadBudgets overloadBudgets) {
     this.pool = pool;
     this.hedgePolicy = hedgePolicy;
     this.failoverDelay = failoverDelay;
     this.spillController = spillController;
+    this.overloadBudgets = overloadBudgets;
   }
 
   @Nullable Endpoint selectReplica(
@@ -63,7 +66,9 @@ final class ReplicaSelector {
       int penalty =
           (computePenalty(endpoint, nowNanos) & ~ignoredPenalty)
               | (replica.isReady() ? 0 : NOT_READY);
-      if (penalty > bestPenalty || lookup.hasTried(endpoint)) {
+      if (penalty > bestPenalty
+          || lookup.hasTried(endpoint)
+          || (lookup.isRefusedAsOverloaded() && !overloadBudgets.isRetryAllowed(endpoint.zone))) {
         continue;
       }
       tieCount = penalty < bestPenalty ? 1 : tieCount + 1;

@@ -23,7 +23,7 @@ final class RetryBudget {
     return (int) balance;
   }
 
-  void recordLookups(int lookupCount, long nowNanos) {
+  void recordLookups(double lookupCount, long nowNanos) {
     balance = decay.decayValue(balance, nowNanos) + CREDIT_PER_LOOKUP * lookupCount;
   }
 

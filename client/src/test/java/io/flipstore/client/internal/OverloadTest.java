@@ -81,6 +81,19 @@ class OverloadTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "SPARSE,a,1", "SPARSE,a,10000", "SPARSE,ab,1", "SPARSE,ab,10000",
+    "DENSE,a,1", "DENSE,a,10000", "DENSE,ab,1", "DENSE,ab,10000"
+  })
+  void failsNoLookupWhileOneZoneHasCapacity(Topology topology, String fullZones, int keyCount) {
+    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 1);
+    model
+        .findServers(server -> fullZones.contains(server.zone))
+        .forEach(server -> server.maxQueueNanos = Long.MIN_VALUE);
+    assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
+  }
+
+  @ParameterizedTest
   @EnumSource
   void recoversFromBacklogAtHighUtilization(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);

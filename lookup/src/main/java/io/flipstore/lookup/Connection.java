@@ -39,7 +39,6 @@ final class Connection extends ByteToMessageDecoder {
   private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
 
   final ReplyWriter replies;
-  final LoadShedder shedder = new LoadShedder();
 
   // Owned by ReadScheduler.
   final ArrayDeque<DiskRead> queuedReads = new ArrayDeque<>(2);
@@ -104,7 +103,7 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    long nowNanos = shared.clock.getAsLong();
+    long nowNanos = BootClock.readNanos();
     try {
       if (token != null && nowNanos >= authorizationExpiryNanos) {
         authorizeToken(token, nowNanos);
@@ -184,9 +183,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     switch (type) {
       case HELLO -> {
-        Hello hello = Hello.readPayload(payload);
-        token = hello.token();
-        shedder.setTimeoutMillis(hello.timeoutMillis());
+        token = Hello.readPayload(payload).token();
         if (authorizeToken(token, nowNanos)) {
           setClientTimeout(false);
           shared.endpoint.identity().writeFrame(replies.getBuffer());

@@ -31,7 +31,7 @@ final class LookupWorker implements ReadScheduler.Listener {
 
   LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.shared = shared;
-    scheduler = new ReadScheduler(this, shared.clock, readerFactory);
+    scheduler = new ReadScheduler(this, readerFactory);
   }
 
   /**
@@ -117,11 +117,12 @@ final class LookupWorker implements ReadScheduler.Listener {
     read.blockRange = partition.getIndex().findRange(hash);
     read.fileOffset = PartitionIndex.getRangeOffset(read.blockRange);
     read.length = PartitionIndex.getRangeLength(read.blockRange);
-    scheduler.scheduleRead(read, nowNanos);
+    scheduler.scheduleRead(read);
   }
 
   @Override
-  public boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos) {
+  public boolean processRead(DiskRead read, @Nullable IOException failure) {
+    long nowNanos = BootClock.readNanos();
     shared.statistics.diskReads.increment();
     if (read.extent == null) {
       shared.statistics.recordReadLatency(nowNanos - read.arrivalNanos);

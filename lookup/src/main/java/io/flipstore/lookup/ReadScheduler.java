@@ -9,15 +9,13 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds and orders the disk reads of one event loop, and owns their buffers.
  *
  * <p>At most {@link #SLOT_COUNT} reads run. The rest wait in one queue per connection, and the
- * queues take turns, so one client's backlog does not delay the others. A {@link LoadShedder}
- * limits the time in each queue.
+ * queues take turns, so one client's backlog does not delay the others.
  */
 final class ReadScheduler implements DiskReader.Listener {
   /** Deep enough to saturate a disk; more would only move the queue where it is not fair. */
@@ -33,13 +31,12 @@ final class ReadScheduler implements DiskReader.Listener {
     /**
      * Consumes {@code read.data}. Returns true after setting up a further read of the same lookup.
      */
-    boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos);
+    boolean processRead(DiskRead read, @Nullable IOException failure);
 
     void refuseRead(DiskRead read, ErrorCode code);
   }
 
   private final Listener listener;
-  private final LongSupplier clock;
   private final DiskReader reader;
   private final MemorySegment slotMemory =
       Arena.ofAuto().allocate((long) SLOT_COUNT * SLOT_BYTES, SLOT_BYTES);
@@ -50,12 +47,8 @@ final class ReadScheduler implements DiskReader.Listener {
   private int queuedBytes;
   private boolean isDispatching;
 
-  ReadScheduler(
-      Listener listener,
-      LongSupplier clock,
-      Function<DiskReader.Listener, DiskReader> readerFactory) {
+  ReadScheduler(Listener listener, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.listener = listener;
-    this.clock = clock;
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
       slotBuffers[slot] = slotMemory.asSlice((long) slot * SLOT_BYTES, SLOT_BYTES).asByteBuffer();
     }
@@ -74,18 +67,14 @@ final class ReadScheduler implements DiskReader.Listener {
     return read != null ? read : new DiskRead();
   }
 
-  void scheduleRead(DiskRead read, long nowNanos) {
+  void scheduleRead(DiskRead read) {
     countQueuedRead(read, 1);
     read.connection.queuedReads.addLast(read);
-    dispatchReads(read.connection, nowNanos);
+    resumeConnection(read.connection);
   }
 
   /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
   void resumeConnection(Connection connection) {
-    dispatchReads(connection, clock.getAsLong());
-  }
-
-  private void dispatchReads(Connection connection, long nowNanos) {
     addWaitingConnection(connection);
     if (isDispatching) {
       return;
@@ -96,8 +85,10 @@ final class ReadScheduler implements DiskReader.Listener {
         Connection next = waitingConnections.removeFirst();
         next.isWaitingForSlot = false;
         if (next.isClosed() || next.replies.hasCapacity()) {
-          startNextRead(next, nowNanos);
+          DiskRead read = next.queuedReads.removeFirst();
+          countQueuedRead(read, -1);
           addWaitingConnection(next);
+          startRead(read);
         }
       }
     } finally {
@@ -111,13 +102,12 @@ final class ReadScheduler implements DiskReader.Listener {
 
   @Override
   public void completeRead(DiskRead read, @Nullable IOException failure) {
-    long nowNanos = clock.getAsLong();
     Connection connection = read.connection;
     read.partition.endRead();
     connection.runningReadCount--;
     boolean needsFurtherRead = false;
     try {
-      needsFurtherRead = listener.processRead(read, failure, nowNanos);
+      needsFurtherRead = listener.processRead(read, failure);
     } catch (RuntimeException | OutOfMemoryError e) {
       connection.closeOnFailure(e);
     }
@@ -127,23 +117,10 @@ final class ReadScheduler implements DiskReader.Listener {
       read.largeBuffer = null;
     }
     if (needsFurtherRead) {
-      scheduleRead(read, nowNanos);
+      scheduleRead(read);
     } else {
       recycleRead(read);
-      dispatchReads(connection, nowNanos);
-    }
-  }
-
-  // If a refusal ended the turn, a connection whose lookups arrive faster than its turns would get
-  // only refusals.
-  private void startNextRead(Connection connection, long nowNanos) {
-    for (DiskRead read; (read = connection.queuedReads.pollFirst()) != null; ) {
-      countQueuedRead(read, -1);
-      if (!connection.shedder.shouldRefuseRead(read, nowNanos)) {
-        startRead(read);
-        return;
-      }
-      refuseRead(read, ErrorCode.OVERLOADED);
+      resumeConnection(connection);
     }
   }
 

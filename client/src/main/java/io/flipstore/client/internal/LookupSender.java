@@ -71,7 +71,10 @@ final class LookupSender {
   void recordAnswer(Attempt attempt, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
     long latencyNanos = nowNanos - attempt.sentNanos;
-    failoverDelay.recordAnswer(latencyNanos, nowNanos);
+    // A slow answer is no sign of congestion if the failover was fast.
+    if (!lookup.wasFailoverFast) {
+      failoverDelay.recordAnswer(latencyNanos, nowNanos);
+    }
     if (latencyNanos < failoverDelay.getNanos()) {
       attempt.endpoint.health.clearStalls();
     }
@@ -230,9 +233,7 @@ final class LookupSender {
     if (table == null) {
       return;
     }
-    Endpoint next =
-        selector.selectReplica(
-            table.getReplicas(lookup), lookup, ReplicaSelector.ANY_REPLICA, nowNanos);
+    Endpoint next = selector.selectFailoverReplica(table.getReplicas(lookup), lookup, nowNanos);
     if (next == null) {
       // Behind a network partition, the replicas that have not refused the version never reply.
       if (lookup.successorVersion != 0) {

@@ -103,13 +103,27 @@ controller compares the two groups with each other and not with a threshold. Its
 interval without samples; that is now 2%, so that a client with few lookups does not mistake no samples for speed.
 
 **Retry budgets per zone.** With one budget, a full zone emptied it, because each refused lookup was retried on that zone's other replica and
-refused again. Later refusals then failed without trying a healthy zone. Servers had rarely refused; once they shed load, the promise check
+refused again. Later refusals then failed without trying a healthy zone. Servers rarely refuse; while they shed load, the promise check
 lost up to 483 lookups this way, and the model 33% of single keys with one full zone. Each zone now has a budget, and the model loses none with one or two full zones.
 Not built: charging only lookups that every replica refused, which under total overload would allow five retries each.
 
+**A slow zone beside a healthy one.** The promise check stops the servers of one zone for 250 of every 255 ms. It had passed, but repetition showed
+timeouts in 2 of 5 runs on commit 08d6259, and in 1 of 5 on fba96e2. The model reproduces them with stops of 100 ms. Slow answers look like congestion, so the delay rose to
+333 ms and the window fell to 2, and failovers to the zone's other replica then held those slots.
+
+| Change | Of 36 model cases, those with failed lookups | p99 in ms: dense, single keys, stops of 250 ms, capacity factor 10 |
+|---|---|---|
+| None | 5 | 522 |
+| A duplicate costs nothing if the failover took under an eighth of the delay | 3 | 522 |
+| A failover prefers another zone to a slow replica of its own | 3 | 454 |
+| Both | 0 | 454 |
+| **Both, and such a duplicate does not raise the delay** | 0 | 31 |
+
+Batches of 300 keys still have a p99 of about 700 ms with stops of 100 ms.
+
 **The server's part.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
-the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit was then only in bytes, about 3 s in the throttled experiment.
-It now has a time limit too (read-path.md, "Load shedding").
+the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit is in bytes, about 3 s in the throttled experiment.
+A time limit was built and removed (read-path.md, "Load shedding").
 
 ## Descriptors
 Overloaded clients connected to all 300 servers of the model. A group holds every partition, so two groups in different zones

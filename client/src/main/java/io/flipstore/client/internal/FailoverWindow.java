@@ -6,15 +6,11 @@ import org.jspecify.annotations.Nullable;
  * Limits the number of lookups that are failing over at the same time. Confined to one event loop.
  *
  * <p>A dead server never answers the request that a failover replaced, and a congested one does. So
- * a winning failover enlarges the window, and a duplicate answer shrinks it by more, unless the
- * failover was answered so fast that its server has spare capacity. When a server or zone is dead
- * the window quadruples every round trip; under congestion it falls to its minimum. See
- * journal/client.md.
+ * a winning failover enlarges the window, and a duplicate answer shrinks it by more. When a server
+ * or zone is dead the window quadruples every round trip; under congestion it falls to its minimum.
+ * See journal/client.md.
  */
 final class FailoverWindow {
-  /** A failover answered within this fraction of the failover delay met no congestion. */
-  private static final int FAST_DIVISOR = 8;
-
   private final FailoverDelay delay;
   private final int minSize;
   private final RetryBudget budget;
@@ -52,12 +48,8 @@ final class FailoverWindow {
   /** Records any answer to an admitted lookup, before that answer marks it as done. */
   void recordAnswer(Attempt attempt, long nowNanos) {
     if (attempt.lookup.isDone) {
-      if (!attempt.lookup.wasFailoverFast) {
-        budget.recordWaste();
-      }
+      budget.recordWaste();
     } else if (attempt.isFailover) {
-      attempt.lookup.wasFailoverFast =
-          nowNanos - attempt.sentNanos < delay.getNanos() / FAST_DIVISOR;
       budget.recordSuccess();
     } else {
       usedSlotCount++;

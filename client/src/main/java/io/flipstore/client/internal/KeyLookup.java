@@ -20,9 +20,6 @@ final class KeyLookup extends TimerQueue.Entry {
   /** The window that admitted this lookup, which holds one of its slots until it is done. */
   @Nullable FailoverWindow failoverWindow;
 
-  /** Whether a failover supplied the answer, in a small part of the failover delay. */
-  boolean wasFailoverFast;
-
   /** Whether the first attempt's latency is still to be reported to the hedge policy. */
   boolean isLatencySample;
 

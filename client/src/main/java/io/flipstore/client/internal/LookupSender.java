@@ -71,10 +71,7 @@ final class LookupSender {
   void recordAnswer(Attempt attempt, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
     long latencyNanos = nowNanos - attempt.sentNanos;
-    // A slow answer is no sign of congestion if the failover was fast.
-    if (!lookup.wasFailoverFast) {
-      failoverDelay.recordAnswer(latencyNanos, nowNanos);
-    }
+    failoverDelay.recordAnswer(latencyNanos, nowNanos);
     if (latencyNanos < failoverDelay.getNanos()) {
       attempt.endpoint.health.clearStalls();
     }
@@ -233,7 +230,9 @@ final class LookupSender {
     if (table == null) {
       return;
     }
-    Endpoint next = selector.selectFailoverReplica(table.getReplicas(lookup), lookup, nowNanos);
+    Endpoint next =
+        selector.selectReplica(
+            table.getReplicas(lookup), lookup, ReplicaSelector.ANY_REPLICA, nowNanos);
     if (next == null) {
       // Behind a network partition, the replicas that have not refused the version never reply.
       if (lookup.successorVersion != 0) {

@@ -50,22 +50,8 @@ final class ReplicaSelector {
     this.overloadBudgets = overloadBudgets;
   }
 
-  /**
-   * Selects among all replicas, but puts a slow one of the client's zone after the working ones of
-   * other zones. A failover to it would hold its slot of the {@link FailoverWindow} for long.
-   */
-  @Nullable Endpoint selectFailoverReplica(
-      List<Replica> replicas, KeyLookup lookup, long nowNanos) {
-    return selectReplica(replicas, lookup, ANY_REPLICA, /* isFailover= */ true, nowNanos);
-  }
-
   @Nullable Endpoint selectReplica(
       List<Replica> replicas, KeyLookup lookup, int maxPenalty, long nowNanos) {
-    return selectReplica(replicas, lookup, maxPenalty, /* isFailover= */ false, nowNanos);
-  }
-
-  private @Nullable Endpoint selectReplica(
-      List<Replica> replicas, KeyLookup lookup, int maxPenalty, boolean isFailover, long nowNanos) {
     double spillShare = spillController.getSpillShare();
     int ignoredPenalty = spillShare > 0 && pool.random.nextDouble() < spillShare ? TRANSFERRING : 0;
     Endpoint best = null;
@@ -80,9 +66,6 @@ final class ReplicaSelector {
       int penalty =
           (computePenalty(endpoint, nowNanos) & ~ignoredPenalty)
               | (replica.isReady() ? 0 : NOT_READY);
-      if (isFailover && !endpoint.isCrossZone && (penalty & SLOW) != 0) {
-        penalty |= HEALTHY_IN_ANY_ZONE;
-      }
       if (penalty > bestPenalty
           || lookup.hasTried(endpoint)
           || (lookup.isRefusedAsOverloaded() && !overloadBudgets.isRetryAllowed(endpoint.zone))) {

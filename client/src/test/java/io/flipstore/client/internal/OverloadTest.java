@@ -94,22 +94,6 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "SPARSE,1,100,10", "SPARSE,300,100,3", "SPARSE,300,100,10", "SPARSE,1,250,10",
-    "DENSE,1,100,10", "DENSE,300,100,10", "DENSE,1,250,10", "DENSE,300,250,10"
-  })
-  void failsNoLookupWhileOneZoneIsMostlyStopped(
-      Topology topology, int keyCount, int stoppedMillis, int capacityFactor) {
-    QueueingModel model = topology.createModel(capacityFactor * GROUP_CAPACITY, 1);
-    model.startTransfer();
-    for (ModelServer slowServer : model.findServers(server -> server.zone.equals("a"))) {
-      slowServer.stoppedNanos = stoppedMillis * MILLISECOND;
-      slowServer.cycleNanos = slowServer.stoppedNanos + 5 * MILLISECOND;
-    }
-    assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 5).errorShare()).isZero();
-  }
-
-  @ParameterizedTest
   @EnumSource
   void recoversFromBacklogAtHighUtilization(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);

@@ -107,7 +107,7 @@ refused again. Later refusals then failed without trying a healthy zone. Servers
 lost up to 483 lookups this way, and the model 33% of single keys with one full zone. Each zone now has a budget, and the model loses none with one or two full zones.
 Not built: charging only lookups that every replica refused, which under total overload would allow five retries each.
 
-**A slow zone beside a healthy one.** The promise check stops the servers of one zone for 250 of every 255 ms. It had passed, but repetition showed
+**A slow zone beside a healthy one: not fixed.** The promise check stops the servers of one zone for 250 of every 255 ms. It had passed, but repetition showed
 timeouts in 2 of 5 runs on commit 08d6259, and in 1 of 5 on fba96e2. The model reproduces them with stops of 100 ms. Slow answers look like congestion, so the delay rose to
 333 ms and the window fell to 2, and failovers to the zone's other replica then held those slots.
 
@@ -117,9 +117,13 @@ timeouts in 2 of 5 runs on commit 08d6259, and in 1 of 5 on fba96e2. The model r
 | A duplicate costs nothing if the failover took under an eighth of the delay | 3 | 522 |
 | A failover prefers another zone to a slow replica of its own | 3 | 454 |
 | Both | 0 | 454 |
-| **Both, and such a duplicate does not raise the delay** | 0 | 31 |
+| Both, and such a duplicate does not raise the delay: commit 95c4458 | 0 | 31 |
 
-Batches of 300 keys still have a p99 of about 700 ms with stops of 100 ms.
+Commit 95c4458 passed that scenario 13 times of 13, and every model test, and was then reverted. On the throttled real servers (docs/client.md), with clients
+alternating on one cluster, it sent 146-148% extra requests at 130% of capacity, against 47-69%, and lost 91-93% of lookups, against 77-83%. At 70% it lost lookups in 3 of 7 runs
+(0.2%, 1% and 15%), and the older clients in none of 9. All three losses were on the slower of two clusters, where the older clients ran three times.
+The model did not show this. Untested guess: "fast" was relative to a delay that had risen to 333 ms, so failovers of 40 ms counted as free. Next: a threshold
+relative to the configured delay, and each of the three changes alone, measured on real servers.
 
 **The server's part.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
 the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit is in bytes, about 3 s in the throttled experiment.

@@ -41,4 +41,16 @@ scenarios keep their data in memory, because their lookups saturate one shared d
 The last three checks were narrowed to the documented behaviour. A reviewer found the connection check too narrow, and it got a step
 with two paused zones. The same reviewer found the unsafe change that local-cluster.md describes, which no scenario covered.
 
-**Last run.** Commit `03a8ae4`: all 13 scenarios and 30 checks pass, with 7.4 million answers.
+Commit `03a8ae4` passed all 13 scenarios, with 7.4 million answers.
+
+## A scenario that passed by chance
+
+After load shedding was added, the `overload` scenario failed lookups beside a healthy zone. Fixing the retry budget left timeouts, so the shedding
+was removed. Repeating the scenario then showed that the code before it also failed, in 2 of 5 runs: the earlier passes were chance. client.md has the fix of the first cause, and a reverted fix of the second.
+A scenario whose slowest lookup comes near the timeout needs several runs.
+
+Further models added scenarios for an upgrade from `08d6259`, mixed releases, large batches and pipelines, and outages of 72 and 180 servers.
+
+**Last full run.** Commit `95c4458`: all 22 scenarios pass, with 12 million answers, and `overload` passes 13 times of 13. After a total outage of 180 servers,
+the last lookup failed 9.4 s after their restart began. This harness has no network partitions, power loss, TLS or restore.
+That commit was reverted afterwards. The present code equals `fba96e2`, on which **`overload` failed 1 of 5 runs** by timeouts.

@@ -51,6 +51,8 @@ A scenario whose slowest lookup comes near the timeout needs several runs.
 
 Further models added scenarios for an upgrade from `08d6259`, mixed releases, large batches and pipelines, and outages of 72 and 180 servers.
 
-**Last full run.** Commit `95c4458`: all 22 scenarios pass, with 12 million answers, and `overload` passes 13 times of 13. After a total outage of 180 servers,
+Commit `95c4458`: all 22 scenarios pass, with 12 million answers, and `overload` passes 13 times of 13. After a total outage of 180 servers,
 the last lookup failed 9.4 s after their restart began. This harness has no network partitions, power loss, TLS or restore.
-That commit was reverted afterwards. The present code equals `fba96e2`, on which **`overload` failed 1 of 5 runs** by timeouts.
+That commit was reverted afterwards.
+
+**Last run.** Commit `fba96e2`, whose code equals the present one: 12 of the 13 original scenarios pass. **`overload` failed** with 134 timeouts, and in 2 of 6 runs in all.

@@ -32,6 +32,11 @@ final class HedgePolicy {
     tokens = Math.min(MAX_BURST_HEDGES, tokens + budget * lookupCount);
   }
 
+  /** Charges an OVERLOADED reply like a hedge: on full servers, hedges displace other lookups. */
+  void recordOverload() {
+    tokens = Math.max(0, tokens - 1);
+  }
+
   /** Returns whether the remaining tokens are kept for lookups that are at least twice as late. */
   boolean isBudgetLow() {
     return tokens < RESERVED_HEDGES;

@@ -32,7 +32,6 @@ final class LookupSender {
   private final Router router;
   private final HedgePolicy hedgePolicy;
   private final FailoverDelay failoverDelay;
-  private final SpillController spillController;
   private final ReplicaSelector selector;
   private final long timeoutNanos;
 
@@ -51,9 +50,7 @@ final class LookupSender {
     this.router = router;
     this.hedgePolicy = hedgePolicy;
     failoverDelay = new FailoverDelay(state.settings, nowNanos);
-    spillController = new SpillController(state.settings, nowNanos);
-    selector =
-        new ReplicaSelector(pool, hedgePolicy, failoverDelay, spillController, overloadBudgets);
+    selector = new ReplicaSelector(pool, hedgePolicy, failoverDelay, overloadBudgets, nowNanos);
     silentServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 2, nowNanos);
     slowServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 1, nowNanos);
     timeoutNanos = state.settings.timeout().toNanos();
@@ -75,10 +72,7 @@ final class LookupSender {
     if (latencyNanos < failoverDelay.getNanos()) {
       attempt.endpoint.health.clearStalls();
     }
-    if (!attempt.endpoint.isCrossZone) {
-      spillController.recordAnswer(
-          pool.hasTransferTurnInZone(), attempt.endpoint.hasTransferTurn, latencyNanos, nowNanos);
-    }
+    selector.recordAnswer(attempt.endpoint, latencyNanos, nowNanos);
     if (lookup.failoverWindow != null) {
       lookup.failoverWindow.recordAnswer(attempt, nowNanos);
     }
@@ -97,9 +91,10 @@ final class LookupSender {
 
   /**
    * Records an OVERLOADED reply before {@link KeyLookup#recordError} does. Only a retry that is
-   * refused too costs budget.
+   * refused too costs retry budget.
    */
   void recordOverload(Attempt attempt, long nowNanos) {
+    hedgePolicy.recordOverload();
     if (attempt.lookup.isRefusedAsOverloaded()) {
       overloadBudgets.recordRefusedRetry(attempt.endpoint.zone, nowNanos);
     }

@@ -1,59 +1,88 @@
 package io.flipstore.client.internal;
 
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides which share of the lookups ignores the transfer turn, and so spreads over all groups of
- * the zone. The share rises while the preferred servers are much slower than the transferring ones,
- * and otherwise falls. It compares means over whole groups, because one client may send each server
- * only a few lookups a second. Confined to one event loop.
+ * Decides which share of the lookups spills from a preferred set of servers to an alternative one.
+ * The share rises while the preferred servers are much slower, and otherwise falls: quickly if the
+ * alternative is too slow. It compares means over whole sets, because one client may send each
+ * server only a few lookups a second. Confined to one event loop.
  */
 final class SpillController {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final double MIN_LATENCY_RATIO = 1.5;
   private static final double STEP = 0.1;
   private static final double RECOVERY_STEP = 0.005; // From 1 to 0 in 10 seconds.
 
-  private final double minLatencyNanos;
+  /** A test of the two mean latencies. */
+  private interface Condition {
+    boolean test(double preferredNanos, double alternativeNanos);
+  }
+
+  private final Condition increaseCondition;
+  private final Condition decreaseCondition;
   private final MeanLatency preferred = new MeanLatency();
-  private final MeanLatency transferring = new MeanLatency();
+  private final MeanLatency alternative = new MeanLatency();
   private double spillShare;
   private boolean wasPreferredSlower;
   private long intervalStartNanos;
 
-  SpillController(ClientSettings settings, long nowNanos) {
-    minLatencyNanos = (double) settings.failoverDelay().toNanos() / 8;
+  private SpillController(Condition increaseCondition, Condition decreaseCondition, long nowNanos) {
+    this.increaseCondition = increaseCondition;
+    this.decreaseCondition = decreaseCondition;
     intervalStartNanos = nowNanos;
   }
 
-  double getSpillShare() {
-    return spillShare;
+  /** Creates the controller that balances the groups of a zone while one has the transfer turn. */
+  static SpillController createForGroups(ClientSettings settings, long nowNanos) {
+    double minNanos = (double) settings.failoverDelay().toNanos() / 8;
+    return new SpillController(
+        (preferred, transferring) -> preferred > Math.max(minNanos, 1.5 * transferring),
+        (preferred, transferring) -> transferring > Math.max(minNanos, 1.5 * preferred),
+        nowNanos);
   }
 
   /**
-   * Records an answer from a server of the client's zone. While no group has the turn, it counts
-   * for both means, so that the next turn starts from equal ones.
+   * Creates the controller that leaves a zone in which lookups risk their timeout. It uses only the
+   * spare capacity of other zones: near saturation, zones that balance their latencies overload
+   * each other in turn. See journal/client.md.
    */
-  void recordAnswer(boolean hasZoneTurn, boolean isTransferring, long latencyNanos, long nowNanos) {
-    if (!isTransferring) {
-      preferred.addSample(latencyNanos);
-    }
-    if (isTransferring || !hasZoneTurn) {
-      transferring.addSample(latencyNanos);
-    }
+  static SpillController createForZones(ClientSettings settings, long nowNanos) {
+    double minNanos = (double) settings.timeout().toNanos() / 8;
+    return new SpillController(
+        (ownZone, otherZones) -> ownZone > Math.max(minNanos, 4 * otherZones),
+        (ownZone, otherZones) -> otherZones > Math.max(minNanos / 2, ownZone / 4),
+        nowNanos);
+  }
+
+  /** Decides for one lookup. */
+  boolean shouldSpill(SplittableRandom random) {
+    return spillShare > 0 && random.nextDouble() < spillShare;
+  }
+
+  void addPreferredSample(long latencyNanos) {
+    preferred.addSample(latencyNanos);
+  }
+
+  void addAlternativeSample(long latencyNanos) {
+    alternative.addSample(latencyNanos);
+  }
+
+  /** Compares the means if the current interval has ended. */
+  void adjustShare(long nowNanos) {
     if (nowNanos - intervalStartNanos < INTERVAL_NANOS) {
       return;
     }
     double intervalCount = (double) (nowNanos - intervalStartNanos) / INTERVAL_NANOS;
     intervalStartNanos = nowNanos;
     double preferredNanos = preferred.finishInterval();
-    double transferringNanos = transferring.finishInterval();
-    boolean isPreferredSlower = isSlower(preferredNanos, transferringNanos);
+    double alternativeNanos = alternative.finishInterval();
+    boolean isPreferredSlower = increaseCondition.test(preferredNanos, alternativeNanos);
     // One slow interval is more likely a pause than saturation.
     if (isPreferredSlower && wasPreferredSlower) {
-      boolean isFarSlower = isSlower(preferredNanos / 2, transferringNanos);
+      boolean isFarSlower = increaseCondition.test(preferredNanos / 2, alternativeNanos);
       spillShare = Math.min(1, spillShare + (isFarSlower ? 2 * STEP : STEP));
-    } else if (isSlower(transferringNanos, preferredNanos)) {
+    } else if (decreaseCondition.test(preferredNanos, alternativeNanos)) {
       spillShare = Math.max(0, spillShare - STEP);
     } else {
       spillShare = Math.max(0, spillShare - RECOVERY_STEP * intervalCount);
@@ -61,12 +90,8 @@ final class SpillController {
     wasPreferredSlower = isPreferredSlower;
   }
 
-  private boolean isSlower(double latencyNanos, double otherLatencyNanos) {
-    return latencyNanos > Math.max(minLatencyNanos, MIN_LATENCY_RATIO * otherLatencyNanos);
-  }
-
   private static final class MeanLatency {
-    /** A group without samples appears to get faster, so that it is probed again. */
+    /** A set without samples appears to get faster, so that it is probed again. */
     private static final double DECAY_FACTOR = 0.98;
 
     private long sumNanos;

@@ -15,6 +15,10 @@ final class ModelServer {
   /** The queueing delay above which the server replies OVERLOADED. */
   long maxQueueNanos = Long.MAX_VALUE;
 
+  /** The server is stopped for this long at the start of every {@link #cycleNanos}. */
+  long stoppedNanos;
+
+  long cycleNanos = 1;
   long requestCount;
   private long busyUntilNanos;
 
@@ -31,6 +35,7 @@ final class ModelServer {
   /** Queues one lookup and returns the time until its answer. */
   long enqueueLookup(long nowNanos) {
     busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + (long) (1e9 / lookupsPerSecond);
+    busyUntilNanos += Math.max(0, stoppedNanos - busyUntilNanos % cycleNanos);
     return busyUntilNanos - nowNanos;
   }
 }

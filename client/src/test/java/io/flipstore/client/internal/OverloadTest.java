@@ -4,6 +4,7 @@ import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.internal.QueueingModel.Result;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,14 +95,59 @@ class OverloadTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "SPARSE,1,100,10", "SPARSE,300,100,3", "SPARSE,300,100,10", "SPARSE,1,250,10",
+    "DENSE,1,100,10", "DENSE,300,100,3", "DENSE,300,100,10", "DENSE,1,250,10",
+    "SPARSE,300,250,10", "SPARSE,2000,500,3", "DENSE,300,250,10", "DENSE,2000,500,3"
+  })
+  void failsNoLookupWhileOneZoneIsMostlyStopped(
+      Topology topology, int keyCount, int stoppedMillis, int capacityFactor) {
+    QueueingModel model = topology.createModel(capacityFactor * GROUP_CAPACITY, 1);
+    model.startTransfer();
+    for (ModelServer slowServer : model.findServers(server -> server.zone.equals("a"))) {
+      slowServer.stoppedNanos = stoppedMillis * MILLISECOND;
+      slowServer.cycleNanos = slowServer.stoppedNanos + 5 * MILLISECOND;
+    }
+    assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 5).errorShare()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SPARSE,1,0.15", "SPARSE,300,0.5", "DENSE,1,0.5", "DENSE,300,0.15"})
+  void spillsToOtherZonesWhileItsZoneIsSaturated(
+      Topology topology, int keyCount, double capacityShare) {
+    QueueingModel model = topology.createModel(100.0 * GROUP_CAPACITY, 1);
+    List<ModelServer> zoneServers = model.findServers(server -> server.zone.equals("a"));
+    zoneServers.forEach(
+        server -> server.lookupsPerSecond = capacityShare * 5000 / zoneServers.size());
+    assertThat(model.runLoad(3 * 5000.0 / keyCount, keyCount, 6).errorShare()).isZero();
+
+    zoneServers.forEach(server -> server.lookupsPerSecond *= 1000);
+    model.runLoad(6000, 1, 25);
+    assertThat(model.runLoad(2000, 1, 2).crossZoneShare()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsZonesFromOverloadingEachOtherNearSaturation(Topology topology) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, 30);
+    addBacklog(model);
+    model.runLoad(1.8 * GROUP_CAPACITY, 1, 10);
+    assertThat(model.runLoad(1.8 * GROUP_CAPACITY, 1, 5).errorShare()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void staysInItsZoneWhileLatencyIsFarBelowTheTimeout(Topology topology) {
+    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 100);
+    model.runLoad(GROUP_CAPACITY, 1, 3);
+    assertThat(model.runLoad(GROUP_CAPACITY, 1, 2).crossZoneShare()).isLessThan(0.001);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void recoversFromBacklogAtHighUtilization(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
-    for (ModelServer server : model.servers) {
-      for (int count = 0; count < 0.6 * server.lookupsPerSecond; count++) {
-        server.enqueueLookup(model.nowNanos);
-      }
-    }
+    addBacklog(model);
     model.runLoad(1.6 * GROUP_CAPACITY, 1, 6);
     assertThat(model.runLoad(1.6 * GROUP_CAPACITY, 1, 2).errorShare()).isZero();
   }
@@ -164,6 +210,15 @@ class OverloadTest {
     silenceServers(model, server -> !server.zone.equals("c") || server.group == 0);
     model.runLoad(10_000, 1, 12);
     assertThat(model.runLoad(10_000, 1, 1).errorShare()).isZero();
+  }
+
+  /** Queues 0.6 seconds of work on every server. */
+  private static void addBacklog(QueueingModel model) {
+    for (ModelServer server : model.servers) {
+      for (int count = 0; count < 0.6 * server.lookupsPerSecond; count++) {
+        server.enqueueLookup(model.nowNanos);
+      }
+    }
   }
 
   private static void silenceServers(QueueingModel model, Predicate<ModelServer> filter) {

@@ -36,8 +36,14 @@ final class QueueingModel {
    *
    * @param extraShare requests to servers beyond the first, per key
    * @param groupZeroShare the share of the requests that group 0 of any zone received
+   * @param crossZoneShare the share of the keys that another zone than the client's answered
    */
-  record Result(double errorShare, double extraShare, double groupZeroShare, double p99Millis) {}
+  record Result(
+      double errorShare,
+      double extraShare,
+      double groupZeroShare,
+      double crossZoneShare,
+      double p99Millis) {}
 
   private record Event(long timeNanos, long sequence, Runnable action) {}
 
@@ -98,6 +104,7 @@ final class QueueingModel {
   /** Sends requests from random clients for {@code seconds}, and waits until all have ended. */
   Result runLoad(double requestsPerSecond, int keyCount, double seconds) {
     servers.forEach(server -> server.requestCount = 0);
+    clients.forEach(client -> client.state.crossZoneAnswerCount.reset());
     List<Double> latencies = new ArrayList<>();
     int requestCount = (int) (requestsPerSecond * seconds);
     for (int index = 0; index < requestCount; index++) {
@@ -122,6 +129,11 @@ final class QueueingModel {
         (double) latencies.stream().filter(latency -> latency.isInfinite()).count() / requestCount,
         sentCount / requestCount / keyCount - 1,
         countRequests(server -> server.group == 0) / sentCount,
+        clients.stream()
+                .mapToDouble(client -> client.state.crossZoneAnswerCount.doubleValue())
+                .sum()
+            / requestCount
+            / keyCount,
         latencies.get(requestCount * 99 / 100));
   }
 

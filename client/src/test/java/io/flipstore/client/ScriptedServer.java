@@ -126,6 +126,10 @@ final class ScriptedServer {
     return "127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  List<Integer> getPresentedTimeouts() {
+    return peers.stream().map(peer -> peer.timeoutMillis).toList();
+  }
+
   List<String> getPresentedTokens() {
     return peers.stream().map(peer -> peer.token).toList();
   }
@@ -162,6 +166,7 @@ final class ScriptedServer {
   private final class Peer extends ByteToMessageDecoder {
     final Channel channel;
     volatile String token = "";
+    volatile int timeoutMillis;
     volatile boolean isSubscribed;
     long revision;
 
@@ -196,7 +201,9 @@ final class ScriptedServer {
       int requestId = Frames.getRequestId(frame, 0);
       FrameType type = Frames.getType(frame, 0);
       if (type == FrameType.HELLO) {
-        token = Hello.readPayload(Frames.slicePayload(frame, 0)).token();
+        Hello hello = Hello.readPayload(Frames.slicePayload(frame, 0));
+        token = hello.token();
+        timeoutMillis = hello.timeoutMillis();
       }
       if (!acceptedTokens.contains(token)) {
         sendFrame(out -> new ErrorReply(ErrorCode.UNAUTHENTICATED, 0, 0, "").writeFrame(out, 0));

@@ -39,6 +39,7 @@ final class Connection extends ByteToMessageDecoder {
   private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
 
   final ReplyWriter replies;
+  final LoadShedder shedder = new LoadShedder();
 
   // Owned by ReadScheduler.
   final ArrayDeque<DiskRead> queuedReads = new ArrayDeque<>(2);
@@ -103,7 +104,7 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    long nowNanos = BootClock.readNanos();
+    long nowNanos = shared.clock.getAsLong();
     try {
       if (token != null && nowNanos >= authorizationExpiryNanos) {
         authorizeToken(token, nowNanos);
@@ -183,7 +184,9 @@ final class Connection extends ByteToMessageDecoder {
     }
     switch (type) {
       case HELLO -> {
-        token = Hello.readPayload(payload).token();
+        Hello hello = Hello.readPayload(payload);
+        token = hello.token();
+        shedder.setTimeoutMillis(hello.timeoutMillis());
         if (authorizeToken(token, nowNanos)) {
           setClientTimeout(false);
           shared.endpoint.identity().writeFrame(replies.getBuffer());

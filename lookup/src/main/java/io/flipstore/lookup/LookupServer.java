@@ -74,6 +74,7 @@ public final class LookupServer implements AutoCloseable {
     transport = settings.transport().selectAvailable();
     shared =
         new SharedState(
+            BootClock::readNanos,
             endpoint,
             new RoutingRelay(routingLog),
             new RecordCache(settings.cacheSize().bytes()),

@@ -31,7 +31,7 @@ final class LookupWorker implements ReadScheduler.Listener {
 
   LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.shared = shared;
-    scheduler = new ReadScheduler(this, readerFactory);
+    scheduler = new ReadScheduler(this, shared.clock, readerFactory);
   }
 
   /**
@@ -117,12 +117,11 @@ final class LookupWorker implements ReadScheduler.Listener {
     read.blockRange = partition.getIndex().findRange(hash);
     read.fileOffset = PartitionIndex.getRangeOffset(read.blockRange);
     read.length = PartitionIndex.getRangeLength(read.blockRange);
-    scheduler.scheduleRead(read);
+    scheduler.scheduleRead(read, nowNanos);
   }
 
   @Override
-  public boolean processRead(DiskRead read, @Nullable IOException failure) {
-    long nowNanos = BootClock.readNanos();
+  public boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos) {
     shared.statistics.diskReads.increment();
     if (read.extent == null) {
       shared.statistics.recordReadLatency(nowNanos - read.arrivalNanos);

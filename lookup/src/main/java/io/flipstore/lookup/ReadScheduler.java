@@ -9,13 +9,15 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds and orders the disk reads of one event loop, and owns their buffers.
  *
  * <p>At most {@link #SLOT_COUNT} reads run. The rest wait in one queue per connection, and the
- * queues take turns, so one client's backlog does not delay the others.
+ * queues take turns, so one client's backlog does not delay the others. A {@link LoadShedder}
+ * limits the time in each queue.
  */
 final class ReadScheduler implements DiskReader.Listener {
   /** Deep enough to saturate a disk; more would only move the queue where it is not fair. */
@@ -31,12 +33,13 @@ final class ReadScheduler implements DiskReader.Listener {
     /**
      * Consumes {@code read.data}. Returns true after setting up a further read of the same lookup.
      */
-    boolean processRead(DiskRead read, @Nullable IOException failure);
+    boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos);
 
     void refuseRead(DiskRead read, ErrorCode code);
   }
 
   private final Listener listener;
+  private final LongSupplier clock;
   private final DiskReader reader;
   private final MemorySegment slotMemory =
       Arena.ofAuto().allocate((long) SLOT_COUNT * SLOT_BYTES, SLOT_BYTES);
@@ -47,8 +50,12 @@ final class ReadScheduler implements DiskReader.Listener {
   private int queuedBytes;
   private boolean isDispatching;
 
-  ReadScheduler(Listener listener, Function<DiskReader.Listener, DiskReader> readerFactory) {
+  ReadScheduler(
+      Listener listener,
+      LongSupplier clock,
+      Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.listener = listener;
+    this.clock = clock;
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
       slotBuffers[slot] = slotMemory.asSlice((long) slot * SLOT_BYTES, SLOT_BYTES).asByteBuffer();
     }
@@ -67,14 +74,18 @@ final class ReadScheduler implements DiskReader.Listener {
     return read != null ? read : new DiskRead();
   }
 
-  void scheduleRead(DiskRead read) {
+  void scheduleRead(DiskRead read, long nowNanos) {
     countQueuedRead(read, 1);
     read.connection.queuedReads.addLast(read);
-    resumeConnection(read.connection);
+    dispatchReads(read.connection, nowNanos);
   }
 
   /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
   void resumeConnection(Connection connection) {
+    dispatchReads(connection, clock.getAsLong());
+  }
+
+  private void dispatchReads(Connection connection, long nowNanos) {
     addWaitingConnection(connection);
     if (isDispatching) {
       return;
@@ -85,10 +96,8 @@ final class ReadScheduler implements DiskReader.Listener {
         Connection next = waitingConnections.removeFirst();
         next.isWaitingForSlot = false;
         if (next.isClosed() || next.replies.hasCapacity()) {
-          DiskRead read = next.queuedReads.removeFirst();
-          countQueuedRead(read, -1);
+          startNextRead(next, nowNanos);
           addWaitingConnection(next);
-          startRead(read);
         }
       }
     } finally {
@@ -102,12 +111,13 @@ final class ReadScheduler implements DiskReader.Listener {
 
   @Override
   public void completeRead(DiskRead read, @Nullable IOException failure) {
+    long nowNanos = clock.getAsLong();
     Connection connection = read.connection;
     read.partition.endRead();
     connection.runningReadCount--;
     boolean needsFurtherRead = false;
     try {
-      needsFurtherRead = listener.processRead(read, failure);
+      needsFurtherRead = listener.processRead(read, failure, nowNanos);
     } catch (RuntimeException | OutOfMemoryError e) {
       connection.closeOnFailure(e);
     }
@@ -117,10 +127,23 @@ final class ReadScheduler implements DiskReader.Listener {
       read.largeBuffer = null;
     }
     if (needsFurtherRead) {
-      scheduleRead(read);
+      scheduleRead(read, nowNanos);
     } else {
       recycleRead(read);
-      resumeConnection(connection);
+      dispatchReads(connection, nowNanos);
+    }
+  }
+
+  // If a refusal ended the turn, a connection whose lookups arrive faster than its turns would get
+  // only refusals.
+  private void startNextRead(Connection connection, long nowNanos) {
+    for (DiskRead read; (read = connection.queuedReads.pollFirst()) != null; ) {
+      countQueuedRead(read, -1);
+      if (!connection.shedder.shouldRefuseRead(read, nowNanos)) {
+        startRead(read);
+        return;
+      }
+      refuseRead(read, ErrorCode.OVERLOADED);
     }
   }
 

@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /** What the event loops of one {@link LookupServer} share. Each member is thread-safe. */
 final class SharedState {
   private static final int LARGE_BUFFER_BUDGET_BYTES = 256 << 20;
+
+  /** Returns the {@link BootClock} time. */
+  final LongSupplier clock;
 
   final LookupEndpoint endpoint;
   final RoutingRelay relay;
@@ -19,10 +23,12 @@ final class SharedState {
   volatile boolean isDraining;
 
   SharedState(
+      LongSupplier clock,
       LookupEndpoint endpoint,
       RoutingRelay relay,
       RecordCache cache,
       BiConsumer<OpenPartition, IOException> damageListener) {
+    this.clock = clock;
     this.endpoint = endpoint;
     this.relay = relay;
     this.cache = cache;

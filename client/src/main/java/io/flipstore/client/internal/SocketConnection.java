@@ -317,7 +317,9 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
 
   private void writeHello(ByteBuf out) {
     presentedToken = pool.state.credentials.getToken();
-    new Hello(presentedToken).writeFrame(out);
+    // Rounded up, so that a server never abandons a lookup before the client does.
+    long timeoutMillis = pool.state.settings.timeout().plusNanos(999_999).toMillis();
+    new Hello(presentedToken, (int) Math.min(timeoutMillis, Integer.MAX_VALUE)).writeFrame(out);
   }
 
   private ByteBuf getOutput() {

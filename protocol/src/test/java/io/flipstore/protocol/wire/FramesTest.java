@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +19,22 @@ class FramesTest {
     assertThat(decodeFrames(encodeFrames()))
         .containsExactly(
             new Hello("token"),
+            new Hello("token", 1000),
             new HelloReply("cluster", "server"),
             ERROR,
             List.of(3, 5L, -6L),
             9L,
             List.of(10L, 300, 1));
+  }
+
+  @Test
+  void appendsTheTimeoutToTheHelloOfTheFirstRelease() {
+    String payload = "464c4950" + "0001" + "0174";
+    ByteBuf out = Unpooled.buffer();
+    new Hello("t").writeFrame(out);
+    assertThat(ByteBufUtil.hexDump(Frames.slicePayload(out, 0))).isEqualTo(payload);
+    new Hello("t", 1000).writeFrame(out.clear());
+    assertThat(ByteBufUtil.hexDump(Frames.slicePayload(out, 0))).isEqualTo(payload + "e807");
   }
 
   @Test
@@ -60,6 +72,7 @@ class FramesTest {
   private static ByteBuf encodeFrames() {
     ByteBuf out = Unpooled.buffer();
     new Hello("token").writeFrame(out);
+    new Hello("token", 1000).writeFrame(out);
     new HelloReply("cluster", "server").writeFrame(out);
     ERROR.writeFrame(out, 1);
     Frames.writeLookup(out, 2, 5, -6, new byte[3]);

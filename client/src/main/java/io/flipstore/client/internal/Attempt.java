@@ -3,7 +3,7 @@ package io.flipstore.client.internal;
 import org.jspecify.annotations.Nullable;
 
 /** One LOOKUP frame sent to one server. */
-final class Attempt {
+final class Attempt extends TimerQueue.Entry {
   final KeyLookup lookup;
   final Endpoint endpoint;
   final long sentNanos;

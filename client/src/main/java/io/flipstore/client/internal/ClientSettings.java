@@ -20,4 +20,15 @@ public record ClientSettings(
     Duration pingInterval,
     int ioThreads,
     int maxPendingLookups,
-    boolean isWarmUpEnabled) {}
+    boolean isWarmUpEnabled) {
+
+  /** Returns the wait on one connection from which on any other replica is preferable. */
+  long getBacklogNanos() {
+    return Math.max(failoverDelay.toNanos(), timeout.toNanos() / 16);
+  }
+
+  /** Returns the latency from which on a queue, and not an outlier, is the likely cause. */
+  long getCongestionNanos() {
+    return 2 * getBacklogNanos();
+  }
+}

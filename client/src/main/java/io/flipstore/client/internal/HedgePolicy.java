@@ -32,8 +32,8 @@ final class HedgePolicy {
     tokens = Math.min(MAX_BURST_HEDGES, tokens + budget * lookupCount);
   }
 
-  /** Charges an OVERLOADED reply like a hedge: on full servers, hedges displace other lookups. */
-  void recordOverload() {
+  /** Charges a refusal or a very slow answer like a hedge, which would only lengthen a queue. */
+  void recordCongestion() {
     tokens = Math.max(0, tokens - 1);
   }
 

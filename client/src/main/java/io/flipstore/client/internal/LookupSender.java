@@ -34,6 +34,7 @@ final class LookupSender {
   private final FailoverDelay failoverDelay;
   private final ReplicaSelector selector;
   private final long timeoutNanos;
+  private final long congestionNanos;
 
   // Separate windows, so that congested servers cannot take the slots that a dead one needs.
   private final FailoverWindow silentServerWindow;
@@ -54,6 +55,7 @@ final class LookupSender {
     silentServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 2, nowNanos);
     slowServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 1, nowNanos);
     timeoutNanos = state.settings.timeout().toNanos();
+    congestionNanos = state.settings.getCongestionNanos();
   }
 
   /** Adds the keys of a new request to the budgets. */
@@ -73,6 +75,9 @@ final class LookupSender {
       attempt.endpoint.health.clearStalls();
     }
     selector.recordAnswer(attempt.endpoint, latencyNanos, nowNanos);
+    if (latencyNanos > congestionNanos) {
+      hedgePolicy.recordCongestion();
+    }
     if (lookup.failoverWindow != null) {
       lookup.failoverWindow.recordAnswer(attempt, nowNanos);
     }
@@ -94,7 +99,7 @@ final class LookupSender {
    * refused too costs retry budget.
    */
   void recordOverload(Attempt attempt, long nowNanos) {
-    hedgePolicy.recordOverload();
+    hedgePolicy.recordCongestion();
     if (attempt.lookup.isRefusedAsOverloaded()) {
       overloadBudgets.recordRefusedRetry(attempt.endpoint.zone, nowNanos);
     }
@@ -102,7 +107,7 @@ final class LookupSender {
 
   boolean trySendToNextReplica(KeyLookup lookup, List<Replica> replicas, long nowNanos) {
     Endpoint endpoint =
-        selector.selectReplica(replicas, lookup, ReplicaSelector.ANY_REPLICA, nowNanos);
+        selector.selectReplica(replicas, lookup, ReplicaSelector.EXCLUDE_NONE, nowNanos);
     if (endpoint == null) {
       return false;
     }
@@ -196,9 +201,10 @@ final class LookupSender {
     if (table == null) {
       return;
     }
-    int maxPenalty =
-        current.isCrossZone ? ReplicaSelector.HEALTHY_IN_ANY_ZONE : ReplicaSelector.HEALTHY_IN_ZONE;
-    Endpoint next = selector.selectReplica(table.getReplicas(lookup), lookup, maxPenalty, nowNanos);
+    int exclusions =
+        ReplicaSelector.EXCLUDE_UNHEALTHY
+            | (current.isCrossZone ? 0 : ReplicaSelector.EXCLUDE_OTHER_ZONES);
+    Endpoint next = selector.selectReplica(table.getReplicas(lookup), lookup, exclusions, nowNanos);
     if (next != null && hedgePolicy.tryAcquireHedge()) {
       state.hedgeCount.increment();
       sendAttempt(lookup, next, nowNanos);
@@ -227,7 +233,7 @@ final class LookupSender {
     }
     Endpoint next =
         selector.selectReplica(
-            table.getReplicas(lookup), lookup, ReplicaSelector.ANY_REPLICA, nowNanos);
+            table.getReplicas(lookup), lookup, ReplicaSelector.EXCLUDE_SILENT, nowNanos);
     if (next == null) {
       // Behind a network partition, the replicas that have not refused the version never reply.
       if (lookup.successorVersion != 0) {

@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the untried replica with the lowest penalty, at random among equals. Each penalty outweighs
- * the sum of all lower ones.
+ * Picks the untried replica with the lowest penalty, at random among equals. Each penalty is a bit,
+ * and so outweighs the sum of all lower ones.
  */
 final class ReplicaSelector {
   private static final int TRANSFERRING = 1;
@@ -17,24 +17,29 @@ final class ReplicaSelector {
   private static final int OUT_OF_ROTATION = 16;
   private static final int NOT_READY = 32;
   private static final int STALLED = 64;
-  private static final int SILENT = 128;
-  private static final int LAST_RESORT = 256;
+  private static final int BACKLOGGED = 128;
+  private static final int SILENT = 256;
+  private static final int LAST_RESORT = 512;
+  private static final int UNUSABLE = 1024;
 
-  /** The penalty limit that admits working replicas of the client's zone. */
-  static final int HEALTHY_IN_ZONE = NON_PREFERRED_ZONE - 1;
+  /** The penalties that only predict latency. Among backlogged replicas the queue length does. */
+  private static final int LATENCY_PENALTIES =
+      TRANSFERRING | SECONDARY_FALLBACK | SLOW | NON_PREFERRED_ZONE | STALLED;
 
-  /** The penalty limit that admits working replicas of all zones. */
-  static final int HEALTHY_IN_ANY_ZONE = OUT_OF_ROTATION - 1;
+  private static final int QUEUE_LENGTH_BITS = InFlightTable.INDEX_BITS;
 
-  /** The penalty limit that admits every replica that may still answer. */
-  static final int ANY_REPLICA = 2 * LAST_RESORT - 1;
-
-  private static final int UNUSABLE = ANY_REPLICA + 1;
+  // Sets of penalties that exclude a replica.
+  static final int EXCLUDE_NONE = 0;
+  static final int EXCLUDE_OTHER_ZONES = NON_PREFERRED_ZONE;
+  static final int EXCLUDE_SILENT = SILENT;
+  static final int EXCLUDE_UNHEALTHY =
+      OUT_OF_ROTATION | NOT_READY | STALLED | BACKLOGGED | SILENT | LAST_RESORT;
 
   private final ConnectionPool pool;
   private final HedgePolicy hedgePolicy;
   private final FailoverDelay failoverDelay;
   private final OverloadBudgets overloadBudgets;
+  private final long backlogNanos;
 
   /** Lookups that spill ignore the transfer turn, and so spread over all groups of the zone. */
   private final SpillController groupSpill;
@@ -55,6 +60,7 @@ final class ReplicaSelector {
     this.hedgePolicy = hedgePolicy;
     this.failoverDelay = failoverDelay;
     this.overloadBudgets = overloadBudgets;
+    backlogNanos = pool.state.settings.getBacklogNanos();
     groupSpill = SpillController.createForGroups(pool.state.settings, nowNanos);
     zoneSpill = SpillController.createForZones(pool.state.settings, nowNanos);
   }
@@ -78,11 +84,12 @@ final class ReplicaSelector {
   }
 
   @Nullable Endpoint selectReplica(
-      List<Replica> replicas, KeyLookup lookup, int maxPenalty, long nowNanos) {
+      List<Replica> replicas, KeyLookup lookup, int exclusions, long nowNanos) {
     int ignoredPenalty = groupSpill.shouldSpill(pool.random) ? TRANSFERRING : 0;
-    boolean prefersOtherZones = maxPenalty > HEALTHY_IN_ZONE && zoneSpill.shouldSpill(pool.random);
+    boolean prefersOtherZones =
+        (exclusions & EXCLUDE_OTHER_ZONES) == 0 && zoneSpill.shouldSpill(pool.random);
     Endpoint best = null;
-    int bestPenalty = maxPenalty;
+    int bestRank = Integer.MAX_VALUE;
     int tieCount = 0;
     for (int index = 0; index < replicas.size(); index++) {
       Replica replica = replicas.get(index);
@@ -90,26 +97,38 @@ final class ReplicaSelector {
       if (endpoint == null) {
         continue;
       }
-      int zonePenalty = endpoint.isCrossZone == prefersOtherZones ? 0 : NON_PREFERRED_ZONE;
-      if (zonePenalty > bestPenalty) {
+      int penalty = endpoint.isCrossZone == prefersOtherZones ? 0 : NON_PREFERRED_ZONE;
+      if (penalty << QUEUE_LENGTH_BITS > bestRank) {
         continue;
       }
-      int penalty =
+      penalty |=
           (computePenalty(endpoint, nowNanos) & ~ignoredPenalty)
-              | zonePenalty
               | (replica.isReady() ? 0 : NOT_READY);
-      if (penalty > bestPenalty
+      int rank = computeRank(endpoint, penalty);
+      if (rank > bestRank
+          || (penalty & (exclusions | UNUSABLE)) != 0
           || lookup.hasTried(endpoint)
           || (lookup.isRefusedAsOverloaded() && !overloadBudgets.isRetryAllowed(endpoint.zone))) {
         continue;
       }
-      tieCount = penalty < bestPenalty ? 1 : tieCount + 1;
-      bestPenalty = penalty;
+      tieCount = rank < bestRank ? 1 : tieCount + 1;
+      bestRank = rank;
       if (tieCount == 1 || pool.random.nextInt(tieCount) == 0) {
         best = endpoint;
       }
     }
     return best;
+  }
+
+  /**
+   * A server takes turns among its connections, so the wait depends on this client's own queue.
+   * Filling the shortest one keeps the waits equal, and so below the timeout for longest.
+   */
+  private static int computeRank(Endpoint endpoint, int penalty) {
+    Connection connection = endpoint.getConnection();
+    return connection == null || (penalty & BACKLOGGED) == 0
+        ? penalty << QUEUE_LENGTH_BITS
+        : ((penalty & ~LATENCY_PENALTIES) << QUEUE_LENGTH_BITS) | connection.getInFlightCount();
   }
 
   private int computePenalty(Endpoint endpoint, long nowNanos) {
@@ -135,6 +154,9 @@ final class ReplicaSelector {
     }
     if (endpoint.health.isStalled(nowNanos)) {
       penalty |= STALLED;
+    }
+    if (connection != null && connection.hasAttemptOlderThan(backlogNanos, nowNanos)) {
+      penalty |= BACKLOGGED;
     }
     if (silenceNanos > failoverDelay.getNanos()) {
       penalty |= SILENT;

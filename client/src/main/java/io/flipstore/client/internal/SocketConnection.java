@@ -103,6 +103,16 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   }
 
   @Override
+  public int getInFlightCount() {
+    return inFlight.getSize();
+  }
+
+  @Override
+  public boolean hasAttemptOlderThan(long durationNanos, long nowNanos) {
+    return inFlight.hasAttemptOlderThan(durationNanos, nowNanos);
+  }
+
+  @Override
   public void writeLookup(Attempt attempt) {
     inFlight.addAttempt(attempt);
     KeyLookup lookup = attempt.lookup;

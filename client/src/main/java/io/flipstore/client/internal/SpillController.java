@@ -48,7 +48,7 @@ final class SpillController {
    * each other in turn. See journal/client.md.
    */
   static SpillController createForZones(ClientSettings settings, long nowNanos) {
-    double minNanos = (double) settings.timeout().toNanos() / 8;
+    double minNanos = (double) settings.getCongestionNanos();
     return new SpillController(
         (ownZone, otherZones) -> ownZone > Math.max(minNanos, 4 * otherZones),
         (ownZone, otherZones) -> otherZones > Math.max(minNanos / 2, ownZone / 4),

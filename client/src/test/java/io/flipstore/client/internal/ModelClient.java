@@ -6,9 +6,11 @@ import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -110,6 +112,7 @@ final class ModelClient implements ConnectionListener {
     private final Endpoint endpoint;
     private final ModelServer server;
     private final Set<Attempt> inFlight = new LinkedHashSet<>();
+    private final Queue<Runnable> queuedLookups = new ArrayDeque<>();
     private boolean isEstablished;
     private long awaitingSinceNanos = Long.MAX_VALUE;
     private long lastInputNanos = model.nowNanos;
@@ -134,14 +137,21 @@ final class ModelClient implements ConnectionListener {
               inFlight.remove(attempt);
               onError(attempt, new ErrorReply(ErrorCode.OVERLOADED, 0, 0, ""), nowNanos);
             });
+      } else if (server.roundRobinQueue == null) {
+        expectAnswer(attempt, server.enqueueLookup(model.nowNanos));
       } else {
-        expectInput(
-            model.roundTripNanos + server.enqueueLookup(model.nowNanos),
-            nowNanos -> {
-              inFlight.remove(attempt);
-              onAnswer(attempt, null, nowNanos);
-            });
+        awaitingSinceNanos = Math.min(awaitingSinceNanos, model.nowNanos);
+        server.roundRobinQueue.submitLookup(queuedLookups, () -> expectAnswer(attempt, 0));
       }
+    }
+
+    private void expectAnswer(Attempt attempt, long serverNanos) {
+      expectInput(
+          model.roundTripNanos + serverNanos,
+          nowNanos -> {
+            inFlight.remove(attempt);
+            onAnswer(attempt, null, nowNanos);
+          });
     }
 
     @Override
@@ -183,6 +193,17 @@ final class ModelClient implements ConnectionListener {
     @Override
     public long getNanosSinceInput(long nowNanos) {
       return nowNanos - lastInputNanos;
+    }
+
+    @Override
+    public int getInFlightCount() {
+      return inFlight.size();
+    }
+
+    @Override
+    public boolean hasAttemptOlderThan(long durationNanos, long nowNanos) {
+      return !inFlight.isEmpty()
+          && nowNanos - inFlight.iterator().next().sentNanos >= durationNanos;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.flipstore.client.internal;
 
+import org.jspecify.annotations.Nullable;
+
 /** A server of a {@link QueueingModel}: one FIFO queue with a constant service time. */
 final class ModelServer {
   final String zone;
@@ -19,6 +21,10 @@ final class ModelServer {
   long stoppedNanos;
 
   long cycleNanos = 1;
+
+  /** If set, replaces the FIFO order. */
+  @Nullable RoundRobinQueue roundRobinQueue;
+
   long requestCount;
   private long busyUntilNanos;
 

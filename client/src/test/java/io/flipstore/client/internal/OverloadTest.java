@@ -123,22 +123,26 @@ class OverloadTest {
 
     zoneServers.forEach(server -> server.lookupsPerSecond *= 1000);
     model.runLoad(6000, 1, 25);
-    assertThat(model.runLoad(2000, 1, 2).crossZoneShare()).isZero();
+    // Above zero, because the model never reconnects to a server that was silent for too long.
+    assertThat(model.runLoad(2000, 1, 2).crossZoneShare()).isLessThan(0.01);
   }
 
   @ParameterizedTest
   @EnumSource
-  void keepsZonesFromOverloadingEachOtherNearSaturation(Topology topology) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, 30);
-    addBacklog(model);
-    model.runLoad(1.8 * GROUP_CAPACITY, 1, 10);
-    assertThat(model.runLoad(1.8 * GROUP_CAPACITY, 1, 5).errorShare()).isZero();
+  void recoversFromPauseOfAllServersNearSaturation(Topology topology) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    addBacklog(model, /* seconds= */ 0.4);
+    model.servers.forEach(server -> server.roundRobinQueue = new RoundRobinQueue(model, server));
+    Result recovery = model.runLoad(1.8 * GROUP_CAPACITY, 1, 8);
+    assertThat(recovery.errorShare()).isLessThan(0.02);
+    assertThat(recovery.extraShare()).isLessThan(0.09);
+    assertThat(model.runLoad(1.8 * GROUP_CAPACITY, 1, 3).errorShare()).isZero();
   }
 
   @ParameterizedTest
   @EnumSource
   void staysInItsZoneWhileLatencyIsFarBelowTheTimeout(Topology topology) {
-    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 100);
+    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 50);
     model.runLoad(GROUP_CAPACITY, 1, 3);
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 2).crossZoneShare()).isLessThan(0.001);
   }
@@ -147,7 +151,7 @@ class OverloadTest {
   @EnumSource
   void recoversFromBacklogAtHighUtilization(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
-    addBacklog(model);
+    addBacklog(model, /* seconds= */ 0.6);
     model.runLoad(1.6 * GROUP_CAPACITY, 1, 6);
     assertThat(model.runLoad(1.6 * GROUP_CAPACITY, 1, 2).errorShare()).isZero();
   }
@@ -205,6 +209,13 @@ class OverloadTest {
   }
 
   @Test
+  void sendsNoFailoverToAServerThatIsAlreadySilent() {
+    QueueingModel model = Topology.DENSE.createModel(GROUP_CAPACITY, 1);
+    silenceServers(model, server -> true);
+    assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.5).extraShare()).isLessThan(0.5);
+  }
+
+  @Test
   void usesEveryGroupBeforeItFailsALookup() {
     QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
     silenceServers(model, server -> !server.zone.equals("c") || server.group == 0);
@@ -212,10 +223,9 @@ class OverloadTest {
     assertThat(model.runLoad(10_000, 1, 1).errorShare()).isZero();
   }
 
-  /** Queues 0.6 seconds of work on every server. */
-  private static void addBacklog(QueueingModel model) {
+  private static void addBacklog(QueueingModel model, double seconds) {
     for (ModelServer server : model.servers) {
-      for (int count = 0; count < 0.6 * server.lookupsPerSecond; count++) {
+      for (int count = 0; count < seconds * server.lookupsPerSecond; count++) {
         server.enqueueLookup(model.nowNanos);
       }
     }

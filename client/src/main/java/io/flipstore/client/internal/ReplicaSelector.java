@@ -73,8 +73,7 @@ final class ReplicaSelector {
       if (!endpoint.hasTransferTurn) {
         groupSpill.addPreferredSample(latencyNanos);
       }
-      // Between turns an answer counts for both means, so that the next turn starts from equal
-      // ones.
+      // Between turns an answer counts for both, so that the next turn starts from equal means.
       if (endpoint.hasTransferTurn || !pool.hasTransferTurnInZone()) {
         groupSpill.addAlternativeSample(latencyNanos);
       }

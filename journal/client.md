@@ -107,7 +107,11 @@ refused again. Later refusals then failed without trying a healthy zone. Servers
 lost up to 483 lookups this way, and the model 33% of single keys with one full zone. Each zone now has a budget, and the model loses none with one or two full zones.
 Not built: charging only lookups that every replica refused, which under total overload would allow five retries each.
 
-**A slow zone beside a healthy one: not fixed.** The promise check stops the servers of one zone for 250 of every 255 ms. It had passed, but repetition showed
+**The server's part.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
+the model loses 25% at 130% of capacity. See read-path.md, "Load shedding".
+
+## A slow zone beside a healthy one
+The promise check stops the servers of one zone for 250 of every 255 ms. It had passed, but repetition showed
 timeouts in 2 of 5 runs on commit 08d6259, and in 1 of 5 on fba96e2. The model reproduces them with stops of 100 ms. Slow answers look like congestion, so the delay rose to
 333 ms and the window fell to 2, and failovers to the zone's other replica then held those slots.
 
@@ -122,12 +126,55 @@ timeouts in 2 of 5 runs on commit 08d6259, and in 1 of 5 on fba96e2. The model r
 Commit 95c4458 passed that scenario 13 times of 13, and every model test, and was then reverted. On the throttled real servers (docs/client.md), with clients
 alternating on one cluster, it sent 146-148% extra requests at 130% of capacity, against 47-69%, and lost 91-93% of lookups, against 77-83%. At 70% it lost lookups in 3 of 7 runs
 (0.2%, 1% and 15%), and the older clients in none of 9. All three losses were on the slower of two clusters, where the older clients ran three times.
-The model did not show this. Untested guess: "fast" was relative to a delay that had risen to 333 ms, so failovers of 40 ms counted as free. Next: a threshold
-relative to the configured delay, and each of the three changes alone, measured on real servers.
+The model did not show this.
 
-**The server's part.** Beyond the total capacity a FIFO queue answers only lookups that have timed out. With a 200 ms queue limit in the server,
-the model loses 25% at 130% of capacity, where 23% is the minimum. The server's limit is in bytes, about 3 s in the throttled experiment.
-A time limit was built and removed (read-path.md, "Load shedding").
+**Why the model was wrong.** Its servers had one FIFO queue. A real server takes turns among connections, so a connection that a client hardly uses
+is fast even on a saturated server. A fast failover therefore proves no spare capacity, and rewarding it makes every client duplicate.
+With `RoundRobinQueue`, the model showed the regression of the next attempt as the real servers did.
+
+**Move the first attempt.** That adds no request. A wider scan had 168 slow-zone cases: both topologies; 1, 300 and 2,000 keys; stops of 100 to 500 ms, or 5-80% of the
+needed capacity. Further sets of 24 cases ran at 70-90% of the capacity. The scan is not in the test suite; `OverloadTest` has some of its cases.
+
+| FIFO servers | Slow-zone cases with failures | Failed lookups 6-12 s after a 0.6 s backlog on every server |
+|---|---|---|
+| Before | 61 | 0 |
+| The three changes of 95c4458 with "fast" fixed at 2.5 ms: each alone; together | 57, 29, 57; 22 | Not run |
+| Zone spill with the rule of the group spill (1.5 times slower) | 0 | 4.1% |
+| The same, but sampling whole lookups instead of each answer | 11 | Not run |
+| Zone spill at 4 times slower, and a quick return if the other zones are slow: commit ad1186d | 0 | 0 |
+
+The first form fixed the defect and added another: zones near saturation overloaded each other in turn. Commit ad1186d passed in the FIFO model, but at about 88% load on real
+servers it lost 8-14% of lookups in four runs, against 0-1.6%.
+
+That led to an older defect. With the released client at 80% load, **a 0.4 s pause of all servers failed 10% of the next 7 s of lookups**, although the backlog was
+far below the timeout. Counters showed two causes. Of 22,000 failovers, 6,800 went to servers that were already silent. And a client moved its whole load to whichever connection
+looked best, found out a second later, and left a queue that drained at one connection's share.
+
+| Round-robin servers: failed lookups | Slow-zone cases | 0-6 s after the backlog | 6-12 s after it | One zone at half speed, 6-12 s |
+|---|---|---|---|---|
+| Before | 87 | 28% | 0 | 13% |
+| Zone spill of ad1186d | 1 | 28% | 1.5% | 0.7% |
+| A proportional spill instead: none at 62 ms plus twice the other zones' mean, all at 250 ms more | 0 | 26% | 0.7% | 0.3% |
+| The proportional spill, and slow answers cost hedges | 0 | 24% | 0.9% | 0.3% |
+| The same, and no failover to silent servers | 0 | 18% | 0.2% | 0.3% |
+| The backlog rule alone, at 125 ms; at 62 ms | 35; 24 | 13%; 12% | 0 | 1.3%; 0.3% |
+| The proportional spill with all three | 0 | 9.7% | 0 | 0.01% |
+| **The zone spill of ad1186d with all three** | 0 | 9.6% | 0 | 0.02% |
+
+The backlog rule alone misses clients that send a server little, or a whole batch at once. Of the two spills, the chosen one shares its code with the group spill, and it gave the lower
+latency beside a slow zone. The proportional one was a throwaway build. Rejected: letting the failover budget go into debt (8.4% instead of 9.7%, but it leaves no budget for a zone that then fails),
+and holding the slots of winning failovers (9 slow-zone cases failed).
+
+The pause on real servers, each limited to 2,800 reads a second by a delay loop; two runs each:
+
+| Failed lookups in 7 s | 80% load | 91% load |
+|---|---|---|
+| Before | 10%, 10% | 18%, 19% |
+| The proportional spill alone | 8.9%, 10% | 14%, 14% |
+| The chosen rules | 1.4%, 0.8% | 4.7%, 5.6% |
+
+Wrong method: a cgroup limit on IOPS. Once it throttled, the servers completed 12,500 reads a second instead of 18,000, so every variant seemed to collapse.
+docs/client.md has the figures of the unmodified programs.
 
 ## Descriptors
 Overloaded clients connected to all 300 servers of the model. A group holds every partition, so two groups in different zones

@@ -62,9 +62,9 @@ which does no lookup at all, reaches only 1.6 to 2.0 times Valkey's rate at pipe
 
 ## Load shedding
 
-**Built and removed.** Commit 12bd0a7 holds it, and fba96e2 removed it. With one zone nearly stopped and another healthy, the promise check
-lost lookups in 4 of 5 runs, against 3 of 10 without shedding. The client had two defects of its own there (client.md), and the second is still
-open. Shedding is worth trying again once it is fixed: the gain below is large. "Chosen" means the form that was last built.
+Commit fba96e2 removed shedding for a time: with one zone nearly stopped and another healthy, the promise check lost lookups in 4 of 5 runs,
+against 3 of 10 without it. The cause was in the client (client.md, "A slow zone beside a healthy one"), and shedding returned with that fix.
+The figures here are from before the fix; docs/client.md has the present ones.
 
 **Problem.** At 130% of capacity 80-84% of lookups failed (client.md, "Overload"). The queue limit in bytes held about 3 s of work,
 so the server answered lookups that had timed out. But a long queue is also what a large `getAll`, a closed-loop caller or a short

@@ -146,7 +146,7 @@ needed capacity. Further sets of 24 cases ran at 70-90% of the capacity. The sca
 The first form fixed the defect and added another: zones near saturation overloaded each other in turn. Commit ad1186d passed in the FIFO model, but at about 88% load on real
 servers it lost 8-14% of lookups in four runs, against 0-1.6%.
 
-That led to an older defect. With the released client at 80% load, **a 0.4 s pause of all servers failed 10% of the next 7 s of lookups**, although the backlog was
+That led to an older defect. Without any zone spill, at 80% load, **a 0.4 s pause of all servers failed 10% of the next 7 s of lookups**, although the backlog was
 far below the timeout. Counters showed two causes. Of 22,000 failovers, 6,800 went to servers that were already silent. And a client moved its whole load to whichever connection
 looked best, found out a second later, and left a queue that drained at one connection's share.
 

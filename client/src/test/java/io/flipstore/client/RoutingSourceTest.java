@@ -69,6 +69,19 @@ class RoutingSourceTest {
   }
 
   @Test
+  void asksOtherServersWhenItsSourcesLackTheVersionOfAToken() {
+    FlipstoreClient client = cluster.connectClient();
+    waitUntil(() -> cluster.servers.stream().filter(ScriptedServer::hasSubscriber).count() == 2);
+    // The sources look healthy, so the client has no other reason to replace them.
+    Routing routing = cluster.createRouting(2, Map.of("a", 1L, "b", 2L));
+    cluster.servers.stream()
+        .filter(server -> !server.hasSubscriber())
+        .forEach(server -> server.publishRouting(routing));
+    assertThat(client.get(TABLE, "key", 2).version()).isEqualTo(2);
+    waitUntil(() -> cluster.servers.stream().filter(ScriptedServer::hasSubscriber).count() == 2);
+  }
+
+  @Test
   void connectsOnlyWithinZoneOfLargeCluster() {
     cluster.startServers("abc".repeat(40).split(""));
     FlipstoreClient client =

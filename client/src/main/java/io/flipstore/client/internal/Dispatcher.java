@@ -59,6 +59,11 @@ final class Dispatcher implements LookupSender.Router {
     }
   }
 
+  /** Returns whether a request needs newer routing than the client has. */
+  boolean isAwaitingRouting() {
+    return !requestsAwaitingRouting.isEmpty();
+  }
+
   void startRequest(Request<?> request, long nowNanos) {
     timeoutQueue.startTimer(request, nowNanos);
     sender.recordLookups(request.keys.length, nowNanos);

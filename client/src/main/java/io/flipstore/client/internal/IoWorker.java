@@ -280,6 +280,9 @@ final class IoWorker implements ConnectionListener {
     }
     long nowNanos = System.nanoTime();
     subscription.maintainSources(nowNanos);
+    if (dispatcher.isAwaitingRouting()) {
+      subscription.addExtraSources(nowNanos);
+    }
     connectionCount = pool.maintainConnections(nowNanos);
     hedgeDelayNanos = hedgePolicy.keyDelay.getNanos();
     finishEvent();

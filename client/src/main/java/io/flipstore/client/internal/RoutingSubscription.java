@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutingSubscription {
   private static final int SOURCE_COUNT = 2;
   private static final int BOOTSTRAP_SOURCE_COUNT = 3;
+  private static final int EXTRA_SOURCE_COUNT = 4;
   private static final int MAX_SOURCE_COUNT = 12;
   private static final int MAX_FRESH_AGE_MILLIS = 3000;
   private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
@@ -94,6 +95,14 @@ final class RoutingSubscription {
   void addBootstrapSources(long nowNanos) {
     int targetCount = Math.min(MAX_SOURCE_COUNT, sources.size() + BOOTSTRAP_SOURCE_COUNT);
     addSources(targetCount, false, nowNanos);
+  }
+
+  /**
+   * Subscribes to a few more servers until the next {@link #maintainSources}. A lookup that awaits
+   * newer routing would time out before a paused or stale source does.
+   */
+  void addExtraSources(long nowNanos) {
+    addSources(SOURCE_COUNT + EXTRA_SOURCE_COUNT, true, nowNanos);
   }
 
   void applyPush(Endpoint endpoint, RoutingPush push, long nowNanos) {
@@ -175,12 +184,19 @@ final class RoutingSubscription {
     candidates.sort(
         Comparator.<Endpoint, Boolean>comparing(rejectedEndpoints::contains)
             .thenComparing(endpoint -> endpoint.state != ServerState.SERVING)
+            .thenComparing(endpoint -> isUnresponsive(endpoint, nowNanos))
             .thenComparing(endpoint -> prefersEstablished && !endpoint.isEstablished()));
     int addedCount = Math.min(candidates.size(), targetCount - sources.size());
     for (Endpoint endpoint : candidates.subList(0, addedCount)) {
       sources.add(new Source(endpoint, nowNanos));
       sendSubscribe(endpoint, nowNanos);
     }
+  }
+
+  private boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
+    Connection connection = endpoint.getConnection();
+    return connection != null
+        && connection.getSilenceNanos(nowNanos) > pool.state.settings.getBacklogNanos();
   }
 
   private void sendSubscribe(Endpoint endpoint, long nowNanos) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * reply cannot be matched to another key.
  */
 final class InFlightTable {
-  static final int INDEX_BITS = 16;
+  private static final int INDEX_BITS = 16;
   static final int CAPACITY = 1 << INDEX_BITS;
   private static final int MAX_SEQUENCE = Short.MAX_VALUE;
   private static final int INITIAL_SLOT_COUNT = 4;

@@ -231,9 +231,12 @@ final class LookupSender {
     if (table == null) {
       return;
     }
-    Endpoint next =
-        selector.selectReplica(
-            table.getReplicas(lookup), lookup, ReplicaSelector.EXCLUDE_SILENT, nowNanos);
+    // A request to a silent replica mostly lengthens its backlog, so it is the last thing to try.
+    int exclusions =
+        isOverdue(current, nowNanos)
+            ? ReplicaSelector.EXCLUDE_NONE
+            : ReplicaSelector.EXCLUDE_SILENT;
+    Endpoint next = selector.selectReplica(table.getReplicas(lookup), lookup, exclusions, nowNanos);
     if (next == null) {
       // Behind a network partition, the replicas that have not refused the version never reply.
       if (lookup.successorVersion != 0) {
@@ -247,11 +250,15 @@ final class LookupSender {
 
   private boolean tryAdmitFailover(KeyLookup lookup, Attempt current, long nowNanos) {
     boolean isServerSilent = isSilent(current.endpoint, failoverDelay.getNanos(), nowNanos);
-    if (!isServerSilent && nowNanos - current.sentNanos <= timeoutNanos / 4) {
+    if (!isServerSilent && !isOverdue(current, nowNanos)) {
       return hedgePolicy.tryAcquireHedge();
     }
     return lookup.failoverWindow != null
         || (isServerSilent ? silentServerWindow : slowServerWindow).tryAdmit(lookup, nowNanos);
+  }
+
+  private boolean isOverdue(Attempt attempt, long nowNanos) {
+    return nowNanos - attempt.sentNanos > timeoutNanos / 4;
   }
 
   private boolean canConnect(KeyLookup lookup, Endpoint endpoint) {

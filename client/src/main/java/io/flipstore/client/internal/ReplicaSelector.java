@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.ServerState;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,11 @@ final class ReplicaSelector {
   private static final int LAST_RESORT = 512;
   private static final int UNUSABLE = 1024;
 
-  /** The penalties that only predict latency. Among backlogged replicas the queue length does. */
+  /** The penalties that only predict latency. Backlog and silence predict it better. */
   private static final int LATENCY_PENALTIES =
       TRANSFERRING | SECONDARY_FALLBACK | SLOW | NON_PREFERRED_ZONE | STALLED;
 
-  private static final int QUEUE_LENGTH_BITS = InFlightTable.INDEX_BITS;
+  private static final int TIE_BREAKER_BITS = 16;
 
   // Sets of penalties that exclude a replica.
   static final int EXCLUDE_NONE = 0;
@@ -97,13 +98,13 @@ final class ReplicaSelector {
         continue;
       }
       int penalty = endpoint.isCrossZone == prefersOtherZones ? 0 : NON_PREFERRED_ZONE;
-      if (penalty << QUEUE_LENGTH_BITS > bestRank) {
+      if (penalty << TIE_BREAKER_BITS > bestRank) {
         continue;
       }
       penalty |=
           (computePenalty(endpoint, nowNanos) & ~ignoredPenalty)
               | (replica.isReady() ? 0 : NOT_READY);
-      int rank = computeRank(endpoint, penalty);
+      int rank = computeRank(endpoint, penalty, nowNanos);
       if (rank > bestRank
           || (penalty & (exclusions | UNUSABLE)) != 0
           || lookup.hasTried(endpoint)
@@ -119,15 +120,20 @@ final class ReplicaSelector {
     return best;
   }
 
-  /**
-   * A server takes turns among its connections, so the wait depends on this client's own queue.
-   * Filling the shortest one keeps the waits equal, and so below the timeout for longest.
-   */
-  private static int computeRank(Endpoint endpoint, int penalty) {
+  /** Returns the penalty, with a measure of the expected wait in the low bits to break ties. */
+  private static int computeRank(Endpoint endpoint, int penalty, long nowNanos) {
     Connection connection = endpoint.getConnection();
-    return connection == null || (penalty & BACKLOGGED) == 0
-        ? penalty << QUEUE_LENGTH_BITS
-        : ((penalty & ~LATENCY_PENALTIES) << QUEUE_LENGTH_BITS) | connection.getInFlightCount();
+    if (connection == null || (penalty & (BACKLOGGED | SILENT)) == 0) {
+      return penalty << TIE_BREAKER_BITS;
+    }
+    // A server takes turns among its connections, so the wait depends on this client's own queue.
+    // A dead server has a short queue, but its silence keeps growing.
+    long tieBreaker =
+        (penalty & SILENT) == 0
+            ? connection.getInFlightCount()
+            : TimeUnit.NANOSECONDS.toMillis(connection.getSilenceNanos(nowNanos));
+    return ((penalty & ~LATENCY_PENALTIES) << TIE_BREAKER_BITS)
+        | (int) Math.min(tieBreaker, (1 << TIE_BREAKER_BITS) - 1);
   }
 
   private int computePenalty(Endpoint endpoint, long nowNanos) {

@@ -104,10 +104,7 @@ class OverloadTest {
       Topology topology, int keyCount, int stoppedMillis, int capacityFactor) {
     QueueingModel model = topology.createModel(capacityFactor * GROUP_CAPACITY, 1);
     model.startTransfer();
-    for (ModelServer slowServer : model.findServers(server -> server.zone.equals("a"))) {
-      slowServer.stoppedNanos = stoppedMillis * MILLISECOND;
-      slowServer.cycleNanos = slowServer.stoppedNanos + 5 * MILLISECOND;
-    }
+    stopZonePeriodically(model, stoppedMillis);
     assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 5).errorShare()).isZero();
   }
 
@@ -125,6 +122,16 @@ class OverloadTest {
     model.runLoad(6000, 1, 25);
     // Above zero, because the model never reconnects to a server that was silent for too long.
     assertThat(model.runLoad(2000, 1, 2).crossZoneShare()).isLessThan(0.01);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,250", "1,400", "100,250", "100,400"})
+  void failsNoLookupWhileTheOnlyReachableZoneIsMostlyStopped(int keyCount, int stoppedMillis) {
+    QueueingModel model = Topology.DENSE.createModel(1000.0 * GROUP_CAPACITY, 1);
+    model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
+    stopZonePeriodically(model, stoppedMillis);
+    silenceServers(model, server -> !server.zone.equals("a"));
+    assertThat(model.runLoad(4000.0 / keyCount, keyCount, 8).errorShare()).isZero();
   }
 
   @ParameterizedTest
@@ -209,10 +216,10 @@ class OverloadTest {
   }
 
   @Test
-  void sendsNoFailoverToAServerThatIsAlreadySilent() {
-    QueueingModel model = Topology.DENSE.createModel(GROUP_CAPACITY, 1);
-    silenceServers(model, server -> true);
-    assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.5).extraShare()).isLessThan(0.5);
+  void sendsNoFailoverToSilentServersDuringAShortPause() {
+    QueueingModel model = Topology.DENSE.createModel(10.0 * GROUP_CAPACITY, 1);
+    addBacklog(model, /* seconds= */ 0.2);
+    assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.2).extraShare()).isLessThan(0.5);
   }
 
   @Test
@@ -221,6 +228,13 @@ class OverloadTest {
     silenceServers(model, server -> !server.zone.equals("c") || server.group == 0);
     model.runLoad(10_000, 1, 12);
     assertThat(model.runLoad(10_000, 1, 1).errorShare()).isZero();
+  }
+
+  private static void stopZonePeriodically(QueueingModel model, int stoppedMillis) {
+    for (ModelServer slowServer : model.findServers(server -> server.zone.equals("a"))) {
+      slowServer.stoppedNanos = stoppedMillis * MILLISECOND;
+      slowServer.cycleNanos = slowServer.stoppedNanos + 5 * MILLISECOND;
+    }
   }
 
   private static void addBacklog(QueueingModel model, double seconds) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.protocol.routing.Routing;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +80,26 @@ class RoutingSourceTest {
         .forEach(server -> server.publishRouting(routing));
     assertThat(client.get(TABLE, "key", 2).version()).isEqualTo(2);
     waitUntil(() -> cluster.servers.stream().filter(ScriptedServer::hasSubscriber).count() == 2);
+  }
+
+  @Test
+  void leavesStaleZoneOfLargeClusterWhileTokenLookupsWait() {
+    cluster.startServers("abc".repeat(12).split(""));
+    FlipstoreClient client =
+        cluster.connectClient(builder -> builder.bootstrap(cluster.servers.get(0).getAddress()));
+    Routing routing = cluster.createRouting(2, Map.of("a", 1L, "b", 2L));
+    List<ScriptedServer> staleServers = new ArrayList<>();
+    for (int number = 0; number < cluster.servers.size(); number++) {
+      ScriptedServer server = cluster.servers.get(number);
+      if (routing.servers().get(number).zone().equals("a") || server.hasSubscriber()) {
+        server.routingAgeMillis = 60_000;
+        staleServers.add(server);
+      }
+    }
+    cluster.servers.stream()
+        .filter(server -> !staleServers.contains(server))
+        .forEach(server -> server.publishRouting(routing));
+    assertThat(client.get(TABLE, "key", 2).version()).isEqualTo(2);
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutingSubscription {
   private static final int SOURCE_COUNT = 2;
   private static final int BOOTSTRAP_SOURCE_COUNT = 3;
-  private static final int EXTRA_SOURCE_COUNT = 4;
+  private static final int EXTRA_SOURCE_COUNT = 2;
   private static final int MAX_SOURCE_COUNT = 12;
   private static final int MAX_FRESH_AGE_MILLIS = 3000;
   private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
@@ -30,6 +30,7 @@ final class RoutingSubscription {
     long lastFreshNanos;
     boolean hasReplied;
     boolean hasRouting;
+    boolean isExtra;
 
     Source(Endpoint endpoint, long nowNanos) {
       this.endpoint = endpoint;
@@ -102,7 +103,11 @@ final class RoutingSubscription {
    * newer routing would time out before a paused or stale source does.
    */
   void addExtraSources(long nowNanos) {
-    addSources(SOURCE_COUNT + EXTRA_SOURCE_COUNT, true, nowNanos);
+    int regularCount = sources.size();
+    addSources(sources.size() + EXTRA_SOURCE_COUNT, true, nowNanos);
+    // In a large cluster, every established connection may lead to the same stale zone.
+    addSources(sources.size() + EXTRA_SOURCE_COUNT, false, nowNanos);
+    sources.subList(regularCount, sources.size()).forEach(source -> source.isExtra = true);
   }
 
   void applyPush(Endpoint endpoint, RoutingPush push, long nowNanos) {
@@ -152,6 +157,11 @@ final class RoutingSubscription {
   void maintainSources(long nowNanos) {
     boolean hasTimedOut = false;
     for (Source source : List.copyOf(sources)) {
+      if (source.isExtra) {
+        // If it could displace a regular source, that one would never reach its timeout.
+        removeSource(source.endpoint);
+        continue;
+      }
       // Marks the connection as used, so that the pool does not close it as idle.
       Connection connection = source.endpoint.acquireConnection(nowNanos);
       if (nowNanos - source.lastFreshNanos > SOURCE_TIMEOUT_NANOS) {

@@ -223,6 +223,13 @@ class OverloadTest {
   }
 
   @Test
+  void limitsFailoversWhileEveryServerStaysSilent() {
+    QueueingModel model = Topology.DENSE.createModel(GROUP_CAPACITY, 1);
+    silenceServers(model, server -> true);
+    assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.5).extraShare()).isLessThan(0.7);
+  }
+
+  @Test
   void usesEveryGroupBeforeItFailsALookup() {
     QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
     silenceServers(model, server -> !server.zone.equals("c") || server.group == 0);

@@ -29,5 +29,10 @@ The typical run has not regressed. The outliers are lopsided, though I chose the
 since series 4 has as many without it. Most of the nine also transferred slowly, and three were above 7 ms before any swap, which suggests slow periods of the
 machines; that does not explain why the baseline met none. Four baseline runs failed to start on a busy port, and one had not ended when its series did.
 
+**The cause is steal time.** The outliers also had a high p50 and a late load generator, in steady windows too. So three more series recorded `/proc/stat`.
+In 127 runs each, the baseline exceeded 9 ms six times and the later commits ten times. Fifteen of these sixteen runs lost over 20% of their CPU time to the hypervisor in some
+10 s; the other was the baseline's. At equal steal time below that, the later commits are no slower (docs/performance.md). They met over 20% more often, in 20 runs against 12, and had a higher median there.
+Whether they attract steal time was not tested; their median steal time is no higher.
+
 An earlier commit (`e13a10d`) ran the same command beside other builds, at a load average near 50. It gave no wrong answer, but 2,876 of
 3.6 million lookups timed out. On an idle machine (`ccb863a`) none did, and the worst swap window had a p99 of 6.3 ms.

@@ -176,6 +176,16 @@ The pause on real servers, each limited to 2,800 reads a second by a delay loop;
 Wrong method: a cgroup limit on IOPS. Once it throttled, the servers completed 12,500 reads a second instead of 18,000, so every variant seemed to collapse.
 docs/client.md has the figures of the unmodified programs.
 
+**A second fault.** The promise check found that skipping silent replicas strands lookups when the own zone is slow and all others are cut off: 1.4-4.1% failed in the
+model, against none before. Silent replicas now rank by the length of their silence, which alone left up to 1.6%, and are tried after a quarter of the timeout, which left none.
+On real servers that run 2% of the time, with the only other zone paused, every client loses lookups: 0, 1,433 and 2,867 with `dc9a84e`; 588 to 1,299 with `ca68523`; and 47, 2,648
+and 9,918 with `6cffd25`, the last on a busy machine. The runs are too few and too uneven to rank them. Whether the slow zone could carry that load at all was not measured.
+
+## Tokens and paused routing sources
+With both routing sources in a paused zone, a client refused valid tokens for 2.6 s, until the sources timed out. While a lookup waits for routing, it now asks four more servers.
+The first form let these compete with the regular sources by freshness. In a cluster of over 32 servers they all came from the client's own stale zone and kept replacing each other, so no
+source ever timed out, and the routing never arrived. Extra sources now last one maintenance interval, and two of them come from any zone.
+
 ## Descriptors
 Overloaded clients connected to all 300 servers of the model. A group holds every partition, so two groups in different zones
 cover the loss of two zones. By itself this cut the peak from 300 to 211 connections under overload, and from 185 to 150 after

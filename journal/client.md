@@ -75,7 +75,7 @@ The last column is commit b908e48; the two before it have one of its mechanisms 
 | 400 ms round trip and a paused server, sparse | 0 / 116% | 0.02% / 22% | 0 / 118% | 0.03% / 22% |
 | The same, dense | 0 / 116% | 0.4% / 12% | 0 / 119% | 0.4% / 12% |
 
-With real processes (docs/client.md has the method; old and new clients alternated on one cluster), failed lookups at 75% of
+With real processes (CPU-limited as in docs/client.md, during a transfer turn; old and new clients alternated on one cluster), failed lookups at 75% of
 capacity fell from 71, 76 and 67% to 0, and hedges and failovers from 111-115% to 4%. At 130% they fell from 88-90% to 80-84%, and
 from 37-48% to 9-13%. In one rehearsal on a busy machine, with half the quota and a shorter server warm-up, the new client's first run also
 collapsed at a rate that its next run exceeded; the cause was not identified.
@@ -174,7 +174,18 @@ The pause on real servers, each limited to 2,800 reads a second by a delay loop;
 | The chosen rules | 1.4%, 0.8% | 4.7%, 5.6% |
 
 Wrong method: a cgroup limit on IOPS. Once it throttled, the servers completed 12,500 reads a second instead of 18,000, so every variant seemed to collapse.
-docs/client.md has the figures of the unmodified programs.
+
+The unmodified programs, with CPU-limited servers (docs/client.md has the method). An old and a new cluster ran at the same time, each at a share of its own capacity:
+
+| Failed lookups | `dc9a84e` | `7e8bba0` |
+|---|---|---|
+| Slow zone | 0.4%, 4.8%, 5.1% | 0, 0, 0 |
+| Pause at 80% | 32%, 63%, 68% | 20%, 32%, 35% |
+| 90% | 1.5%, 55%, 69% | 24%, 38%, 47% |
+| 130% | 79%, 88%, 89% | 52%, 56%, 65% |
+
+The machine was slow during that series (the load generator was up to 28 ms late), so "90%" was probably beyond the capacity. Earlier, with the clients alternating on one cluster at 90%, neither
+failed a lookup, and p99 was 502 and 725 ms with the old client against 98 and 116 ms with the new rules.
 
 **A second fault.** The promise check found that skipping silent replicas strands lookups when the own zone is slow and all others are cut off: 1.4-4.1% failed in the
 model, against none before. Silent replicas now rank by the length of their silence, which alone left up to 1.6%, and are tried after a quarter of the timeout, which left none.

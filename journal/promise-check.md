@@ -46,7 +46,7 @@ Commit `03a8ae4` passed all 13 scenarios, with 7.4 million answers.
 ## A scenario that passed by chance
 
 After load shedding was added, the `overload` scenario failed lookups beside a healthy zone. Fixing the retry budget left timeouts, so the shedding
-was removed. Repeating the scenario then showed that the code before it also failed, in 2 of 5 runs: the earlier passes were chance. client.md has the fix of the first cause, and a reverted fix of the second.
+was removed. Repeating the scenario then showed that the code before it also failed, in 2 of 5 runs: the earlier passes were chance. client.md has the fixes of both causes.
 A scenario whose slowest lookup comes near the timeout needs several runs.
 
 Further models added scenarios for an upgrade from `08d6259`, mixed releases, large batches and pipelines, and outages of 72 and 180 servers.
@@ -55,4 +55,21 @@ Commit `95c4458`: all 22 scenarios pass, with 12 million answers, and `overload`
 the last lookup failed 9.4 s after their restart began. This harness has no network partitions, power loss, TLS or restore.
 That commit was reverted afterwards.
 
-**Last run.** Commit `fba96e2`, whose code equals the present one: 12 of the 13 original scenarios pass. **`overload` failed** with 134 timeouts, and in 2 of 6 runs in all.
+On commit `fba96e2`, `overload` failed in 2 of 6 runs.
+
+## Partitions, restore, TLS and slow zones
+
+Another model added eleven scenarios, with 17 planted violations, all detected. Three more models ran the 39 scenarios and reviewed each change.
+
+| Commit | Finding | Outcome |
+|---|---|---|
+| `dc9a84e` | `overload` and two slow-zone scenarios lost lookups | Fixed by the zone spill and the backlog rule |
+| `dc9a84e`, `ca68523` | Valid tokens were refused for seconds while the routing sources were paused or stale | Fixed. I first only documented it, taking it for a double fault; one paused zone is enough |
+| `ca68523` | In the model, a slow zone with all others cut off lost lookups | Fixed in the model. On real servers old and new clients both lose lookups; documented |
+| `6cffd25` | The token fix kept stale sources from timing out in a large cluster | Fixed |
+| `6cffd25` | A replaced model test was less strict | The old workload is tested too |
+| `7e8bba0` | With a 30 s timeout, extra routing sources raised 120 servers' connections to 94, against a bound of 80 | Documented |
+
+**Last run.** Commit `7e8bba0` passed all 39 scenarios, with 25 million answers, and one more run each of `overload`, of paused routing sources and of shedding at a higher rate.
+Since the slow-zone fix, `overload` has passed 12 times of 12. The scenario with a slow and a paused zone was not repeated; it failed 3 times of 3 on `6cffd25`.
+Not covered: power loss, clock drift, packet loss, certificate renewal, `restore --force`, shared gateways and latency limits.

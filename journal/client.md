@@ -184,8 +184,8 @@ The unmodified programs, with CPU-limited servers (docs/client.md has the method
 | 90% | 1.5%, 55%, 69% | 24%, 38%, 47% |
 | 130% | 79%, 88%, 89% | 52%, 56%, 65% |
 
-The machine was slow during that series (the load generator was up to 28 ms late), so "90%" was probably beyond the capacity. Earlier, with the clients alternating on one cluster at 90%, neither
-failed a lookup, and p99 was 502 and 725 ms with the old client against 98 and 116 ms with the new rules.
+The machine was slow during that series (the load generator was up to 28 ms late), so "90%" was probably beyond the capacity. With the clients alternating on one cluster at 90% of a freshly measured capacity, neither
+failed a lookup in four runs. p99 was 399, 303, 237 and 680 ms with `dc9a84e`, and 99, 99, 257 and 87 ms with `7e8bba0`.
 
 **A second fault.** The promise check found that skipping silent replicas strands lookups when the own zone is slow and all others are cut off: 1.4-4.1% failed in the
 model, against none before. Silent replicas now rank by the length of their silence, which alone left up to 1.6%, and are tried after a quarter of the timeout, which left none.

@@ -173,6 +173,9 @@ The pause on real servers, each limited to 2,800 reads a second by a delay loop;
 | The proportional spill alone | 8.9%, 10% | 14%, 14% |
 | The chosen rules | 1.4%, 0.8% | 4.7%, 5.6% |
 
+Charging a hedge for each `OVERLOADED` reply cut the extra requests of the model at 130% load from 10.1% to 6.8% by itself, and its failures from 23% to 20%.
+The rules add work to every lookup. With 512 in flight, four alternating runs gave 531,000 to 901,000 lookups per CPU-second before, and 499,000 to 938,000 on `f804841`.
+
 Wrong method: a cgroup limit on IOPS. Once it throttled, the servers completed 12,500 reads a second instead of 18,000, so every variant seemed to collapse.
 
 The unmodified programs, with CPU-limited servers (docs/client.md has the method). An old and a new cluster ran at the same time, each at a share of its own capacity:

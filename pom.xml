@@ -15,28 +15,27 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>storage</module>
-    <module>blobstore</module>
-    <module>service</module>
-    <module>blob-service</module>
+    <module>core/protocol</module>
+    <module>core/format</module>
+    <module>core/object-store</module>
+    <module>core/runtime</module>
+    <module>services/blob-service</module>
     <module>client</module>
-    <module>control</module>
-    <module>input</module>
-    <module>builder</module>
-    <module>spark</module>
-    <module>lookup</module>
-    <module>server</module>
-    <module>reconciler</module>
-    <module>coordinator</module>
-    <module>gateway</module>
-    <module>local</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>storage-benchmarks</module>
-    <module>distribution</module>
-    <module>integration-tests</module>
+    <module>core/admin-api</module>
+    <module>ingest/input</module>
+    <module>ingest/builder</module>
+    <module>ingest/spark</module>
+    <module>services/server</module>
+    <module>services/reconciler</module>
+    <module>services/coordinator</module>
+    <module>services/gateway</module>
+    <module>tools/local-cluster</module>
+    <module>testing/load</module>
+    <module>tools/cli</module>
+    <module>testing/simulation</module>
+    <module>testing/benchmarks</module>
+    <module>tools/distribution</module>
+    <module>testing/integration</module>
   </modules>
 
   <properties>
@@ -44,6 +43,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- 4.2.21 corrupts the native heap when an io_uring event loop shuts down. -->
     <netty.version>4.2.20.Final</netty.version>
+    <flipstore.root>${project.basedir}/../..</flipstore.root>
     <test.jvm.options>-Xmx2g</test.jvm.options>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
   </properties>
@@ -197,8 +197,8 @@
             <LC_ALL>C.UTF-8</LC_ALL>
           </environmentVariables>
           <systemPropertyVariables>
-            <flipstore.project.directory>${project.basedir}/..</flipstore.project.directory>
-            <flipstore.samples.directory>${project.basedir}/../../shared/samples</flipstore.samples.directory>
+            <flipstore.project.directory>${flipstore.root}</flipstore.project.directory>
+            <flipstore.samples.directory>${flipstore.root}/../shared/samples</flipstore.samples.directory>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -11,6 +11,7 @@
   <description>Java client</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <flipstore.root>${project.basedir}/..</flipstore.root>
   </properties>
   <dependencies>
     <dependency>

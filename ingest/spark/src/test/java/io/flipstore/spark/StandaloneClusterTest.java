@@ -1,0 +1,198 @@
+package io.flipstore.spark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.blobstore.StoredBuild;
+import io.flipstore.builder.BuildProgress;
+import io.flipstore.builder.BuildSettings;
+import io.flipstore.builder.TableBuilder;
+import io.flipstore.input.CsvSettings;
+import io.flipstore.input.FileSource;
+import io.flipstore.input.InputSettings;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.KeyHasher;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StandaloneClusterTest {
+  private static final String TARGET_DIRECTORY =
+      StandaloneCluster.PROJECT_DIRECTORY + "/ingest/spark/target";
+  private static final String SHADED_JAR = TARGET_DIRECTORY + "/flipstore-spark.jar";
+
+  @TempDir static Path directory;
+  private static StandaloneCluster cluster;
+  private static BlobStore store;
+  private static String driverLog;
+
+  @BeforeAll
+  static void runScenarios() throws Exception {
+    cluster = new StandaloneCluster(directory);
+    store = BlobStore.open(cluster.startProcesses());
+    String jobJar = directory.resolve("job.jar").toString();
+    ToolProvider.findFirst("jar")
+        .orElseThrow()
+        .run(System.out, System.err, "cf", jobJar, "-C", TARGET_DIRECTORY + "/test-classes", ".");
+    driverLog =
+        cluster.submitJob(
+            "scenarios",
+            "--jars",
+            SHADED_JAR,
+            "--class",
+            ScenarioJob.class.getName(),
+            jobJar,
+            cluster.getConfigurationFile().toString());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+    if (store != null) {
+      store.close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "repeated, Finished task",
+    "retry, Injected task failure",
+    "stall, as speculatable",
+    "kill, Lost executor"
+  })
+  void filesEqualThoseOfOneMachineBuildDespiteFault(String table, String expectedLogText)
+      throws IOException {
+    assertThat(driverLog.contains(expectedLogText)).as(expectedLogText).isTrue();
+    assertThat(directory.resolve(table)).as("unused fault file").doesNotExist();
+    assertSameAsLocalBuild(readManifest(table, readResult(table)), List.of());
+  }
+
+  @Test
+  void mainClassBuildsFromFiles() throws Exception {
+    List<String> flatColumns =
+        List.of(
+            "text",
+            "bytes",
+            "optional",
+            "flag",
+            "large",
+            "fraction",
+            "price",
+            "total",
+            "day",
+            "instant",
+            "local_time");
+    String[] arguments =
+        Stream.concat(
+                Stream.of(
+                    SHADED_JAR,
+                    "flat",
+                    directory.resolve("input").toString(),
+                    "--config=" + cluster.getConfigurationFile()),
+                flatColumns.stream().map(column -> "--value=" + column))
+            .toArray(String[]::new);
+    Matcher result =
+        Pattern.compile("\"build_id\":\"(\\w+)\"").matcher(cluster.submitJob("main", arguments));
+    assertThat(result.find()).isTrue();
+    assertSameAsLocalBuild(readManifest("flat", result.group(1)), flatColumns);
+  }
+
+  @Test
+  void storesEveryTypeAsDocumented() throws IOException {
+    Manifest manifest = readManifest("repeated", readResult("repeated"));
+    byte[] key = "9223372036854775806".getBytes(UTF_8);
+    int partition =
+        KeyHasher.getPartition(
+            new KeyHasher(manifest.hashSeed()).hashKey(key), manifest.getPartitionCount());
+    Path file =
+        Files.write(
+            directory.resolve("partition"),
+            store
+                .get(BucketLayout.getPartitionKey("repeated", manifest.buildId(), partition))
+                .orElseThrow());
+    try (PartitionReader reader = PartitionReader.open(file, manifest.buildId(), partition)) {
+      assertThat(new String(reader.get(key), UTF_8))
+          .isEqualTo(
+              """
+              {"text":"é\\"1","bytes":"/wA=","optional":1,"flag":false,"dotted.name":-1,"large":2.0E23,\
+              "fraction":0.1,"price":0.25,"total":1.0,"day":"1970-01-02",\
+              "instant":"1970-01-01T00:00:00.000001Z","local_time":"1970-01-01T00:01:00",\
+              "lists":[[1,null],[],null],"map":{"1":null,"2":{"day":"1970-01-02"}},\
+              "struct":{"b":[{"c":"x"}],"a":{"k":[1.5]}}}\
+              """);
+    }
+  }
+
+  @Test
+  void emptyDataFrameGivesEmptyFiles() throws IOException {
+    assertThat(readManifest("empty", readResult("empty")).getRecordCount()).isZero();
+    assertThat(store.list(BucketLayout.getBuildsPrefix("empty")))
+        .hasSize(ScenarioJob.PARTITION_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "conflict, 3 keys have",
+    "null, 10000 malformed rows",
+    "changing, changed during the build"
+  })
+  void invalidDataFailsAndLeavesNoManifest(String table, String expectedMessage)
+      throws IOException {
+    assertThat(readResult(table)).contains(expectedMessage);
+    assertThat(new BuildRepository(store).listBuilds(table)).noneMatch(StoredBuild::hasManifest);
+  }
+
+  private static void assertSameAsLocalBuild(Manifest manifest, List<String> valueColumns)
+      throws IOException {
+    BlobStore localStore = new InMemoryBlobStore();
+    BuildSettings settings =
+        BuildSettings.DEFAULTS
+            .withThreadCount(2)
+            .withBuildId(manifest.buildId())
+            .withPartitionCount(manifest.getPartitionCount());
+    try (FileSource source =
+        FileSource.open(
+            List.of(directory.resolve("input").toString()),
+            new InputSettings(null, valueColumns, null, UTF_8, 0, CsvSettings.DEFAULTS),
+            BlobStoreSettings.DEFAULTS)) {
+      Manifest expected =
+          new TableBuilder(localStore, settings, BuildProgress.NONE)
+              .build(manifest.table(), source);
+      assertThat(manifest)
+          .usingRecursiveComparison()
+          .ignoringFields("createdAt")
+          .isEqualTo(expected);
+    }
+    assertThat(manifest.getRecordCount()).isEqualTo(ScenarioJob.ROW_COUNT);
+    for (int partition = 0; partition < manifest.getPartitionCount(); partition++) {
+      String key = BucketLayout.getPartitionKey(manifest.table(), manifest.buildId(), partition);
+      assertThat(store.get(key).orElseThrow()).isEqualTo(localStore.get(key).orElseThrow());
+    }
+  }
+
+  private static Manifest readManifest(String table, String buildId) throws IOException {
+    return new BuildRepository(store).readManifest(table, BuildId.parse(buildId)).orElseThrow();
+  }
+
+  private static String readResult(String table) throws IOException {
+    return Files.readString(directory.resolve(table + ".result"));
+  }
+}

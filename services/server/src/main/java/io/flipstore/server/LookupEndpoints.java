@@ -1,0 +1,40 @@
+package io.flipstore.server;
+
+import io.flipstore.protocol.net.TlsFiles;
+import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.server.lookup.LookupEndpoint;
+import io.flipstore.server.lookup.ReadAuthorizer;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.TlsSettings;
+import io.flipstore.service.auth.Principal;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.auth.TokenStore;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a process's TLS and token configuration to its lookup port. */
+final class LookupEndpoints {
+  private LookupEndpoints() {}
+
+  static LookupEndpoint createEndpoint(NodeContext node, InetSocketAddress address)
+      throws IOException {
+    node.checkListenAddress(address);
+    TlsSettings tls = node.getConfiguration().findTls().orElse(null);
+    return new LookupEndpoint(
+        address,
+        new HelloReply(node.getConfiguration().getClusterId(), node.getId()),
+        tls == null
+            ? null
+            : TlsFiles.createServerContext(tls.requireCertificateFile(), tls.requireKeyFile()),
+        node.isLookupTokenRequired()
+            ? token -> findReadableTables(node.getTokenStore(), token)
+            : ReadAuthorizer.ALLOW_ALL);
+  }
+
+  private static @Nullable Predicate<String> findReadableTables(TokenStore tokens, String token) {
+    Principal principal = tokens.getSnapshot().authenticate(token).orElse(null);
+    return principal == null ? null : table -> principal.hasRight(Right.READ, table);
+  }
+}

@@ -1,0 +1,193 @@
+package io.flipstore.server;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.LookupEndpoint;
+import io.flipstore.server.lookup.LookupServer;
+import io.flipstore.server.lookup.LookupStatistics;
+import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.service.ByteSize;
+import io.flipstore.service.Configuration;
+import io.flipstore.service.NodeContext;
+import io.flipstore.service.http.HttpService;
+import io.flipstore.service.http.ServiceClient;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running server: the read path, the local files, heartbeats and the HTTP endpoints. */
+public final class Server implements AutoCloseable {
+  private static final Duration STOP_REPORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration DRAIN_IDLE_TIME = Duration.ofMillis(250);
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+  /** Most recently opened first. */
+  private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
+
+  private final ServerSettings settings;
+  private final LookupServer lookupServer;
+  private final ServingState state;
+  private final FileReconciler reconciler;
+  private final HeartbeatLoop heartbeats;
+
+  /** Starts a server. It answers lookups once the coordinators have granted it leases. */
+  public static Server start(NodeContext node, String zone, ServerAddresses addresses)
+      throws IOException {
+    Configuration configuration = node.getConfiguration();
+    CoordinatorClient coordinators = CoordinatorClient.create(configuration);
+    BlobStore blobStore =
+        BlobStore.open(
+            configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
+    return new Server(node, zone, addresses, blobStore, coordinators::sendHeartbeat);
+  }
+
+  /** Starts a server that owns {@code blobStore}. */
+  Server(
+      NodeContext node,
+      String zone,
+      ServerAddresses addresses,
+      BlobStore blobStore,
+      HeartbeatLoop.Sender sender)
+      throws IOException {
+    closeActions.push(blobStore::close);
+    try {
+      Configuration configuration = node.getConfiguration();
+      settings = configuration.getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
+      LookupEndpoint endpoint = LookupEndpoints.createEndpoint(node, addresses.lookupAddress());
+      DataDirectory directory =
+          new DataDirectory(
+              node.getDataDirectory(),
+              configuration.getClusterId(),
+              node.getId(),
+              settings.maxDiskUsage());
+      RoutingStore routingStore =
+          new RoutingStore(directory.getRoutingFile(), configuration.getClusterId(), node.getId());
+      IoSupport ioSupport = IoSupport.probe(configuration, directory.getIdentityFile());
+      TransferContext transfers =
+          TransferContext.create(settings, directory, ioSupport.supportsDirectIo());
+
+      RoutingLog clientRouting = new RoutingLog();
+      lookupServer =
+          new LookupServer(ioSupport.lookupSettings(), endpoint, clientRouting, this::reportDamage);
+      closeActions.push(lookupServer::close);
+      state = new ServingState(node.getId(), routingStore, clientRouting, lookupServer);
+      ResourceMonitor resources = new ResourceMonitor(transfers, lookupServer.getStatistics());
+      FileSources sources =
+          new FileSources(blobStore, new ServiceClient(configuration), transfers, state::getView);
+      reconciler =
+          new FileReconciler(transfers, state, resources, sources, lookupServer::openPartition);
+      closeActions.push(reconciler::close);
+
+      ServerIdentity identity = createIdentity(node, zone, addresses, directory, ioSupport);
+      heartbeats =
+          new HeartbeatLoop(
+              sender,
+              new HeartbeatFactory(identity, state, routingStore, lookupServer, resources),
+              state,
+              reconciler::requestPass);
+      closeActions.push(heartbeats::close);
+
+      startHttpService(node, addresses, transfers, routingStore, resources);
+      reconciler.start(heartbeats::requestHeartbeat);
+      state.getInventory().builds().keySet().stream().findAny().ifPresent(sources::startWarmUp);
+      lookupServer.listen();
+      heartbeats.start();
+      LOG.info(
+          "Server {} in zone {} listens on {} and holds {}",
+          identity.id(),
+          zone,
+          identity.lookupAddress(),
+          ByteSize.format(state.getInventory().usedBytes()));
+    } catch (IOException | RuntimeException e) {
+      closeResources();
+      throw e;
+    }
+  }
+
+  /** Moves clients to other replicas, waits for their lookups to stop, and shuts down. */
+  @Override
+  public synchronized void close() {
+    if (closeActions.isEmpty()) {
+      return;
+    }
+    try {
+      drainLookups();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      closeResources();
+    }
+  }
+
+  private void startHttpService(
+      NodeContext node,
+      ServerAddresses addresses,
+      TransferContext transfers,
+      RoutingStore routingStore,
+      ResourceMonitor resources)
+      throws IOException {
+    ServerMetrics metrics = new ServerMetrics(node.getMetricsRegistry());
+    metrics.addLookupMetrics(lookupServer.getStatistics(), resources);
+    metrics.addTransferMetrics(transfers);
+    metrics.addStateMetrics(state, transfers.directory());
+    HttpService service =
+        node.createHttpService(
+            addresses.getHttpAddress(),
+            () -> !heartbeats.isStopping() && state.isReady(BootClock.readNanos()));
+    closeActions.push(service::close);
+    new PeerUploads(transfers).addRoutes(service);
+    new RecoveryRoutes(routingStore, state).addRoutes(service);
+    service.start();
+  }
+
+  private static ServerIdentity createIdentity(
+      NodeContext node,
+      String zone,
+      ServerAddresses addresses,
+      DataDirectory directory,
+      IoSupport ioSupport) {
+    return new ServerIdentity(
+        node.getConfiguration().getClusterId(),
+        node.getId(),
+        Limits.checkName("zone", zone),
+        new SecureRandom().nextLong(),
+        directory.getDiskId(),
+        addresses.getAdvertisedLookupAddress(),
+        Addresses.getNextPortAddress(addresses.getAdvertisedLookupAddress()),
+        Manifest.FORMAT_VERSION,
+        ioSupport.fallbacks());
+  }
+
+  private void reportDamage(OpenPartition file, IOException failure) {
+    reconciler.reportDamage(file, failure);
+  }
+
+  private void drainLookups() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    lookupServer.startDrain();
+    heartbeats.reportStopping(STOP_REPORT_TIMEOUT);
+    LookupStatistics statistics = lookupServer.getStatistics();
+    long lookupCount = -1;
+    while (lookupCount != statistics.getLookupCount()
+        && System.nanoTime() - startNanos < settings.drainTimeout().toNanos()) {
+      lookupCount = statistics.getLookupCount();
+      Thread.sleep(DRAIN_IDLE_TIME);
+    }
+  }
+
+  private void closeResources() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+  }
+}

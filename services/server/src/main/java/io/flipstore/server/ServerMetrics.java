@@ -1,0 +1,137 @@
+package io.flipstore.server;
+
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.LookupStatistics;
+import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.service.CallbackMetrics;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Exports the server's counters to Prometheus. Values are computed only for a scrape. */
+final class ServerMetrics {
+  private static final String PREFIX = "flipstore_server_";
+
+  private final PrometheusRegistry registry;
+  private final CallbackMetrics metrics;
+
+  ServerMetrics(PrometheusRegistry registry) {
+    this.registry = registry;
+    metrics = new CallbackMetrics(registry, PREFIX);
+  }
+
+  void addLookupMetrics(LookupStatistics lookups, ResourceMonitor resources) {
+    metrics.addCounter("lookups_total", "Lookups received.", lookups::getLookupCount);
+    metrics.addCounter(
+        "cache_hits_total", "Lookups answered from the record cache.", lookups::getCacheHitCount);
+    metrics.addCounter("disk_reads_total", "Disk reads for lookups.", lookups::getDiskReadCount);
+    metrics.addGauge("connections", "Open client connections.", lookups::getConnectionCount);
+    metrics.addGauge(
+        "read_latency_p99_seconds",
+        "99th percentile of recent disk reads for lookups.",
+        () -> resources.getReadLatency().p99Micros() / 1e6);
+    CounterWithCallback.builder()
+        .name(PREFIX + "lookup_errors_total")
+        .help("Lookups answered with an error.")
+        .labelNames("code")
+        .callback(callback -> {
+          for (ErrorCode code : ErrorCode.values()) {
+            callback.call(
+                (double) lookups.getErrorCount(code), code.name().toLowerCase(Locale.ROOT));
+          }
+        })
+        .register(registry);
+  }
+
+  void addTransferMetrics(TransferContext context) {
+    TransferStatistics statistics = context.statistics();
+    metrics.addCounter(
+        "downloaded_bytes_total",
+        "Bytes received from the blob store and peers.",
+        statistics.downloadedBytes::sum);
+    metrics.addCounter(
+        "peer_downloaded_bytes_total",
+        "Bytes received from peers.",
+        statistics.peerDownloadedBytes::sum);
+    metrics.addCounter(
+        "download_seconds_total",
+        "Time during which a download was running.",
+        () -> statistics.getDownloadMillis() / 1e3);
+    metrics.addCounter(
+        "download_failures_total",
+        "Download attempts that failed.",
+        statistics.downloadFailures::sum);
+    metrics.addCounter(
+        "uploaded_bytes_total", "Bytes sent to peers.", statistics.uploadedBytes::sum);
+    metrics.addCounter(
+        "scrubbed_bytes_total", "Bytes reread by the scrub.", statistics.scrubbedBytes::sum);
+    metrics.addCounter(
+        "damaged_files_total", "Local files discarded as damaged.", statistics.damagedFiles::sum);
+    metrics.addGauge(
+        "transfer_limit_bytes_per_second",
+        "Present rate of the transfer budget.",
+        context.budget()::getBytesPerSecond);
+  }
+
+  void addStateMetrics(ServingState state, DataDirectory directory) {
+    metrics.addGauge(
+        "disk_used_bytes", "Size of all partition files.", () -> state.getInventory().usedBytes());
+    metrics.addGauge(
+        "disk_free_bytes",
+        "Space for more partition files.",
+        () -> directory.getFreeBytes(state.getInventory().usedBytes()));
+    metrics.addGauge("partitions", "Open partition files.", () -> streamPartitions(state).count());
+    metrics.addGauge(
+        "index_memory_bytes",
+        "Memory of the block indexes.",
+        () ->
+            streamPartitions(state)
+                .mapToLong(partition -> partition.getIndex().getMemoryBytes())
+                .sum());
+    metrics.addGauge(
+        "builds_with_problems",
+        "Builds with an unresolved download or integrity failure.",
+        () ->
+            state.getInventory().builds().values().stream()
+                .filter(files -> files.problem() != null)
+                .count());
+    metrics.addGauge(
+        "lease_remaining_seconds",
+        "Time left on the shortest lease of an active version; +Inf with none.",
+        () -> getLeaseRemainingSeconds(state.getView()));
+    metrics.addGauge(
+        "lease_override_remaining_seconds",
+        "Time left on the operator's lease override.",
+        () -> state.getView().leases().getOverrideRemainingMillis(BootClock.readNanos()) / 1e3);
+    metrics.addGauge(
+        "heartbeat_age_seconds",
+        "Time since the last accepted heartbeat; +Inf with none.",
+        () -> getHeartbeatAgeSeconds(state.getView()));
+  }
+
+  private static Stream<OpenPartition> streamPartitions(ServingState state) {
+    return state.getInventory().builds().values().stream()
+        .flatMap(files -> files.partitions().values().stream());
+  }
+
+  private static double getLeaseRemainingSeconds(ClusterView view) {
+    long nowNanos = BootClock.readNanos();
+    return view.assignment().getActiveVersions().stream()
+        .mapToDouble(version ->
+            view.leases()
+                    .getLeaseRemainingMillis(
+                        version.build().table(), version.routing().version(), nowNanos)
+                / 1e3)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private static double getHeartbeatAgeSeconds(ClusterView view) {
+    Long confirmedAtNanos = view.confirmedAtNanos();
+    return confirmedAtNanos == null
+        ? Double.POSITIVE_INFINITY
+        : (BootClock.readNanos() - confirmedAtNanos) / 1e9;
+  }
+}

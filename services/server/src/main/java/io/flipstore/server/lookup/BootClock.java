@@ -1,0 +1,27 @@
+package io.flipstore.server.lookup;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The clock of leases: monotonic, and on Linux it keeps counting while the machine is suspended,
+ * which {@link System#nanoTime()} does not. Thread-safe.
+ */
+public final class BootClock {
+
+  private static final ThreadLocal<MemorySegment> TIMESPEC =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
+
+  private BootClock() {}
+
+  public static long readNanos() {
+    if (!Libc.IS_AVAILABLE) {
+      return System.nanoTime();
+    }
+    MemorySegment timespec = TIMESPEC.get();
+    Libc.readBootTime(timespec);
+    return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000L + timespec.getAtIndex(JAVA_LONG, 1);
+  }
+}

@@ -1,0 +1,54 @@
+package io.flipstore.server.lookup;
+
+import io.flipstore.protocol.KeyHasher;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.storage.PartitionSpec;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ServedVersion} in the form that lookups read without allocating. Immutable. */
+final class CatalogEntry {
+  final ServedVersion served;
+  final long version;
+  final long buildId;
+  final KeyHasher hasher;
+  final VersionCounters counters;
+  private final @Nullable OpenPartition[] partitions;
+
+  CatalogEntry(ServedVersion served, VersionCounters counters) {
+    this.served = served;
+    this.counters = counters;
+    version = served.version();
+    buildId = served.buildId().value();
+    hasher = new KeyHasher(served.hashSeed());
+    partitions = new OpenPartition[served.partitionCount()];
+    served
+        .partitions()
+        .forEach((index, partition) -> {
+          // A file with another seed or hash range would answer "absent" for a present key.
+          PartitionSpec expected =
+              new PartitionSpec(
+                  served.buildId(), served.hashSeed(), index, served.partitionCount());
+          if (!partition.getIndex().getSpec().equals(expected)) {
+            throw new IllegalArgumentException(
+                partition.getPath()
+                    + " holds "
+                    + partition.getIndex().getSpec()
+                    + ", expected "
+                    + expected);
+          }
+          partitions[index] = partition;
+        });
+  }
+
+  @Nullable OpenPartition findPartition(long hash) {
+    return partitions[KeyHasher.getPartition(hash, partitions.length)];
+  }
+
+  /** Returns why this version may not be answered at {@code nowNanos}, or null if it may. */
+  @Nullable ErrorCode findRefusal(long nowNanos) {
+    if (served.isRetired()) {
+      return ErrorCode.VERSION_RETIRED;
+    }
+    return nowNanos < served.leaseExpiryNanos() ? null : ErrorCode.LEASE_EXPIRED;
+  }
+}

@@ -1,0 +1,262 @@
+package io.flipstore.server.lookup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.ProtocolException;
+import io.flipstore.protocol.wire.RoutingPush;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection: its handshake, frame dispatch and back pressure. Confined to its event
+ * loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
+final class Connection extends ByteToMessageDecoder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  /** The time allowed for sending HELLO, and for reading replies once they have backed up. */
+  private static final long CLIENT_TIMEOUT_SECONDS = 30;
+
+  /** The longest time for which a revoked token still works. */
+  private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
+
+  final ReplyWriter replies;
+  final LoadShedder shedder = new LoadShedder();
+
+  // Owned by ReadScheduler.
+  final ArrayDeque<DiskRead> queuedReads = new ArrayDeque<>(2);
+  int queuedBytes;
+  int runningReadCount;
+  boolean isWaitingForSlot;
+
+  private final Channel channel;
+  private final SharedState shared;
+  private final LookupWorker worker;
+  private @Nullable String token;
+  private Predicate<String> readableTables = table -> false;
+  private long authorizationExpiryNanos;
+  private @Nullable Future<?> clientTimeout;
+  private boolean isSubscribed;
+  private volatile long pushedRevision;
+  private boolean isClosed;
+
+  Connection(Channel channel, SharedState shared, LookupWorker worker) {
+    this.channel = channel;
+    this.shared = shared;
+    this.worker = worker;
+    replies =
+        new ReplyWriter(
+            channel, shared.largeBufferBudget, () -> worker.scheduler.resumeConnection(this));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    shared.statistics.connections.increment();
+    setClientTimeout(true);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    isClosed = true;
+    shared.statistics.connections.decrement();
+    shared.relay.removeSubscriber(this);
+    setClientTimeout(false);
+    worker.scheduler.resumeConnection(this);
+    super.channelInactive(context);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+    setClientTimeout(!channel.isWritable());
+    worker.scheduler.resumeConnection(this);
+  }
+
+  // The superclass would request another read whenever decode() emits no message, which is
+  // always, and so would defeat the back pressure above.
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeOnFailure(cause);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    long nowNanos = shared.clock.getAsLong();
+    try {
+      if (token != null && nowNanos >= authorizationExpiryNanos) {
+        authorizeToken(token, nowNanos);
+      }
+      int frameSize;
+      while (!isClosed
+          && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
+        int frameIndex = in.readerIndex();
+        FrameType type = Frames.getType(in, frameIndex);
+        if (type == FrameType.LOOKUP && token != null) {
+          worker.startLookups(this, in, nowNanos);
+        } else {
+          handleControlFrame(
+              type,
+              Frames.getRequestId(in, frameIndex),
+              Frames.slicePayload(in, frameIndex),
+              nowNanos);
+          in.readerIndex(frameIndex + frameSize);
+        }
+      }
+    } catch (ProtocolException e) {
+      closeWithError(ErrorCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
+    } finally {
+      replies.flush();
+    }
+    if (isClosed) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  boolean canReadTable(String table) {
+    return readableTables.test(table);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns the newest revision that this client has or was sent. Thread-safe. */
+  long getPushedRevision() {
+    return pushedRevision;
+  }
+
+  /** Sends a ROUTING frame from the event loop. Thread-safe. */
+  void scheduleRoutingPush() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          writeRouting();
+          replies.flush();
+        });
+  }
+
+  /** Sends a GOAWAY frame from the event loop. Thread-safe. */
+  void scheduleGoAway() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          writeGoAwayIfDraining();
+          replies.flush();
+        });
+  }
+
+  void closeOnFailure(Throwable cause) {
+    if (cause instanceof IOException || cause.getCause() instanceof IOException) {
+      LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    } else if (!isClosed) {
+      LOGGER.warn("Closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    isClosed = true;
+    channel.close();
+  }
+
+  private void handleControlFrame(FrameType type, int requestId, ByteBuf payload, long nowNanos) {
+    if (type != FrameType.HELLO && token == null) {
+      throw new ProtocolException("Unexpected " + type + " frame: HELLO must be sent first");
+    }
+    switch (type) {
+      case HELLO -> {
+        Hello hello = Hello.readPayload(payload);
+        token = hello.token();
+        shedder.setTimeoutMillis(hello.timeoutMillis());
+        if (authorizeToken(token, nowNanos)) {
+          setClientTimeout(false);
+          shared.endpoint.identity().writeFrame(replies.getBuffer());
+          writeGoAwayIfDraining();
+        }
+      }
+      case PING -> Frames.writeHeader(replies.getBuffer(), FrameType.PONG, requestId, 0);
+      case SUBSCRIBE -> {
+        pushedRevision = Frames.readSubscribeRevision(payload);
+        isSubscribed = true;
+        shared.relay.addSubscriber(this);
+        writeRouting();
+      }
+      case UNSUBSCRIBE -> {
+        isSubscribed = false;
+        shared.relay.removeSubscriber(this);
+      }
+      default -> throw new ProtocolException("Unexpected " + type + " frame from a client");
+    }
+  }
+
+  private boolean authorizeToken(String presented, long nowNanos) {
+    Predicate<String> tables = shared.endpoint.authorizer().findReadableTables(presented);
+    if (tables == null) {
+      closeWithError(ErrorCode.UNAUTHENTICATED, "The token is missing, unknown or revoked");
+      return false;
+    }
+    readableTables = tables;
+    authorizationExpiryNanos = nowNanos + AUTHORIZATION_LIFETIME_NANOS;
+    return true;
+  }
+
+  // A client whose replies have backed up catches up at the first keep-alive after they drain.
+  private void writeRouting() {
+    if (isSubscribed && !isClosed && channel.isWritable()) {
+      RoutingPush push = shared.relay.createPush(pushedRevision);
+      push.writeFrame(replies.getBuffer());
+      if (!push.updates().isEmpty()) {
+        pushedRevision = push.revision();
+      }
+    }
+  }
+
+  private void writeGoAwayIfDraining() {
+    if (shared.isDraining && token != null && !isClosed) {
+      Frames.writeHeader(replies.getBuffer(), FrameType.GOAWAY, Frames.CONNECTION_REQUEST_ID, 0);
+    }
+  }
+
+  private void closeWithError(ErrorCode code, String message) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    shared.statistics.recordError(code);
+    new ErrorReply(code, 0, 0, message)
+        .writeFrame(replies.getBuffer(), Frames.CONNECTION_REQUEST_ID);
+    replies.flush();
+    setClientTimeout(true);
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void setClientTimeout(boolean isRunning) {
+    if (clientTimeout != null) {
+      clientTimeout.cancel(false);
+    }
+    Runnable close = channel::close;
+    clientTimeout =
+        isRunning && channel.isOpen()
+            ? channel.eventLoop().schedule(close, CLIENT_TIMEOUT_SECONDS, SECONDS)
+            : null;
+  }
+}

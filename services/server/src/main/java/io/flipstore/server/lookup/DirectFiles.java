@@ -1,0 +1,41 @@
+package io.flipstore.server.lookup;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Opens files with O_DIRECT. */
+public final class DirectFiles {
+  public static final OpenOption DIRECT = findDirectOption();
+
+  private DirectFiles() {}
+
+  /**
+   * Returns null if {@code path} cannot be opened with O_DIRECT. The caller then opens it normally,
+   * which reports any cause other than missing support.
+   */
+  public static @Nullable FileChannel openIfSupported(Path path, OpenOption... options) {
+    Set<OpenOption> allOptions = new HashSet<>(List.of(options));
+    allOptions.add(DIRECT);
+    try {
+      return FileChannel.open(path, allOptions);
+    } catch (IOException | UnsupportedOperationException e) {
+      return null;
+    }
+  }
+
+  // Naming this class in source code causes a javac warning that cannot be suppressed.
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The jdk.unsupported module is missing", e);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.flipstore.server.lookup;
+
+import io.flipstore.storage.Extent;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one lookup that waits for the disk. Pooled, and owned by one event loop. */
+@SuppressWarnings("NullAway.Init") // The fields are set each time the object leaves the pool.
+final class DiskRead {
+  static final int POOLED_KEY_BYTES = 64;
+
+  final byte[] pooledKey = new byte[POOLED_KEY_BYTES];
+
+  // The request.
+  Connection connection;
+  int requestId;
+  CatalogEntry entry;
+  OpenPartition partition;
+  byte[] key;
+  int keyLength;
+  long hash;
+  long arrivalNanos;
+
+  // The bytes to read: the blocks of blockRange, or after them an out-of-line value.
+  long blockRange;
+  @Nullable Extent extent;
+  long fileOffset;
+  int length;
+
+  // The destination, while the read runs.
+  int slot;
+  ByteBuffer data;
+  long dataAddress;
+  @Nullable ByteBuf largeBuffer;
+  int completedBytes;
+}

@@ -1,0 +1,352 @@
+package io.flipstore.server.lookup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.net.Transport;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.service.ByteSize;
+import io.flipstore.storage.PartitionFiles;
+import io.flipstore.storage.PartitionSpec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@ParameterizedClass
+@EnumSource(Transport.class)
+class LookupServerTest {
+  private static final BuildId BUILD_ID = new BuildId(42);
+  private static final Map<String, byte[]> VALUES = createValues();
+
+  @Parameter Transport transport;
+  @TempDir Path directory;
+
+  private final RoutingLog routingLog = new RoutingLog();
+  private final List<OpenPartition> damagedPartitions = new CopyOnWriteArrayList<>();
+  private volatile String acceptedToken = "reader";
+  private LookupServer server;
+  private InetSocketAddress address;
+  private OpenPartition partition;
+  private BlockingConnection connection;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Path file = directory.resolve("partition");
+    PartitionFiles.write(
+        file,
+        new PartitionSpec(BUILD_ID, 7, 0, 1),
+        VALUES.entrySet().stream()
+            .map(entry -> Map.entry(entry.getKey().getBytes(UTF_8), entry.getValue()))
+            .toList());
+    LookupEndpoint endpoint =
+        new LookupEndpoint(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new HelloReply("cluster", "server"),
+            null,
+            token -> token.equals(acceptedToken) ? "table"::equals : null);
+    server =
+        new LookupServer(
+            new LookupSettings(1, transport, true, new ByteSize(1 << 20), 20),
+            endpoint,
+            routingLog,
+            (damaged, failure) -> damagedPartitions.add(damaged));
+    address = server.listen();
+    partition = server.openPartition(file, BUILD_ID, 0);
+    serveVersion("table", Map.of(0, partition), Long.MAX_VALUE, false);
+    connection = openConnection();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    connection.close();
+    server.close();
+    partition.close();
+  }
+
+  @Test
+  void hitAndMissCostOneReadLargeValueTwoAndRepeatNone() throws IOException {
+    LookupStatistics statistics = server.getStatistics();
+    assertAnswer("key-5", lookUpKey("key-5"));
+    assertThat(statistics.getDiskReadCount()).isEqualTo(1);
+    assertAnswer("absent", lookUpKey("absent"));
+    assertThat(statistics.getDiskReadCount()).isEqualTo(2);
+    assertAnswer("largest", lookUpKey("largest"));
+    assertThat(statistics.getDiskReadCount()).isEqualTo(4);
+    assertAnswer("key-5", lookUpKey("key-5"));
+    assertAnswer("absent", lookUpKey("absent"));
+    assertThat(statistics.getDiskReadCount()).isEqualTo(4);
+    assertThat(server.getVersionCounters(1, BUILD_ID).getHitCount()).isEqualTo(3);
+    assertThat(server.getVersionCounters(1, BUILD_ID).getMissCount()).isEqualTo(2);
+  }
+
+  @Test
+  void answersPipelinedLookupsOfEveryValueLength() throws IOException {
+    sendLookups(connection, 4000, requestId -> "key-" + (requestId - 1));
+    for (int i = 0; i < 4000; i++) {
+      ByteBuf frame = connection.receiveFrame();
+      assertAnswer("key-" + (Frames.getRequestId(frame, 0) - 1), frame);
+    }
+    String longestKey = "k".repeat(Limits.MAX_KEY_BYTES);
+    assertAnswer(longestKey, lookUpKey(longestKey));
+  }
+
+  @Test
+  void answersAPipelineOfCachedUncachedRefusedAndControlFrames() throws IOException {
+    String longestKey = "k".repeat(Limits.MAX_KEY_BYTES);
+    IntFunction<String> keys =
+        id -> id % 97 == 0 ? longestKey : id % 5 == 0 ? "absent-" + id : "key-" + id;
+    for (int requestCount : List.of(400, 800, 1200)) {
+      connection.sendFrames(out -> {
+        for (int id = 1; id <= requestCount; id++) {
+          if (id % 71 == 0) {
+            Frames.writeHeader(out, FrameType.PING, id, 0);
+          } else {
+            long version = id % 13 == 0 ? 2 : 1;
+            Frames.writeLookup(out, id, version, BUILD_ID.value(), keys.apply(id).getBytes(UTF_8));
+          }
+        }
+      });
+      Set<Integer> answeredIds = new HashSet<>();
+      while (answeredIds.size() < requestCount) {
+        ByteBuf frame = connection.receiveFrame();
+        int id = Frames.getRequestId(frame, 0);
+        assertThat(answeredIds.add(id)).isTrue();
+        if (id % 71 == 0) {
+          assertThat(Frames.getType(frame, 0)).isEqualTo(FrameType.PONG);
+        } else if (id % 13 == 0) {
+          assertThat(readError(frame).code()).isEqualTo(ErrorCode.UNKNOWN_VERSION);
+        } else {
+          assertAnswer(keys.apply(id), frame);
+        }
+      }
+    }
+    assertThat(server.getStatistics().getCacheHitCount()).isGreaterThan(500);
+  }
+
+  @Test
+  void refusesEvenACachedKeyWithoutLeasePartitionOrRight() throws IOException {
+    assertAnswer("key-5", lookUpKey("key-5"));
+    serveVersion("table", Map.of(0, partition), BootClock.readNanos(), false);
+    assertThat(readError(lookUpKey("key-5")))
+        .isEqualTo(new ErrorReply(ErrorCode.LEASE_EXPIRED, 0, 2, ""));
+    serveVersion("table", Map.of(0, partition), Long.MAX_VALUE, true);
+    assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.VERSION_RETIRED);
+    serveVersion("table", Map.of(), Long.MAX_VALUE, false);
+    assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.PARTITION_NOT_HELD);
+    serveVersion("other", Map.of(0, partition), Long.MAX_VALUE, false);
+    assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    server.setCatalog(List.of());
+    assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.UNKNOWN_VERSION);
+  }
+
+  @Test
+  void damagedOrTruncatedFileGivesAnErrorAndOneReport() throws IOException {
+    Path file = partition.getPath();
+    Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
+    assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.READ_FAILED);
+    Files.write(file, new byte[0]);
+    assertThat(readError(lookUpKey("absent")).code()).isEqualTo(ErrorCode.READ_FAILED);
+    assertThat(damagedPartitions).containsExactly(partition);
+  }
+
+  @Test
+  void closingAPartitionUnderLoadGivesRightAnswersOrTypedErrors() throws IOException {
+    sendLookups(connection, 3000, requestId -> "key-" + requestId);
+    connection.receiveFrame();
+    partition.close();
+    for (int i = 1; i < 3000; i++) {
+      ByteBuf frame = connection.receiveFrame();
+      if (Frames.getType(frame, 0) == FrameType.ERROR) {
+        assertThat(readError(frame).code()).isEqualTo(ErrorCode.PARTITION_NOT_HELD);
+      } else {
+        assertAnswer("key-" + Frames.getRequestId(frame, 0), frame);
+      }
+    }
+    assertThat(readError(lookUpKey("absent")).code()).isEqualTo(ErrorCode.PARTITION_NOT_HELD);
+    assertThat(damagedPartitions).isEmpty();
+  }
+
+  @Test
+  void clientThatDoesNotReadCausesFewReadsAndDelaysNoOther() throws IOException {
+    try (BlockingConnection slowReader = openConnection()) {
+      sendLookups(slowReader, 1000, requestId -> "megabyte");
+      for (int i = 0; i < 200; i++) {
+        assertAnswer("megabyte", lookUpKey("megabyte"));
+      }
+      // Beyond its 1,000 block reads, only the values that fit the socket buffers were read.
+      assertThat(server.getStatistics().getDiskReadCount()).isLessThan(2 * 200 + 1000 + 100);
+    }
+    await().until(() -> server.getStatistics().getConnectionCount() == 1);
+  }
+
+  @Test
+  void fullQueueGivesOverloadErrorsAndEveryRequestAReply()
+      throws IOException, InterruptedException {
+    int requestCount = 100_000;
+    // The large values at the front hold the queue up, however fast the disk answers the rest.
+    IntFunction<String> keys = requestId -> requestId <= 200 ? "megabyte" : "absent-" + requestId;
+    Thread sender =
+        Thread.ofPlatform()
+            .start(() -> {
+              try {
+                sendLookups(connection, requestCount, keys);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+    for (int i = 0; i < requestCount; i++) {
+      ByteBuf frame = connection.receiveFrame();
+      if (Frames.getType(frame, 0) == FrameType.ERROR) {
+        assertThat(readError(frame).code()).isEqualTo(ErrorCode.OVERLOADED);
+      } else {
+        assertAnswer(keys.apply(Frames.getRequestId(frame, 0)), frame);
+      }
+    }
+    sender.join();
+    assertThat(server.getStatistics().getErrorCount(ErrorCode.OVERLOADED)).isPositive();
+  }
+
+  @Test
+  void malformedFrameClosesOnlyItsConnection() throws IOException {
+    try (BlockingConnection other = openConnection()) {
+      other.sendFrames(out -> out.writeBytes("GET / HTTP/1.1\r\n".getBytes(UTF_8)));
+      assertThat(readError(other.receiveFrame()).code()).isEqualTo(ErrorCode.PROTOCOL_ERROR);
+      assertThatThrownBy(other::receiveFrame).isInstanceOf(IOException.class);
+    }
+    assertAnswer("key-5", lookUpKey("key-5"));
+  }
+
+  @Test
+  void refusesLookupsWithoutAnAcceptedToken() throws IOException {
+    try (BlockingConnection other = new BlockingConnection(address)) {
+      sendLookups(other, 1, requestId -> "key-5");
+      assertThat(readError(other.receiveFrame()).code()).isEqualTo(ErrorCode.PROTOCOL_ERROR);
+    }
+    try (BlockingConnection other = new BlockingConnection(address)) {
+      other.sendFrames(new Hello("unknown")::writeFrame);
+      assertThat(readError(other.receiveFrame()).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+    acceptedToken = "rotated";
+    ByteBuf refusal =
+        await()
+            .until(() -> lookUpKey("key-5"), frame -> Frames.getType(frame, 0) == FrameType.ERROR);
+    assertThat(readError(refusal).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void subscriberReceivesNewRouting() throws IOException {
+    connection.sendFrames(out -> Frames.writeSubscribe(out, 0));
+    assertThat(receiveRouting()).isEqualTo(new RoutingPush(0, Integer.MAX_VALUE, List.of()));
+    routingLog.publish(new Routing("cluster", 3, Map.of(), Map.of("a", 1), Map.of()));
+    server.confirmRouting(BootClock.readNanos());
+    RoutingLog clientLog = new RoutingLog();
+    while (clientLog.getRouting().revision() == 0) {
+      receiveRouting().updates().forEach(clientLog::applyUpdate);
+    }
+    assertThat(clientLog.getRouting()).isEqualTo(routingLog.getRouting());
+  }
+
+  @Test
+  void drainSendsGoAwayAndKeepsAnswering() throws IOException {
+    server.startDrain();
+    assertThat(Frames.getType(connection.receiveFrame(), 0)).isEqualTo(FrameType.GOAWAY);
+    assertAnswer("key-5", lookUpKey("key-5"));
+  }
+
+  private static Map<String, byte[]> createValues() {
+    Map<String, byte[]> values = new HashMap<>();
+    for (int i = 0; i < 3000; i++) {
+      values.put("key-" + i, new byte[i % 10 == 9 ? 3 * i : i % 100]);
+    }
+    values.put("k".repeat(Limits.MAX_KEY_BYTES), new byte[10]);
+    values.put("megabyte", new byte[1 << 20]);
+    values.put("largest", new byte[Limits.MAX_VALUE_BYTES]);
+    values.values().forEach(new Random(1)::nextBytes);
+    return values;
+  }
+
+  private void serveVersion(
+      String table,
+      Map<Integer, OpenPartition> partitions,
+      long leaseExpiryNanos,
+      boolean isRetired) {
+    server.setCatalog(
+        List.of(
+            new ServedVersion(
+                table, 1, BUILD_ID, 7, 1, partitions, leaseExpiryNanos, 2, isRetired)));
+  }
+
+  private BlockingConnection openConnection() throws IOException {
+    BlockingConnection opened = new BlockingConnection(address);
+    opened.sendFrames(new Hello("reader")::writeFrame);
+    assertThat(HelloReply.readPayload(Frames.slicePayload(opened.receiveFrame(), 0)))
+        .isEqualTo(new HelloReply("cluster", "server"));
+    return opened;
+  }
+
+  private static void sendLookups(
+      BlockingConnection target, int count, IntFunction<String> keyByRequestId) throws IOException {
+    target.sendFrames(out -> {
+      for (int requestId = 1; requestId <= count; requestId++) {
+        Frames.writeLookup(
+            out, requestId, 1, BUILD_ID.value(), keyByRequestId.apply(requestId).getBytes(UTF_8));
+      }
+    });
+  }
+
+  private ByteBuf lookUpKey(String key) throws IOException {
+    sendLookups(connection, 1, requestId -> key);
+    return connection.receiveFrame();
+  }
+
+  private RoutingPush receiveRouting() throws IOException {
+    return RoutingPush.readPayload(Frames.slicePayload(connection.receiveFrame(), 0));
+  }
+
+  private static ErrorReply readError(ByteBuf frame) {
+    assertThat(Frames.getType(frame, 0)).isEqualTo(FrameType.ERROR);
+    return ErrorReply.readPayload(Frames.slicePayload(frame, 0));
+  }
+
+  private static void assertAnswer(String key, ByteBuf frame) {
+    byte[] expected = VALUES.get(key);
+    assertThat(Frames.getType(frame, 0))
+        .isEqualTo(expected == null ? FrameType.ABSENT : FrameType.VALUE);
+    if (expected != null) {
+      assertThat(ByteBufUtil.getBytes(Frames.slicePayload(frame, 0))).isEqualTo(expected);
+    }
+  }
+}

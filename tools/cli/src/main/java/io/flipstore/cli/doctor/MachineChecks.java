@@ -1,0 +1,68 @@
+package io.flipstore.cli.doctor;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.flipstore.server.lookup.DirectFiles;
+import io.flipstore.service.ByteSize;
+import io.flipstore.service.Errors;
+import io.netty.channel.uring.IoUring;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Checks whether a server on this machine could use its fast paths. */
+final class MachineChecks {
+  private static final long MIN_OPEN_FILES = 16_384;
+
+  private MachineChecks() {}
+
+  static void checkIoUring(Findings findings) {
+    if (IoUring.isAvailable()) {
+      findings.addOk("Available");
+    } else {
+      findings.addWarning(
+          "Unavailable, so servers read from a thread pool. Check kernel.io_uring_disabled and the seccomp profile: "
+              + Errors.describe(IoUring.unavailabilityCause()));
+    }
+  }
+
+  static void checkDirectIo(Path directory, Findings findings) throws IOException {
+    FileStore store = Files.getFileStore(directory);
+    String description =
+        "%s (%s, %s free)"
+            .formatted(directory, store.type(), ByteSize.format(store.getUsableSpace()));
+    if (!Files.isWritable(directory)) {
+      findings.addWarning("Not tested: no permission to write to " + description);
+      return;
+    }
+    Path file = Files.createTempFile(directory, ".flipstore-doctor", null);
+    try (FileChannel channel = DirectFiles.openIfSupported(file, StandardOpenOption.READ)) {
+      if (channel == null) {
+        findings.addWarning(
+            "Unavailable in "
+                + description
+                + ", so swaps go through the page cache and slow lookups down");
+      } else {
+        findings.addOk("Available in " + description);
+      }
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  static void checkOpenFileLimit(Findings findings) {
+    long limit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    if (limit < MIN_OPEN_FILES) {
+      findings.addWarning(
+          "The limit is %d, expected at least %d: a server needs one for each connection and partition"
+              .formatted(limit, MIN_OPEN_FILES));
+    } else {
+      findings.addOk("The limit is " + limit);
+    }
+  }
+}

@@ -23,7 +23,7 @@ public record BuildDescription(
     partitionBytes = List.copyOf(partitionBytes);
   }
 
-  BuildSummary toSummary() {
+  public BuildSummary toSummary() {
     return new BuildSummary(
         buildId,
         hashSeed,

@@ -7,9 +7,14 @@ import io.flipstore.control.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.membership.Fleet;
+import io.flipstore.reconciler.placement.Placement;
+import io.flipstore.reconciler.rollout.Table;
+import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.status.EventLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,28 +22,28 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The leader's mutable model: the durable state together with what heartbeats have reported. */
-final class Cluster {
-  final String id;
-  final SwapSettings settings;
-  final Timing timing;
-  final ReconcilerClock clock;
-  final EventLog events;
-  final Fleet fleet;
-  final NavigableMap<String, Table> tables = new TreeMap<>();
-  final NavigableMap<BuildId, Placement> placements = new TreeMap<>();
-  final long termStartMillis;
+public final class Cluster {
+  public final String id;
+  public final SwapSettings settings;
+  public final Timing timing;
+  public final ReconcilerClock clock;
+  public final EventLog events;
+  public final Fleet fleet;
+  public final NavigableMap<String, Table> tables = new TreeMap<>();
+  public final NavigableMap<BuildId, Placement> placements = new TreeMap<>();
+  public final long termStartMillis;
 
   /** The monotonic time of the call that is being processed. */
-  long nowMillis;
+  public long nowMillis;
 
   /** The revision of the current routing. Changes made now appear in a higher one. */
-  long revision;
+  public long revision;
 
   /** When {@link #revision} was created. */
-  long revisionMillis;
+  public long revisionMillis;
 
-  /** Whether this leader has listened for long enough to act on a server's silence. */
-  boolean isSoftStateRebuilt;
+  /** Whether this leader has listened for long enough to act on missing heartbeats. */
+  public boolean isSoftStateRebuilt;
 
   private ClusterState state;
 
@@ -73,7 +78,7 @@ final class Cluster {
     nowMillis = clock.getMonotonicMillis();
   }
 
-  Table getTable(String name) {
+  public Table getTable(String name) {
     Table table = tables.get(name);
     if (table == null) {
       throw new AdminException(AdminException.Code.NOT_FOUND, "Unknown table '" + name + "'");
@@ -81,22 +86,22 @@ final class Cluster {
     return table;
   }
 
-  Table getOrCreateTable(String name) {
+  public Table getOrCreateTable(String name) {
     return tables.computeIfAbsent(Limits.checkTableName(name), Table::createEmpty);
   }
 
   /** Returns the placement of a version that is not {@link VersionStage#REMOVED}. */
-  Placement getPlacement(Version version) {
+  public Placement getPlacement(Version version) {
     return requireNonNull(placements.get(version.buildId));
   }
 
   /** Returns the time in which a routing change reaches a server and its reply comes back. */
-  long getRoundTripMillis() {
+  public long getRoundTripMillis() {
     return 2 * timing.getHeartbeatDelayMillis(fleet.getServers().size(), true);
   }
 
   /** Derives each placement's role from the versions that use it, and deletes unused placements. */
-  void updatePlacementRoles() {
+  public void updatePlacementRoles() {
     Map<BuildId, Placement.Role> roles = new HashMap<>();
     for (Table table : tables.values()) {
       List<Version> versions = table.getPlacedVersions();

@@ -14,8 +14,29 @@ import io.flipstore.control.status.VersionStage;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.membership.FailureDetector;
+import io.flipstore.reconciler.membership.HeartbeatProcessor;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.membership.ServerOperations;
+import io.flipstore.reconciler.placement.CapacityPlanner;
+import io.flipstore.reconciler.placement.Rebalancer;
+import io.flipstore.reconciler.placement.Repairer;
+import io.flipstore.reconciler.placement.StragglerDetector;
+import io.flipstore.reconciler.placement.TurnScheduler;
+import io.flipstore.reconciler.rollout.LeaseIssuer;
+import io.flipstore.reconciler.rollout.Publisher;
+import io.flipstore.reconciler.rollout.Retention;
+import io.flipstore.reconciler.rollout.Retirement;
+import io.flipstore.reconciler.rollout.Rollbacks;
+import io.flipstore.reconciler.rollout.Rollout;
+import io.flipstore.reconciler.rollout.Staging;
+import io.flipstore.reconciler.rollout.Table;
+import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.rollout.VersionLedger;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.status.StatusReporter;
+import io.flipstore.reconciler.status.SwapProgress;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,7 +134,8 @@ public final class Reconciler {
             || cluster.fleet.getServers().stream()
                 .anyMatch(server ->
                     server.isLive
-                        && (server.shares.getPendingBytes() > 0 || server.deletion.needsTurn()));
+                        && (server.allocations.getPendingBytes() > 0
+                            || server.deletion.needsTurn()));
   }
 
   /**

@@ -6,5 +6,5 @@ public interface ReconcilerClock {
   long getMonotonicMillis();
 
   /** Returns wall-clock time, which is used only for display and for retention by age. */
-  long getEpochMillis();
+  public long getEpochMillis();
 }

@@ -10,23 +10,23 @@ import io.flipstore.control.heartbeat.TransferTurnRules;
  *             expiry - 2 margins          expiry - margin        - margin / 4    98%        100%
  * </pre>
  */
-final class Timing {
+public final class Timing {
   /** A monotonic time before every clock reading, far enough from overflow to subtract from. */
-  static final long DISTANT_PAST = Long.MIN_VALUE / 4;
+  public static final long DISTANT_PAST = Long.MIN_VALUE / 4;
 
-  static final long DISTANT_FUTURE = Long.MAX_VALUE / 4;
+  public static final long DISTANT_FUTURE = Long.MAX_VALUE / 4;
 
   private static final long MAX_MARGIN_MILLIS = 60_000;
   private static final double SAFE_BANDWIDTH_FRACTION = 0.9;
 
-  final long deadlineMillis;
-  final long leaseMillis;
-  final long rollbackMarginMillis;
-  final long stagingMarginMillis;
-  final long flipMarginMillis;
-  final long serverTimeoutMillis;
-  final long stragglerTimeoutMillis;
-  final long turnMillis;
+  public final long deadlineMillis;
+  public final long leaseMillis;
+  public final long rollbackMarginMillis;
+  public final long stagingMarginMillis;
+  public final long flipMarginMillis;
+  public final long serverTimeoutMillis;
+  public final long stragglerTimeoutMillis;
+  public final long turnMillis;
   private final long heartbeatIntervalMillis;
 
   Timing(SwapSettings settings) {
@@ -42,12 +42,12 @@ final class Timing {
   }
 
   /** Returns the time per turn in which nothing is transferred: the gap and the servers' start. */
-  static long getTurnOverheadMillis(long roundTripMillis) {
+  public static long getTurnOverheadMillis(long roundTripMillis) {
     return roundTripMillis + TransferTurnRules.START_DELAY_MILLIS;
   }
 
   /** Returns how much of the time until an expiry may be planned for downloads. */
-  long getTransferBudgetMillis(long remainingMillis) {
+  public long getTransferBudgetMillis(long remainingMillis) {
     return (long) ((remainingMillis - stagingMarginMillis) * SAFE_BANDWIDTH_FRACTION);
   }
 

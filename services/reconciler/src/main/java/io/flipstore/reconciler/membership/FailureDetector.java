@@ -1,0 +1,156 @@
+package io.flipstore.reconciler.membership;
+
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.state.ServerRecord.Availability;
+
+/**
+ * Turns missing heartbeats into decisions about servers and zones.
+ *
+ * <p>When most servers of the cluster or of a zone become unresponsive together, the network or the
+ * leader is the likelier cause. Their timeouts then do not run, and start again once a majority is
+ * back.
+ */
+public final class FailureDetector {
+  /** A late server is live, but has used up half of its timeout. */
+  private record ServerCounts(int liveCount, int lateCount, int unresponsiveCount) {
+    ServerCounts addCounts(ServerCounts other) {
+      return new ServerCounts(
+          liveCount + other.liveCount,
+          lateCount + other.lateCount,
+          unresponsiveCount + other.unresponsiveCount);
+    }
+
+    boolean isMostlyUnresponsive() {
+      return unresponsiveCount > liveCount;
+    }
+
+    /** Servers that are cut off together time out one by one. This holds before the first does. */
+    boolean isMostlyLate() {
+      return unresponsiveCount + lateCount > liveCount - lateCount;
+    }
+  }
+
+  private final Cluster cluster;
+  private boolean isSelfSuspecting = true;
+  private long lastSelfSuspicionMillis;
+  private long firstLiveMillis = Timing.DISTANT_FUTURE;
+
+  public FailureDetector(Cluster cluster) {
+    this.cluster = cluster;
+    lastSelfSuspicionMillis = cluster.termStartMillis;
+  }
+
+  public boolean isSelfSuspecting() {
+    return isSelfSuspecting;
+  }
+
+  public void detectFailures() {
+    ServerCounts total = new ServerCounts(0, 0, 0);
+    for (Zone zone : cluster.fleet.getZones()) {
+      ServerCounts counts = updateLiveness(zone);
+      updateZone(zone, counts);
+      total = total.addCounts(counts);
+    }
+    updateSelfSuspicion(total);
+    boolean isAwaitingServer = false;
+    for (Server server : cluster.fleet.getServers()) {
+      if (!server.isLive) {
+        updateUnresponsiveServer(server);
+        isAwaitingServer |= server.isAwaited();
+      }
+    }
+    if (total.liveCount() > 0) {
+      firstLiveMillis = Math.min(firstLiveMillis, cluster.nowMillis);
+      cluster.isSoftStateRebuilt |=
+          !isAwaitingServer
+              || cluster.nowMillis - firstLiveMillis > 2 * cluster.timing.serverTimeoutMillis;
+    }
+  }
+
+  private ServerCounts updateLiveness(Zone zone) {
+    long timeoutMillis = cluster.timing.serverTimeoutMillis;
+    int liveCount = 0;
+    int lateCount = 0;
+    int unresponsiveCount = 0;
+    for (Server server : zone.getServers()) {
+      long unresponsiveMillis = getUnresponsiveMillis(server, Timing.DISTANT_PAST);
+      server.isLive &= unresponsiveMillis <= timeoutMillis;
+      server.isJoining &= !server.isLive && unresponsiveMillis <= timeoutMillis;
+      liveCount += server.isLive ? 1 : 0;
+      lateCount += server.isLive && unresponsiveMillis > timeoutMillis / 2 ? 1 : 0;
+      unresponsiveCount += !server.isLive && !server.isJoining && server.isExpected() ? 1 : 0;
+    }
+    return new ServerCounts(liveCount, lateCount, unresponsiveCount);
+  }
+
+  private void updateZone(Zone zone, ServerCounts counts) {
+    boolean isReachable = counts.liveCount() > 0 && !counts.isMostlyUnresponsive();
+    if (zone.isReachable && !isReachable) {
+      cluster.events.addWarning(
+          "Zone %s is unreachable: %d servers are unresponsive and %d live",
+          zone.name, counts.unresponsiveCount(), counts.liveCount());
+    }
+    zone.isReachable = isReachable;
+    if (!isReachable || counts.isMostlyLate()) {
+      zone.lastUnreachableMillis = cluster.nowMillis;
+    }
+    if (counts.liveCount() == 0) {
+      zone.lastUnresponsiveMillis = cluster.nowMillis;
+    }
+  }
+
+  private void updateSelfSuspicion(ServerCounts counts) {
+    if (counts.isMostlyUnresponsive() && !isSelfSuspecting) {
+      cluster.events.addWarning(
+          "The leader suspends repair: %d servers are unresponsive and %d live",
+          counts.unresponsiveCount(), counts.liveCount());
+    }
+    isSelfSuspecting = counts.isMostlyUnresponsive();
+    if (counts.isMostlyLate()) {
+      lastSelfSuspicionMillis = cluster.nowMillis;
+    }
+  }
+
+  private void updateUnresponsiveServer(Server server) {
+    long timeoutMillis = cluster.timing.serverTimeoutMillis;
+    Zone zone = server.zone;
+    // Servers reconnect at different times after an outage, so they get one more timeout.
+    server.hasFailed =
+        server.isLost()
+            || getUnresponsiveMillis(server, zone.lastUnreachableMillis + timeoutMillis)
+                > timeoutMillis;
+    boolean isUnavailable =
+        getUnresponsiveMillis(server, lastSelfSuspicionMillis + timeoutMillis) > timeoutMillis;
+    long trustedSinceMillis = Math.max(lastSelfSuspicionMillis, zone.lastUnreachableMillis);
+    // Every term starts with all servers unresponsive. That is no outage if most report within a
+    // timeout.
+    boolean isSeparateFailure =
+        trustedSinceMillis
+            < Math.max(server.lastAcknowledgementMillis, cluster.termStartMillis + timeoutMillis);
+    server.hasCrashed =
+        server.hasFailed
+            && isSeparateFailure
+            && (server.heartbeat == null || !server.heartbeat.isStopping());
+    boolean isGraceOver =
+        isUnavailable
+            && server.hasFailed
+            && getUnresponsiveMillis(server, trustedSinceMillis)
+                > cluster.settings.repairGracePeriod().toMillis();
+    // A server whose leases ran out while its zone kept reporting certainly serves nothing.
+    boolean areLeasesOver =
+        getUnresponsiveMillis(server, zone.lastUnresponsiveMillis)
+            > Math.max(cluster.timing.leaseMillis, cluster.settings.repairGracePeriod().toMillis());
+    if (!server.isLost() && (isGraceOver || areLeasesOver)) {
+      server.setAvailability(Availability.LOST);
+      cluster.events.addWarning("Server %s is lost; its partitions are reassigned", server.id);
+    } else if (isUnavailable && server.getRecord().availability() == Availability.AVAILABLE) {
+      server.setAvailability(Availability.UNAVAILABLE);
+      cluster.events.addWarning("Server %s is unavailable", server.id);
+    }
+  }
+
+  private long getUnresponsiveMillis(Server server, long earliestStartMillis) {
+    return cluster.nowMillis - Math.max(server.lastAcknowledgementMillis, earliestStartMillis);
+  }
+}

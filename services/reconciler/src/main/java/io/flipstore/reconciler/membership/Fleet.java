@@ -1,0 +1,137 @@
+package io.flipstore.reconciler.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.ServerRecord.Availability;
+import io.flipstore.reconciler.state.ServerRecord.Membership;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The registered servers, by zone and replica group. */
+public final class Fleet {
+  private final NavigableMap<Integer, ServerRecord> records = new TreeMap<>();
+  private final Map<String, ServerRecord> decommissionedRecords = new HashMap<>();
+  private final Map<String, Server> servers = new LinkedHashMap<>();
+  private final NavigableMap<String, Zone> zones = new TreeMap<>();
+  private @Nullable List<ServerRecord> cachedRecords;
+  private long lastJoinMillis = Timing.DISTANT_PAST;
+
+  public Fleet(List<ServerRecord> storedRecords, long nowMillis) {
+    for (ServerRecord record : storedRecords) {
+      storeRecord(record);
+      if (record.membership() != Membership.DECOMMISSIONED) {
+        addServer(record, nowMillis);
+      }
+    }
+    cachedRecords = storedRecords;
+  }
+
+  public Collection<Server> getServers() {
+    return servers.values();
+  }
+
+  /** Returns the zones that have servers, in name order. */
+  public Collection<Zone> getZones() {
+    return zones.values();
+  }
+
+  public Set<String> getZoneNames() {
+    return zones.keySet();
+  }
+
+  public @Nullable Server findServer(String id) {
+    return servers.get(id);
+  }
+
+  public Server getServer(String id) {
+    Server server = servers.get(id);
+    if (server == null) {
+      throw new AdminException(AdminException.Code.NOT_FOUND, "Unknown server '" + id + "'");
+    }
+    return server;
+  }
+
+  public Server getServerByNumber(int number) {
+    return getServer(requireNonNull(records.get(number)).id());
+  }
+
+  @Nullable ServerRecord findDecommissionedRecord(String id) {
+    return decommissionedRecords.get(id);
+  }
+
+  /** Returns whether no server has joined for {@code settleTime}. */
+  public boolean isSettled(long nowMillis, Duration settleTime) {
+    return nowMillis - lastJoinMillis >= settleTime.toMillis();
+  }
+
+  /** Adds a new server to the smallest of its zone's first {@code groupCount} groups. */
+  Server registerServer(ServerIdentity identity, int groupCount, long nowMillis) {
+    ServerRecord previous = decommissionedRecords.remove(identity.id());
+    int number =
+        previous != null ? previous.number() : records.isEmpty() ? 0 : records.lastKey() + 1;
+    int group =
+        zones
+            .computeIfAbsent(identity.zone(), name -> new Zone(name, nowMillis))
+            .findSmallestGroupIndex(groupCount);
+    ServerRecord record =
+        new ServerRecord(
+            number,
+            identity.id(),
+            identity.zone(),
+            group,
+            identity.diskId(),
+            identity.lookupAddress(),
+            identity.httpAddress(),
+            Availability.AVAILABLE,
+            Membership.MEMBER);
+    storeRecord(record);
+    lastJoinMillis = nowMillis;
+    return addServer(record, nowMillis);
+  }
+
+  /** Removes a server that has no assignments. Its record stays, to refuse its heartbeats. */
+  void removeServer(Server server) {
+    server.setMembership(Membership.DECOMMISSIONED);
+    servers.remove(server.id);
+    server.zone.removeServer(server);
+    if (server.zone.getServers().isEmpty()) {
+      zones.remove(server.zone.name);
+    }
+  }
+
+  public List<ServerRecord> toRecords() {
+    if (cachedRecords == null) {
+      cachedRecords = List.copyOf(records.values());
+    }
+    return cachedRecords;
+  }
+
+  private Server addServer(ServerRecord record, long nowMillis) {
+    Zone zone = zones.computeIfAbsent(record.zone(), name -> new Zone(name, nowMillis));
+    Server server =
+        new Server(record, zone.getOrCreateGroup(record.group()), nowMillis, this::storeRecord);
+    zone.addServer(server);
+    servers.put(record.id(), server);
+    return server;
+  }
+
+  private void storeRecord(ServerRecord record) {
+    records.put(record.number(), record);
+    if (record.membership() == Membership.DECOMMISSIONED) {
+      decommissionedRecords.put(record.id(), record);
+    }
+    cachedRecords = null;
+  }
+}

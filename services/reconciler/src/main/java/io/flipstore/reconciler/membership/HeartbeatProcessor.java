@@ -1,0 +1,187 @@
+package io.flipstore.reconciler.membership;
+
+import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.placement.Allocation;
+import io.flipstore.reconciler.rollout.Table;
+import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.ServerRecord.Availability;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a heartbeat's identity and applies its contents to the soft state. */
+public final class HeartbeatProcessor {
+  private final Cluster cluster;
+
+  public HeartbeatProcessor(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns why the sender may not take part in the cluster now, or null if it may. */
+  public @Nullable String findRejection(Heartbeat heartbeat) {
+    ServerIdentity identity = heartbeat.identity();
+    if (!identity.clusterId().equals(cluster.id)) {
+      return "Server '%s' has cluster_id '%s', expected '%s'"
+          .formatted(identity.id(), identity.clusterId(), cluster.id);
+    }
+    if (heartbeat.highestRevision() > cluster.revision) {
+      return "Server '%s' has seen state revision %d, but the coordinators are at %d; if their disks were lost, run 'flipstore coordinator restore'"
+          .formatted(identity.id(), heartbeat.highestRevision(), cluster.revision);
+    }
+    Server server = cluster.fleet.findServer(identity.id());
+    if (server == null) {
+      ServerRecord removed = cluster.fleet.findDecommissionedRecord(identity.id());
+      return removed != null && removed.diskId() == identity.diskId()
+          ? "Server '%s' was decommissioned; start it with an empty data directory to add it again"
+              .formatted(identity.id())
+          : null;
+    }
+    if (!server.zone.name.equals(identity.zone())) {
+      return "Server '%s' is registered in zone '%s', not '%s'; decommission it first or use another id"
+          .formatted(identity.id(), server.zone.name, identity.zone());
+    }
+    return mayHoldIdentity(server, identity)
+        ? null
+        : "Server id '%s' is in use by the process at %s"
+            .formatted(identity.id(), server.getRecord().lookupAddress());
+  }
+
+  public void processHeartbeat(Heartbeat heartbeat) {
+    if (findRejection(heartbeat) != null) {
+      return;
+    }
+    Server server = getOrRegisterServer(heartbeat.identity());
+    Heartbeat previous = server.heartbeat;
+    if (previous != null
+        && previous.identity().incarnation() != heartbeat.identity().incarnation()) {
+      cluster.events.addInfo("Server %s restarted", server.id);
+      server.previousIncarnation = previous.identity().incarnation();
+      previous = null;
+    }
+    if (previous == null) {
+      server.setIdentity(heartbeat.identity());
+      server.isIncarnationConfirmed = false;
+
+    } else if (heartbeat.sequence() <= previous.sequence()) {
+      return;
+    } else if (heartbeat.routingRevision() >= server.expectedRevision) {
+      recordAcknowledgement(server);
+    }
+    // The order of arrival proves nothing about the time of sending: two heartbeats of a killed
+    // process can both arrive late. A revision cannot be reported before it exists.
+    server.sentAfterMillis =
+        heartbeat.routingRevision() >= server.expectedRevision
+            ? server.expectedRevisionMillis
+            : Timing.DISTANT_PAST;
+    server.heartbeat = heartbeat;
+    server.lastHeartbeatMillis = cluster.nowMillis;
+    server.zone.lastHeartbeatMillis = cluster.nowMillis;
+    server.expectedRevision = cluster.revision;
+    server.expectedRevisionMillis = cluster.revisionMillis;
+    applyBuildReports(server, heartbeat);
+    applyVersionReports(server, heartbeat, previous == null);
+  }
+
+  private boolean mayHoldIdentity(Server server, ServerIdentity identity) {
+    if (server.heartbeat != null
+        && server.heartbeat.identity().incarnation() == identity.incarnation()) {
+      return true;
+    }
+    // A new process could bind the registered address only because the previous one has exited.
+    boolean isRestart =
+        identity.lookupAddress().equals(server.getRecord().lookupAddress())
+            && !(server.isIncarnationConfirmed
+                && Objects.equals(server.previousIncarnation, identity.incarnation()));
+    return isRestart
+        || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
+  }
+
+  private Server getOrRegisterServer(ServerIdentity identity) {
+    Server server = cluster.fleet.findServer(identity.id());
+    if (server == null) {
+      server =
+          cluster.fleet.registerServer(
+              identity, cluster.settings.groupsPerZone(), cluster.nowMillis);
+      server.isJoining = true;
+      cluster.events.addInfo("Server %s joined %s", server.id, server.group);
+    }
+    return server;
+  }
+
+  private void recordAcknowledgement(Server server) {
+    server.lastAcknowledgementMillis = cluster.nowMillis;
+    server.isLive = true;
+    server.isIncarnationConfirmed = true;
+    server.hasFailed = false;
+    server.hasCrashed = false;
+    if (server.getRecord().availability() != Availability.AVAILABLE) {
+      server.setAvailability(Availability.AVAILABLE);
+      cluster.events.addInfo("Server %s is available again", server.id);
+    }
+  }
+
+  private void applyBuildReports(Server server, Heartbeat heartbeat) {
+    Map<BuildId, BuildReport> reports = HashMap.newHashMap(heartbeat.builds().size());
+    long partialBytes = 0;
+    for (BuildReport report : heartbeat.builds()) {
+      reports.put(report.buildId(), report);
+      partialBytes += report.partialBytes();
+    }
+    long completedBytes = 0;
+    for (Allocation allocation : server.allocations.getAll()) {
+      completedBytes += allocation.applyReport(reports.get(allocation.placement.buildId));
+    }
+    server.progress.recordReport(completedBytes, partialBytes);
+    long keptBytes =
+        server.allocations.getAssignedBytes()
+            - server.allocations.getAdmittedBytes()
+            + partialBytes;
+    server.deletion.recordReport(
+        heartbeat.resources().diskUsedBytes() - keptBytes, cluster.nowMillis);
+  }
+
+  private void applyVersionReports(Server server, Heartbeat heartbeat, boolean isFirstReport) {
+    Map<Version, VersionReport> reports = HashMap.newHashMap(heartbeat.versions().size());
+    for (VersionReport report : heartbeat.versions()) {
+      Table table = cluster.tables.get(report.table());
+      Version version = table == null ? null : table.findVersion(report.version());
+      if (version == null || !version.isServed() || report.leaseRemainingMillis() <= 0) {
+        continue;
+      }
+      reports.put(version, report);
+      version.expiry.addWitness(server.sentAfterMillis + report.leaseRemainingMillis());
+      if (!isFirstReport) {
+        version
+            .getTraffic(server.zone.name)
+            .addDifference(server.versionReports.get(version), report, cluster.nowMillis);
+      } else {
+        addExpiryEstimate(version, heartbeat, report);
+      }
+    }
+    server.versionReports = reports;
+  }
+
+  /** A successor's download deadline carries an earlier leader's estimate of the expiry. */
+  private void addExpiryEstimate(Version version, Heartbeat heartbeat, VersionReport report) {
+    Optional<Long> estimateMillis =
+        heartbeat.versions().stream()
+            .filter(
+                other -> other.version() > report.version() && other.table().equals(report.table()))
+            .map(VersionReport::deadlineRemainingMillis)
+            .filter(Objects::nonNull)
+            .min(Long::compare)
+            .map(downloadMillis -> downloadMillis + cluster.timing.stagingMarginMillis);
+    version.expiry.addEstimate(
+        cluster.nowMillis + Math.max(report.leaseRemainingMillis(), estimateMillis.orElse(0L)),
+        estimateMillis.isPresent());
+  }
+}

@@ -1,0 +1,128 @@
+package io.flipstore.reconciler.membership;
+
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.placement.Allocation;
+import io.flipstore.reconciler.placement.PartitionAssignment;
+import io.flipstore.reconciler.placement.Repairer;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.ServerRecord.Membership;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Drains, undrains and decommissions servers. */
+public final class ServerOperations {
+  private final Cluster cluster;
+  private final Repairer repairer;
+
+  public ServerOperations(Cluster cluster, Repairer repairer) {
+    this.cluster = cluster;
+    this.repairer = repairer;
+  }
+
+  public void drainServer(Server server) {
+    if (server.isDraining()) {
+      return;
+    }
+    if (!cluster.isSoftStateRebuilt) {
+      throw new AdminException(
+          AdminException.Code.UNAVAILABLE, "The leader is still waiting for servers to report");
+    }
+    if (!hasSpaceInGroup(server)
+        && !getServedAssignments(server)
+            .allMatch(assignment -> isServedByOther(assignment, server))) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "Draining server '%s' would leave partitions without a replica in zone '%s': no other server of its group has disk space for them, and no other group serves them all"
+              .formatted(server.id, server.zone.name));
+    }
+    server.setMembership(Membership.DRAINING);
+    cluster.events.addInfo("Server %s is draining", server.id);
+  }
+
+  public void undrainServer(Server server) {
+    if (server.isDraining()) {
+      server.setMembership(Membership.MEMBER);
+      server.isDrained = false;
+      cluster.events.addInfo("Server %s is no longer draining", server.id);
+    }
+  }
+
+  public void decommissionServer(String id) {
+    if (cluster.fleet.findDecommissionedRecord(id) != null) {
+      return;
+    }
+    Server server = cluster.fleet.getServer(id);
+    boolean isUnresponsive =
+        server.getRecord().availability() != ServerRecord.Availability.AVAILABLE
+            || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
+    if (!server.isDrained && !isUnresponsive) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "Server '%s' is still serving; run 'flipstore drain %s --wait' first".formatted(id, id));
+    }
+    List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
+    cluster.fleet.removeServer(server);
+    cluster.events.addInfo("Server %s was decommissioned", id);
+  }
+
+  /** Marks the draining servers whose partitions have all been moved or are served elsewhere. */
+  public void updateDrainProgress() {
+    for (Server server : cluster.fleet.getServers()) {
+      if (server.isDraining()) {
+        server.isDrained =
+            getServedAssignments(server)
+                .allMatch(assignment ->
+                    !isBeingCopied(assignment) && isServedByOther(assignment, server));
+      }
+    }
+  }
+
+  private void reassignAllocation(Allocation allocation) {
+    List<Server> others =
+        allocation.server.group.servers.stream()
+            .filter(server -> !server.equals(allocation.server))
+            .toList();
+    if (others.isEmpty()) {
+      allocation.placement.removeCopy(allocation.server.group);
+      return;
+    }
+    for (PartitionAssignment assignment : allocation.getAssignments()) {
+
+      if (assignment.findCandidate() == null) {
+        Server target = repairer.findTarget(assignment);
+        assignment.addCandidate(
+            target != null ? target : others.get(assignment.partition % others.size()), true);
+      }
+      assignment.removeReplica(allocation);
+    }
+  }
+
+  private static boolean isBeingCopied(PartitionAssignment assignment) {
+    Allocation candidate = assignment.findCandidate();
+    return candidate != null && candidate.server.isEligible();
+  }
+
+  private static boolean hasSpaceInGroup(Server server) {
+    long freeBytes =
+        server.group.servers.stream()
+            .filter(other -> !other.equals(server) && other.isEligible())
+            .mapToLong(other -> Math.max(0, other.getUnassignedBytes()))
+            .sum();
+    return freeBytes
+        >= getServedAssignments(server).mapToLong(PartitionAssignment::getSizeBytes).sum();
+  }
+
+  private static Stream<PartitionAssignment> getServedAssignments(Server server) {
+    return server.allocations.getAll().stream()
+        .filter(allocation -> allocation.placement.getRole().isServed())
+        .flatMap(allocation -> allocation.getAssignments().stream());
+  }
+
+  private static boolean isServedByOther(PartitionAssignment assignment, Server server) {
+    return assignment.getOwner().placement.getCopies(server.zone).stream()
+        .anyMatch(copy ->
+            copy.get(assignment.partition)
+                .isServedBy(other -> !other.equals(server) && !other.isDraining()));
+  }
+}

@@ -1,0 +1,129 @@
+package io.flipstore.reconciler.placement;
+
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.membership.ReplicaGroup;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.membership.Zone;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Gives new replica groups their copies, and moves partitions from full servers to empty ones. */
+public final class Rebalancer {
+  private static final long INTERVAL_MILLIS = 1_000;
+  private static final double MAX_LOAD_RATIO = 1.08;
+  private static final double MIN_LOAD_RATIO = 0.85;
+
+  private static final Comparator<Server> LOAD_ORDER =
+      Comparator.<Server>comparingLong(server -> server.allocations.getLoadBytes())
+          .thenComparingInt(server -> server.number);
+
+  private final Cluster cluster;
+  private long lastRunMillis = Timing.DISTANT_PAST;
+
+  public Rebalancer(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public void rebalanceGroups() {
+    if (cluster.nowMillis - lastRunMillis < INTERVAL_MILLIS
+        || !cluster.fleet.isSettled(cluster.nowMillis, cluster.settings.settleTime())) {
+      return;
+    }
+    lastRunMillis = cluster.nowMillis;
+    for (Zone zone : cluster.fleet.getZones()) {
+      for (ReplicaGroup group : zone.getGroups()) {
+        List<Server> servers = group.getPlacementTargets();
+        if (zone.isReachable && !servers.isEmpty()) {
+          addMissingCopies(group);
+          balanceLoads(group, servers);
+        }
+      }
+    }
+  }
+
+  private void addMissingCopies(ReplicaGroup group) {
+    for (Placement placement : cluster.placements.values()) {
+      if (placement.getRole().isServed() && !placement.hasCopy(group)) {
+        List<Server> owners = PlacementPlanner.planCopy(placement, group, Set.of());
+        if (owners != null) {
+          placement.addCopy(group, owners);
+          cluster.events.addInfo("Placed a copy of table %s in %s", placement.table, group);
+        }
+      }
+    }
+  }
+
+  private void balanceLoads(ReplicaGroup group, List<Server> servers) {
+    LongSummaryStatistics loads =
+        servers.stream().mapToLong(server -> server.allocations.getLoadBytes()).summaryStatistics();
+    double meanBytes = loads.getAverage();
+    if (loads.getMax() <= meanBytes * MAX_LOAD_RATIO
+        && loads.getMin() >= meanBytes * MIN_LOAD_RATIO) {
+      return;
+    }
+    PriorityQueue<Server> sources = new PriorityQueue<>(LOAD_ORDER.reversed());
+    PriorityQueue<Server> targets = new PriorityQueue<>(LOAD_ORDER);
+    for (Server server : servers) {
+      if (server.allocations.getLoadBytes() > meanBytes) {
+        sources.add(server);
+      } else if (cluster.nowMillis >= server.progress.moveBackoffEndMillis) {
+        targets.add(server);
+      }
+    }
+    int moveCount = 0;
+    while (!sources.isEmpty() && !targets.isEmpty()) {
+      Server source = sources.remove();
+      PartitionAssignment assignment = findMove(source, targets.element(), meanBytes);
+      if (assignment != null) {
+        Server target = targets.remove();
+        if (target.getUnassignedBytes() >= assignment.getSizeBytes()) {
+          assignment.addCandidate(target, true);
+          moveCount++;
+          targets.add(target);
+        }
+        sources.add(source);
+      }
+    }
+    if (moveCount > 0) {
+      cluster.events.addInfo("Moving %d partitions to balance %s", moveCount, group);
+    }
+  }
+
+  /** Returns a partition whose move balances both the bytes and one table's partition counts. */
+  private static @Nullable PartitionAssignment findMove(
+      Server source, Server target, double meanBytes) {
+    long sourceBytes = source.allocations.getLoadBytes();
+    long targetBytes = target.allocations.getLoadBytes();
+    // A move that would only exchange the two loads, or overfill the target, is not worth its copy.
+    double maxSizeBytes = (sourceBytes - targetBytes) / 1.5;
+    if (sourceBytes <= meanBytes * MAX_LOAD_RATIO) {
+      maxSizeBytes = Math.min(maxSizeBytes, meanBytes - targetBytes);
+    }
+    PartitionAssignment best = null;
+    int bestExcessCount = 0;
+    for (Allocation allocation : source.allocations.getAll()) {
+      Placement.Role role = allocation.placement.getRole();
+      int excessCount =
+          allocation.getProjectedCount()
+              - target.allocations.getProjectedCount(allocation.placement.buildId);
+      if (role.isServed() && role.isNewest() && excessCount > bestExcessCount) {
+        PartitionAssignment assignment =
+            allocation.getPartitions().descendingSet().stream()
+                .map(allocation::getAssignment)
+                .filter(owned -> owned.findCandidate() == null)
+                .findFirst()
+                .orElse(null);
+        if (assignment != null && assignment.getSizeBytes() <= maxSizeBytes) {
+          best = assignment;
+          bestExcessCount = excessCount;
+        }
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,95 @@
+package io.flipstore.reconciler.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.service.ByteSize;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Finds the servers whose downloads have stalled or run at under half their zone's median rate. */
+public final class StragglerDetector {
+  private static final int PENALTY_WINDOW_COUNT = 30;
+  private static final int MIN_MOVE_BACKOFF_WINDOW_COUNT = 2;
+
+  private final Cluster cluster;
+  private final TurnScheduler turns;
+  private long lastRunMillis;
+
+  public StragglerDetector(Cluster cluster, TurnScheduler turns) {
+    this.cluster = cluster;
+    this.turns = turns;
+    lastRunMillis = cluster.termStartMillis;
+  }
+
+  public void detectStragglers() {
+    // After a pause of the leader the reports are old, so the pause is not counted against servers.
+    long elapsedMillis =
+        Math.min(
+            cluster.nowMillis - lastRunMillis, cluster.settings.heartbeatInterval().toMillis());
+    lastRunMillis = cluster.nowMillis;
+    for (Zone zone : cluster.fleet.getZones()) {
+      List<Server> measuredServers = new ArrayList<>();
+      for (Server server : zone.getServers()) {
+        if (!server.isLive || server.allocations.getPendingBytes() == 0) {
+          server.progress.markIdle();
+        } else if (server.progress.advanceWindow(
+            turns.isWaitingForTurn(server) ? 0 : elapsedMillis,
+            cluster.timing.stragglerTimeoutMillis)) {
+          measuredServers.add(server);
+        }
+      }
+      if (!measuredServers.isEmpty()) {
+        long medianRate = computeMedianRate(zone);
+        measuredServers.forEach(server -> classifyServer(server, medianRate));
+      }
+    }
+  }
+
+  private void classifyServer(Server server, long medianRate) {
+    TransferProgress progress = server.progress;
+    long rate = requireNonNull(progress.findBytesPerSecond());
+    long windowMillis = cluster.timing.stragglerTimeoutMillis;
+    long remainingBytes = server.allocations.getPendingBytes() - progress.getPartialBytes();
+    boolean isStraggler =
+        rate == 0 || (rate < medianRate / 2 && remainingBytes > rate * windowMillis / 1000);
+    if (isStraggler) {
+      if (!progress.isStraggler) {
+        cluster.events.addWarning(
+            "Server %s is a straggler: it downloads at %s/s", server.id, ByteSize.format(rate));
+        progress.moveBackoffMillis = computeMoveBackoffMillis(progress, windowMillis);
+      }
+      progress.penaltyEndMillis = cluster.nowMillis + PENALTY_WINDOW_COUNT * windowMillis;
+      progress.moveBackoffEndMillis = cluster.nowMillis + progress.moveBackoffMillis;
+    }
+    progress.isStraggler = isStraggler;
+  }
+
+  /**
+   * One stall, such as a cold start during a blob store outage, must not keep a server empty for
+   * the whole penalty. The backoff doubles while the server becomes a straggler repeatedly.
+   */
+  private long computeMoveBackoffMillis(TransferProgress progress, long windowMillis) {
+    long maxBackoffMillis = PENALTY_WINDOW_COUNT * windowMillis;
+    boolean isRepeated = cluster.nowMillis < progress.moveBackoffEndMillis + maxBackoffMillis;
+    return isRepeated
+        ? Math.min(2 * progress.moveBackoffMillis, maxBackoffMillis)
+        : MIN_MOVE_BACKOFF_WINDOW_COUNT * windowMillis;
+  }
+
+  /** Returns the upper median. A server that finished within one window counts at its full rate. */
+  private static long computeMedianRate(Zone zone) {
+    List<Long> rates = new ArrayList<>();
+    for (Server server : zone.getServers()) {
+      Long rate = server.progress.findBytesPerSecond();
+      if (server.isLive && (rate != null || server.progress.isIdle())) {
+        rates.add(rate != null ? rate : server.getMaxTransferBytesPerSecond());
+      }
+    }
+    Collections.sort(rates);
+    return rates.get(rates.size() / 2);
+  }
+}

@@ -1,0 +1,77 @@
+package io.flipstore.reconciler.rollout;
+
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.Lease;
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.reconciler.Cluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the leases for a heartbeat.
+ *
+ * <p>A lease is shorter than the swap deadline and runs from the sending of the heartbeat, so it
+ * ends before the deadline of any publish that is committed later. Publishes that are already
+ * committed limit it through the version's {@link Expiry}.
+ */
+public final class LeaseIssuer {
+  private final Cluster cluster;
+
+  public LeaseIssuer(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public List<Lease> createLeases(Heartbeat heartbeat) {
+    List<Lease> leases = new ArrayList<>();
+    for (Table table : cluster.tables.values()) {
+      for (Version version : table.getPlacedVersions()) {
+        if (!version.isServed()) {
+          continue;
+        }
+        long durationMillis = getDurationMillis(version, heartbeat);
+        // An expired lease sends clients to the successor, so none is issued before the deadline.
+        if (durationMillis > 0 || cluster.nowMillis >= version.expiry.getEstimatedMillis()) {
+          leases.add(
+              new Lease(table.name, version.number, durationMillis, findDownloadMillis(version)));
+        }
+      }
+    }
+    return leases;
+  }
+
+  private long getDurationMillis(Version version, Heartbeat heartbeat) {
+    long leaseMillis = cluster.timing.leaseMillis;
+    long durationMillis = version.expiry.getSafeMillis() - cluster.nowMillis;
+    if (durationMillis < leaseMillis) {
+      // A new leader may not know the expiry yet, but the server can keep the lease that it has.
+      for (VersionReport report : heartbeat.versions()) {
+        if (report.version() == version.number && report.table().equals(version.table.name)) {
+          durationMillis = Math.max(durationMillis, report.leaseRemainingMillis());
+        }
+      }
+    }
+    return Math.clamp(durationMillis, 0, leaseMillis);
+  }
+
+  private @Nullable Long findDownloadMillis(Version version) {
+    if (!version.isPending()) {
+      return null;
+    }
+    return Math.max(
+        0,
+        estimateSwapExpiryMillis(version) - cluster.timing.stagingMarginMillis - cluster.nowMillis);
+  }
+
+  /** Returns when the active version that {@code pendingVersion} replaces loses its leases. */
+  public static long estimateSwapExpiryMillis(Version pendingVersion) {
+    long expiryMillis = pendingVersion.initialDeadlineMillis;
+    for (Version older : pendingVersion.table.getPlacedVersions()) {
+      if (older.number < pendingVersion.number && older.getStage() == VersionStage.ACTIVE) {
+        expiryMillis = older.expiry.getEstimatedMillis();
+      }
+    }
+    return expiryMillis;
+  }
+}

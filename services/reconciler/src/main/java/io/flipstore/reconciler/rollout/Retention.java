@@ -1,0 +1,107 @@
+package io.flipstore.reconciler.rollout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Decides which published builds stay in the bucket, and purges the others on request. */
+public final class Retention {
+  private final Cluster cluster;
+  private final Publisher publisher;
+
+  public Retention(Cluster cluster, Publisher publisher) {
+    this.cluster = cluster;
+    this.publisher = publisher;
+  }
+
+  public Set<BuildId> getBuildsToKeep() {
+    Set<BuildId> builds = new TreeSet<>(cluster.placements.keySet());
+    publisher.getWaitingRequests().forEach(request -> builds.add(request.buildId()));
+    for (Table table : cluster.tables.values()) {
+      Version rollbackTarget = table.isDropped() ? null : Rollbacks.findDefaultTarget(table);
+      if (rollbackTarget != null && !rollbackTarget.hasFlag(Flag.PURGED)) {
+        builds.add(rollbackTarget.buildId);
+      }
+      TablePolicy policy = table.getPolicy();
+      table.getVersions().reversed().stream()
+          .filter(version -> !version.hasFlag(Flag.PURGED) && !version.hasFlag(Flag.BUILD_DELETED))
+          .filter(version ->
+              cluster.clock.getEpochMillis() - version.publication.requestedAtMillis()
+                  < policy.retainedBuildAgeMillis())
+          .map(version -> version.buildId)
+          .distinct()
+          .limit(policy.retainedBuildCount())
+          .forEach(builds::add);
+    }
+    return builds;
+  }
+
+  public Map<String, Set<BuildId>> getExpiredBuilds() {
+    Set<BuildId> buildsToKeep = getBuildsToKeep();
+    Map<String, Set<BuildId>> expiredBuilds = new TreeMap<>();
+    for (Table table : cluster.tables.values()) {
+      for (Version version : table.getVersions()) {
+        if (!version.hasFlag(Flag.BUILD_DELETED) && !buildsToKeep.contains(version.buildId)) {
+          expiredBuilds.computeIfAbsent(table.name, _ -> new TreeSet<>()).add(version.buildId);
+        }
+      }
+    }
+    return expiredBuilds;
+  }
+
+  public void markBuildsDeleted(Table table, Set<BuildId> builds) {
+    table.getVersions().stream()
+        .filter(version -> builds.contains(version.buildId))
+        .forEach(version -> version.addFlag(Flag.BUILD_DELETED));
+  }
+
+  public List<BuildId> purgeTable(Table table) {
+    Set<BuildId> buildsInUse =
+        table.getPlacedVersions().stream()
+            .filter(version -> version.getStage() != VersionStage.RETAINED)
+            .map(version -> version.buildId)
+            .collect(Collectors.toSet());
+    Set<BuildId> purgedBuilds = new LinkedHashSet<>();
+    for (Version version : table.getVersions()) {
+      if (!buildsInUse.contains(version.buildId)) {
+        version.addFlag(Flag.PURGED);
+        version.setStage(VersionStage.REMOVED);
+        purgedBuilds.add(version.buildId);
+      }
+    }
+    cluster.updatePlacementRoles();
+    cluster.events.addInfo("Purged %d builds of table %s", purgedBuilds.size(), table.name);
+    return List.copyOf(purgedBuilds);
+  }
+
+  /** Returns the servers that report a purged build of {@code table}, or that cannot be asked. */
+  public List<String> getPurgePendingServerIds(Table table) {
+    Set<BuildId> purgedBuilds =
+        table.getVersions().stream()
+            .filter(version -> version.hasFlag(Flag.PURGED))
+            .map(version -> version.buildId)
+            .collect(Collectors.toSet());
+    if (purgedBuilds.isEmpty()) {
+      return List.of();
+    }
+    return cluster.fleet.getServers().stream()
+        .filter(server ->
+            !server.isLive
+                || requireNonNull(server.heartbeat).builds().stream()
+                    .anyMatch(report -> purgedBuilds.contains(report.buildId())))
+        .map(server -> server.id)
+        .sorted()
+        .toList();
+  }
+}

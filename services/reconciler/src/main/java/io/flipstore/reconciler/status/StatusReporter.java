@@ -1,0 +1,232 @@
+package io.flipstore.reconciler.status;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.ServerHealth;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.SwapBlocker;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.control.status.VersionStatus;
+import io.flipstore.control.status.VersionTimings;
+import io.flipstore.control.status.ZoneCoverage;
+import io.flipstore.control.status.ZoneStatus;
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.rollout.Coverage;
+import io.flipstore.reconciler.rollout.Retention;
+import io.flipstore.reconciler.rollout.Table;
+import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.state.BuildSummary;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.VersionRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the status records from the model. It changes nothing. */
+public final class StatusReporter {
+  private static final int EVENT_COUNT = 200;
+
+  private final Cluster cluster;
+  private final SwapProgress progress;
+  private final Retention retention;
+
+  public StatusReporter(Cluster cluster, SwapProgress progress, Retention retention) {
+    this.cluster = cluster;
+    this.progress = progress;
+    this.retention = retention;
+  }
+
+  public ClusterStatus getClusterStatus(
+      boolean isRepairSuspended, List<PublishResult> waitingPublishes) {
+    return new ClusterStatus(
+        cluster.id,
+        cluster.revision,
+        isRepairSuspended,
+        cluster.fleet.getZones().stream().map(StatusReporter::getZoneStatus).toList(),
+        cluster.tables.values().stream()
+            .filter(table -> !table.isDropped())
+            .map(table -> getTableStatus(table, getCurrentVersions(table)))
+            .toList(),
+        cluster.fleet.getServers().stream()
+            .map(this::getServerStatus)
+            .sorted(Comparator.comparing(ServerStatus::zone).thenComparing(ServerStatus::id))
+            .toList(),
+        waitingPublishes,
+        cluster.events.getNewestEvents(EVENT_COUNT));
+  }
+
+  public TableStatus getTableStatus(Table table, List<Version> versions) {
+    List<ZoneCoverage> coverage = new ArrayList<>();
+    Long dataAgeMillis = null;
+    for (Zone zone : cluster.fleet.getZones()) {
+      Version version = table.findActiveVersion(zone);
+      if (version != null) {
+        if (!isAwaitingReports(zone)) {
+          coverage.add(getZoneCoverage(version, zone));
+        }
+        long dataTimeMillis =
+            Objects.requireNonNullElse(
+                version.publication.dataTimeMillis(), version.publication.build().builtAtMillis());
+        dataAgeMillis =
+            Math.max(
+                dataAgeMillis == null ? 0 : dataAgeMillis,
+                cluster.clock.getEpochMillis() - dataTimeMillis);
+      }
+    }
+    return new TableStatus(
+        table.name,
+        table.isFrozen(),
+        table.isDropped(),
+        table.getPolicy(),
+        table.getActiveVersions(),
+        dataAgeMillis,
+        coverage,
+        versions.stream().map(this::getVersionStatus).toList(),
+        retention.getPurgePendingServerIds(table));
+  }
+
+  public VersionStatus getVersionStatus(Version version) {
+    VersionRecord record = version.toRecord();
+    BuildSummary build = version.publication.build();
+    boolean isPending = version.isPending();
+    List<SwapBlocker> blockers =
+        isPending && version.isServed() ? progress.getBlockers(version) : List.of();
+    return new VersionStatus(
+        version.table.name,
+        version.number,
+        version.buildId,
+        version.publication.kind(),
+        record.stage(),
+        record.outcome(),
+        isPending ? progress.describeWait(version, blockers) : record.reason(),
+        build.recordCount(),
+        build.sizeBytes(),
+        build.partitionCount(),
+        version.hasFlag(VersionRecord.Flag.PURGED),
+        getTimings(version, record),
+        version.isServed() ? findShortestLease(version) : null,
+        isPending
+            ? cluster.fleet.getZones().stream()
+                .map(zone -> progress.getZoneProgress(version, zone))
+                .toList()
+            : List.of(),
+        blockers);
+  }
+
+  public ServerStatus getServerStatus(Server server) {
+    ServerRecord record = server.getRecord();
+    Heartbeat heartbeat = server.heartbeat;
+    ServerHealth health = server.isDrained ? ServerHealth.DRAINED : server.getHealth();
+    return new ServerStatus(
+        record.id(),
+        record.zone(),
+        record.group(),
+        record.lookupAddress(),
+        record.httpAddress(),
+        // The routing keeps an unresponsive server in rotation while the leader suspects itself.
+        health == ServerHealth.SERVING
+                && cluster.nowMillis - server.lastAcknowledgementMillis
+                    > 3 * cluster.timing.serverTimeoutMillis
+            ? ServerHealth.UNAVAILABLE
+            : health,
+        heartbeat == null ? null : cluster.nowMillis - server.lastHeartbeatMillis,
+        server.allocations.getAssignedBytes(),
+        heartbeat == null
+            ? 0
+            : Math.max(0, server.allocations.getPendingBytes() - server.progress.getPartialBytes()),
+        server.progress.isStraggler,
+        heartbeat == null
+            ? null
+            : heartbeat.versions().stream()
+                .map(report -> getLeaseRemainingMillis(server, report))
+                .min(Long::compare)
+                .orElse(null),
+        heartbeat == null ? null : heartbeat.resources(),
+        heartbeat == null
+            ? List.of()
+            : heartbeat.builds().stream()
+                .filter(report -> report.problem() != null)
+                .map(report -> "table " + report.table() + ": " + report.problem())
+                .toList(),
+        heartbeat == null ? List.of() : heartbeat.identity().fallbacks());
+  }
+
+  private static ZoneStatus getZoneStatus(Zone zone) {
+    return new ZoneStatus(
+        zone.name,
+        zone.isReachable,
+        zone.getServers().size(),
+        (int) zone.getServers().stream().filter(server -> server.isLive).count(),
+        zone.transferGroup == null ? null : zone.transferGroup.index);
+  }
+
+  private static List<Version> getCurrentVersions(Table table) {
+    return table.getVersions().stream()
+        .filter(version ->
+            version.getStage() != VersionStage.REMOVED
+                || version.number + 1 == table.getNextVersionNumber())
+        .toList();
+  }
+
+  /** Returns whether this leader is too new to know what the servers of {@code zone} serve. */
+  private boolean isAwaitingReports(Zone zone) {
+    return !cluster.isSoftStateRebuilt
+        && cluster.nowMillis - cluster.termStartMillis <= 2 * cluster.timing.serverTimeoutMillis
+        && zone.getServers().stream().anyMatch(Server::isAwaited);
+  }
+
+  private ZoneCoverage getZoneCoverage(Version version, Zone zone) {
+    int partitionCount = version.publication.build().partitionCount();
+    IntSummaryStatistics covered =
+        new Coverage(cluster, version, zone)
+            .getReplicaCounts()
+            .filter(count -> count > 0)
+            .summaryStatistics();
+    return new ZoneCoverage(
+        zone.name,
+        version.number,
+        partitionCount,
+        (int) covered.getCount(),
+        covered.getCount() < partitionCount ? 0 : covered.getMin());
+  }
+
+  private VersionTimings getTimings(Version version, VersionRecord record) {
+    Timing timing = cluster.timing;
+    Long publishedAtMillis = record.publishedAtMillis();
+    Long deadlineRemainingMillis = progress.findDeadlineRemainingMillis(version);
+    return new VersionTimings(
+        version.publication.build().builtAtMillis(),
+        version.publication.requestedAtMillis(),
+        publishedAtMillis,
+        publishedAtMillis == null ? null : publishedAtMillis + timing.deadlineMillis,
+        record.activatedAtMillis(),
+        record.finishedAtMillis(),
+        deadlineRemainingMillis,
+        deadlineRemainingMillis == null ? null : progress.estimateRemainingMillis(version));
+  }
+
+  private @Nullable Long findShortestLease(Version version) {
+    return cluster.fleet.getServers().stream()
+        .filter(server -> server.isLive && server.hasLease(version))
+        .map(server ->
+            getLeaseRemainingMillis(server, requireNonNull(server.versionReports.get(version))))
+        .min(Long::compare)
+        .orElse(null);
+  }
+
+  private long getLeaseRemainingMillis(Server server, VersionReport report) {
+    return Math.max(
+        0, report.leaseRemainingMillis() - (cluster.nowMillis - server.lastHeartbeatMillis));
+  }
+}

@@ -20,7 +20,8 @@ public record Routing(
     long revision,
     Map<Integer, ServerInfo> servers,
     Map<String, Integer> transferGroups,
-    Map<String, TableRouting> tables) {
+    Map<String, TableRouting> tables,
+    TaggedFields fields) {
 
   /** The state of a process that has received no routing. */
   public static final Routing EMPTY = new Routing("", 0, Map.of(), Map.of(), Map.of());
@@ -29,6 +30,15 @@ public record Routing(
     servers = SortedMaps.copyOf(servers);
     transferGroups = SortedMaps.copyOf(transferGroups);
     tables = SortedMaps.copyOf(tables);
+  }
+
+  public Routing(
+      String clusterId,
+      long revision,
+      Map<Integer, ServerInfo> servers,
+      Map<String, Integer> transferGroups,
+      Map<String, TableRouting> tables) {
+    this(clusterId, revision, servers, transferGroups, tables, TaggedFields.EMPTY);
   }
 
   public static long createRevision(long epoch, long counter) {
@@ -40,7 +50,7 @@ public record Routing(
   }
 
   public Routing withRevision(long newRevision) {
-    return new Routing(clusterId, newRevision, servers, transferGroups, tables);
+    return new Routing(clusterId, newRevision, servers, transferGroups, tables, fields);
   }
 
   /** Returns whether it is the turn of {@code server}'s replica group to transfer. */

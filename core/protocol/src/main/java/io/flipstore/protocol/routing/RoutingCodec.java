@@ -10,7 +10,7 @@ import static io.flipstore.protocol.wire.Fields.writeVarint;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.wire.Fields;
-import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.ProtocolException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -29,14 +29,19 @@ import java.util.stream.IntStream;
  * baseRevision is the negated revision that has the omitted parts.
  *
  * <pre>
- * update  = protocolVersion:u16 baseRevision:i64 revision:i64 clusterId
- *           changes(servers) changes(transferGroups) changes(tables)
+ * update  = formatVersion:u16 baseRevision:i64 revision:i64 clusterId
+ *           changes(servers) changes(transferGroups) changes(tables) [trailer]
  * changes = count removedKey... count (key value)...
  * table   = changes(activeVersions) count version...
  * version = number:i64 buildId:i64 hashSeed:i64 phase:u8 count (index count replica...)...
  * </pre>
+ *
+ * <p>These positional fields and their enum codes are fixed. New fields go in the {@linkplain
+ * TrailerCodec trailer}.
  */
 final class RoutingCodec {
+  private static final int FORMAT_VERSION = 1;
+
   private RoutingCodec() {}
 
   static byte[] encodeUpdate(Routing base, Routing next) {
@@ -49,7 +54,7 @@ final class RoutingCodec {
 
   private static byte[] encodeUpdate(long baseRevision, Routing base, Routing next) {
     ByteBuf out = Unpooled.buffer();
-    out.writeShort(Frames.PROTOCOL_VERSION).writeLong(baseRevision).writeLong(next.revision());
+    out.writeShort(FORMAT_VERSION).writeLong(baseRevision).writeLong(next.revision());
     writeString(out, next.clusterId());
     writeChanges(
         out, base.servers(), next.servers(), Fields::writeVarint, RoutingCodec::writeServer);
@@ -65,6 +70,7 @@ final class RoutingCodec {
         next.tables(),
         Fields::writeString,
         (buffer, table) -> writeTable(buffer, getTableOrEmpty(base, table.name()), table));
+    TrailerCodec.writeTrailer(out, base, next);
     return ByteBufUtil.getBytes(out);
   }
 
@@ -76,21 +82,27 @@ final class RoutingCodec {
   }
 
   static Header readHeader(ByteBuf in) {
-    Frames.checkProtocolVersion(in.readUnsignedShort());
+    int formatVersion = in.readUnsignedShort();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new ProtocolException(
+          "Routing update has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
     return new Header(in.readLong(), in.readLong());
   }
 
   static Routing readBody(ByteBuf in, Routing base, long revision) {
-    return new Routing(
-        readString(in),
-        revision,
-        readChanges(in, base.servers(), Fields::readVarint, number -> readServer(in, number)),
-        readChanges(in, base.transferGroups(), Fields::readString, zone -> readVarint(in)),
-        readChanges(
-            in,
-            base.tables(),
-            Fields::readString,
-            name -> readTable(in, getTableOrEmpty(base, name))));
+    Routing routing =
+        new Routing(
+            readString(in),
+            revision,
+            readChanges(in, base.servers(), Fields::readVarint, number -> readServer(in, number)),
+            readChanges(in, base.transferGroups(), Fields::readString, zone -> readVarint(in)),
+            readChanges(
+                in,
+                base.tables(),
+                Fields::readString,
+                name -> readTable(in, getTableOrEmpty(base, name))));
+    return TrailerCodec.readTrailer(in, routing);
   }
 
   private static <K, V> void writeChanges(

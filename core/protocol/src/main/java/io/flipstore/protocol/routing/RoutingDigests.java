@@ -102,10 +102,17 @@ final class RoutingDigests {
           table.versions().stream()
               .map(version -> version.withPartitions(selectPartitions.apply(table, version)))
               .toList();
-      tables.put(table.name(), new TableRouting(table.name(), table.activeVersions(), versions));
+      tables.put(
+          table.name(),
+          new TableRouting(table.name(), table.activeVersions(), versions, table.fields()));
     }
     return new Routing(
-        routing.clusterId(), routing.revision(), servers, routing.transferGroups(), tables);
+        routing.clusterId(),
+        routing.revision(),
+        servers,
+        routing.transferGroups(),
+        tables,
+        routing.fields());
   }
 
   private long getHash(Object part) {
@@ -130,7 +137,8 @@ final class RoutingDigests {
           .putInt(server.group())
           .putString(server.lookupAddress())
           .putString(server.httpAddress())
-          .putString(server.state().name());
+          .putString(server.state().name())
+          .putBytes(server.fields().toBytes());
     }
     return hash.getAsLong();
   }

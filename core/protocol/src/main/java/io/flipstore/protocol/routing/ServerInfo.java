@@ -15,4 +15,20 @@ public record ServerInfo(
     int group,
     String lookupAddress,
     String httpAddress,
-    ServerState state) {}
+    ServerState state,
+    TaggedFields fields) {
+  public ServerInfo(
+      int number,
+      String id,
+      String zone,
+      int group,
+      String lookupAddress,
+      String httpAddress,
+      ServerState state) {
+    this(number, id, zone, group, lookupAddress, httpAddress, state, TaggedFields.EMPTY);
+  }
+
+  public ServerInfo withFields(TaggedFields newFields) {
+    return new ServerInfo(number, id, zone, group, lookupAddress, httpAddress, state, newFields);
+  }
+}

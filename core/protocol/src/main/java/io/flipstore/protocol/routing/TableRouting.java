@@ -12,10 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param versions every version whose files servers should hold, in ascending order
  */
 public record TableRouting(
-    String name, Map<String, Long> activeVersions, List<VersionRouting> versions) {
+    String name,
+    Map<String, Long> activeVersions,
+    List<VersionRouting> versions,
+    TaggedFields fields) {
   public TableRouting {
     activeVersions = SortedMaps.copyOf(activeVersions);
     versions = List.copyOf(versions);
+  }
+
+  public TableRouting(
+      String name, Map<String, Long> activeVersions, List<VersionRouting> versions) {
+    this(name, activeVersions, versions, TaggedFields.EMPTY);
   }
 
   public @Nullable VersionRouting findVersion(long version) {

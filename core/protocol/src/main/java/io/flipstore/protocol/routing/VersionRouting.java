@@ -14,9 +14,23 @@ public record VersionRouting(
     BuildId buildId,
     long hashSeed,
     VersionPhase phase,
-    List<List<Replica>> partitions) {
+    List<List<Replica>> partitions,
+    TaggedFields fields) {
   public VersionRouting {
     partitions = List.copyOf(partitions);
+  }
+
+  public VersionRouting(
+      long version,
+      BuildId buildId,
+      long hashSeed,
+      VersionPhase phase,
+      List<List<Replica>> partitions) {
+    this(version, buildId, hashSeed, phase, partitions, TaggedFields.EMPTY);
+  }
+
+  public VersionRouting withFields(TaggedFields newFields) {
+    return new VersionRouting(version, buildId, hashSeed, phase, partitions, newFields);
   }
 
   public int partitionCount() {
@@ -24,6 +38,6 @@ public record VersionRouting(
   }
 
   VersionRouting withPartitions(List<List<Replica>> newPartitions) {
-    return new VersionRouting(version, buildId, hashSeed, phase, newPartitions);
+    return new VersionRouting(version, buildId, hashSeed, phase, newPartitions, fields);
   }
 }

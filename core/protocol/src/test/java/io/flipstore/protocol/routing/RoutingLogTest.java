@@ -167,7 +167,8 @@ class RoutingLogTest {
               number % 2,
               "host:1",
               "host:2",
-              List.of(ServerState.values()).get(random.nextInt(3))));
+              List.of(ServerState.values()).get(random.nextInt(3)),
+              createFields()));
     }
     Map<String, TableRouting> tables = new HashMap<>();
     for (int table = random.nextInt(2); table < 3; table++) {
@@ -186,11 +187,13 @@ class RoutingLogTest {
                 new BuildId(-version),
                 version,
                 List.of(VersionPhase.values()).get(random.nextInt(3)),
-                partitions));
+                partitions,
+                createFields()));
       }
       tables.put(
           "t" + table,
-          new TableRouting("t" + table, Map.of("a", 2L + random.nextInt(2)), versions));
+          new TableRouting(
+              "t" + table, Map.of("a", 2L + random.nextInt(2)), versions, createFields()));
     }
     return new Routing(
         "cluster",
@@ -198,5 +201,9 @@ class RoutingLogTest {
         servers,
         random.nextBoolean() ? Map.of() : Map.of("a", random.nextInt(2)),
         tables);
+  }
+
+  private TaggedFields createFields() {
+    return TaggedFields.EMPTY.withValue(TaggedField.ofVarint(1000), random.nextInt(3));
   }
 }

@@ -4,18 +4,19 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
-import java.util.zip.CRC32C;
+import java.util.function.Consumer;
 
-/** Appends to a channel through a buffer, tracking the size and CRC32C of the output. */
+/** Appends to a channel through a buffer, and passes each flushed buffer to an observer. */
 final class FileOutput implements Closeable {
   private static final int BUFFER_BYTES = 128 * 1024;
 
   private final SeekableByteChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-  private final CRC32C checksum = new CRC32C();
+  private final Consumer<ByteBuffer> observer;
   private long flushedBytes;
 
-  FileOutput(SeekableByteChannel channel) {
+  FileOutput(SeekableByteChannel channel, Consumer<ByteBuffer> observer) {
+    this.observer = observer;
     this.channel = channel;
   }
 
@@ -45,7 +46,7 @@ final class FileOutput implements Closeable {
   }
 
   void flush() throws IOException {
-    checksum.update(buffer.flip());
+    observer.accept(buffer.flip());
     buffer.rewind();
     while (buffer.hasRemaining()) {
       flushedBytes += channel.write(buffer);
@@ -55,11 +56,6 @@ final class FileOutput implements Closeable {
 
   long getSizeBytes() {
     return flushedBytes + buffer.position();
-  }
-
-  /** Returns the CRC32C of the flushed bytes. */
-  int getChecksum() {
-    return (int) checksum.getValue();
   }
 
   @Override

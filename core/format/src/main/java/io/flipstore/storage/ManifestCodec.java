@@ -47,15 +47,19 @@ public final class ManifestCodec {
             .put("created_at", manifest.createdAt().toString())
             .put("key_column", manifest.keyColumn());
     manifest.valueColumns().forEach(root.putArray("value_columns")::add);
-    ArrayNode partitions = root.putArray("partitions");
-    for (PartitionInfo partition : manifest.partitions()) {
-      partitions
+    for (ColumnStatistics column : manifest.valueStatistics()) {
+      root.withArrayProperty("value_statistics")
           .addObject()
-          .put("size_bytes", partition.sizeBytes())
-          .put("record_count", partition.recordCount())
-          .put("raw_bytes", partition.rawBytes())
-          .put("crc32c", HEX.toHexDigits(partition.crc32c()));
+          .put("name", column.name())
+          .put("type", column.type())
+          .put("null_count", column.nullCount())
+          .put("row_count", column.rowCount());
     }
+    if (manifest.baseBuildId() != null) {
+      root.put("base_build_id", manifest.baseBuildId().toString());
+    }
+    ArrayNode partitions = root.putArray("partitions");
+    manifest.partitions().forEach(partition -> encodePartition(partition, partitions.addObject()));
     byte[] bytes = (formatHeader(0) + root.toString().substring(1) + "\n").getBytes(UTF_8);
     writeHeader(bytes);
     return bytes;
@@ -81,7 +85,11 @@ public final class ManifestCodec {
           Instant.parse(getText(root, "created_at")),
           getText(root, "key_column"),
           getList(root, "value_columns", column -> requireText(column, "value_columns")),
-          getList(root, "partitions", ManifestCodec::decodePartition));
+          getList(root, "partitions", ManifestCodec::decodePartition),
+          root.has("value_statistics")
+              ? getList(root, "value_statistics", ManifestCodec::decodeStatistics)
+              : List.of(),
+          root.has("base_build_id") ? BuildId.parse(getText(root, "base_build_id")) : null);
     } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
       throw new CorruptFileException(fileName, String.valueOf(e.getMessage()));
     }
@@ -116,12 +124,41 @@ public final class ManifestCodec {
     return (int) checksum.getValue();
   }
 
+  private static void encodePartition(PartitionInfo partition, ObjectNode node) {
+    node.put("size_bytes", partition.sizeBytes())
+        .put("record_count", partition.recordCount())
+        .put("raw_bytes", partition.rawBytes())
+        .put("crc32c", HEX.toHexDigits(partition.crc32c()));
+    if (partition.sha256() != null) {
+      node.put("sha256", partition.sha256().toString());
+    }
+    if (partition.contentDigest() != null) {
+      node.put("content_digest", HEX.toHexDigits(partition.contentDigest()));
+    }
+    if (partition.patchBytes() > 0) {
+      node.put("patch_bytes", partition.patchBytes());
+    }
+  }
+
+  private static ColumnStatistics decodeStatistics(JsonNode node) {
+    return new ColumnStatistics(
+        getText(node, "name"),
+        getText(node, "type"),
+        getCount(node, "null_count"),
+        getCount(node, "row_count"));
+  }
+
   private static PartitionInfo decodePartition(JsonNode node) {
     return new PartitionInfo(
         getCount(node, "size_bytes"),
         getCount(node, "record_count"),
         getCount(node, "raw_bytes"),
-        HexFormat.fromHexDigits(getText(node, "crc32c")));
+        HexFormat.fromHexDigits(getText(node, "crc32c")),
+        node.has("sha256") ? Sha256.parse(getText(node, "sha256")) : null,
+        node.has("content_digest")
+            ? HexFormat.fromHexDigitsToLong(getText(node, "content_digest"))
+            : null,
+        node.has("patch_bytes") ? getCount(node, "patch_bytes") : 0);
   }
 
   private static long getCount(JsonNode parent, String field) {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one partition file with blocking I/O, for tools and tests. Not thread-safe. */
@@ -89,7 +88,7 @@ public final class PartitionReader implements Closeable {
     PartitionInfo expected = manifest.partitions().get(spec.partition());
     checkField("size", expected.sizeBytes(), index.getFileBytes());
     checkField("record count", expected.recordCount(), index.getRecordCount());
-    CRC32C checksum = new CRC32C();
+    FileVerifier verifier = new FileVerifier(expected);
     for (long offset = 0; offset < expected.sizeBytes(); offset += VERIFY_READ_BYTES) {
       int length = (int) Math.min(VERIFY_READ_BYTES, expected.sizeBytes() - offset);
       ByteBuffer data = readRange(offset, length);
@@ -98,12 +97,9 @@ public final class PartitionReader implements Closeable {
         searcher.verifyBlock(
             index, (int) ((offset + blockOffset) / BLOCK_BYTES), data, blockOffset);
       }
-      checksum.update(data);
+      verifier.addBytes(data);
     }
-    if ((int) checksum.getValue() != expected.crc32c()) {
-      throw CorruptFileException.forChecksum(
-          index.getFileName(), "the file", expected.crc32c(), (int) checksum.getValue());
-    }
+    verifier.verifyFile(index.getFileName());
   }
 
   @Override

@@ -22,6 +22,7 @@ public final class PartitionWriter implements Closeable {
   private static final int MAX_SAMPLE_RECORDS = 2048;
   private static final int MAX_SAMPLE_BYTES = 4 << 20;
   private static final int INITIAL_RECORD_BYTES = 256;
+  private static final KeyHasher CONTENT_HASHER = new KeyHasher(0);
 
   private final Path path;
   private final ChannelOpener opener;
@@ -39,6 +40,7 @@ public final class PartitionWriter implements Closeable {
   private boolean isPreviousKeyReported;
   private long recordCount;
   private long rawBytes;
+  private long contentDigest;
 
   /** Creates or replaces {@code path}. Large records also use a temporary file beside it. */
   public PartitionWriter(Path path, PartitionSpec spec, DuplicateReport duplicates) {
@@ -72,6 +74,8 @@ public final class PartitionWriter implements Closeable {
     setPreviousRecord(hash, source, offset, keyLength, keyLength + valueLength);
     recordCount++;
     rawBytes += previousLength;
+    // The odd factor distinguishes records that differ only in where the key ends.
+    contentDigest += CONTENT_HASHER.hashKey(source, offset, previousLength) * (2L * keyLength + 1);
     if (sections != null) {
       sections.addRecord(hash, source, offset, keyLength, valueLength);
       return;
@@ -85,7 +89,7 @@ public final class PartitionWriter implements Closeable {
 
   /** Completes the file, without syncing it. No more records may follow. */
   public PartitionInfo finish() throws IOException {
-    return openSections().finish(recordCount, rawBytes);
+    return openSections().finish(recordCount, rawBytes, contentDigest);
   }
 
   @Override

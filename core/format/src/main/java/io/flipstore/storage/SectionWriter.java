@@ -10,6 +10,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ final class SectionWriter implements Closeable {
   private final Encoding encoding;
   private final FileOutput output;
   private final BlockWriter blocks;
+  private final CRC32C crc32c = new CRC32C();
+  private final MessageDigest sha256 = Sha256.createDigest();
   private @Nullable ExtentWriter extents;
 
   SectionWriter(Path path, ChannelOpener opener, PartitionSpec spec, Encoding encoding)
@@ -36,7 +40,9 @@ final class SectionWriter implements Closeable {
     this.opener = opener;
     this.spec = spec;
     this.encoding = encoding;
-    output = new FileOutput(opener.openChannel(path, CREATE, TRUNCATE_EXISTING, WRITE));
+    output =
+        new FileOutput(
+            opener.openChannel(path, CREATE, TRUNCATE_EXISTING, WRITE), this::updateChecksums);
     blocks = new BlockWriter(output, spec, encoding);
   }
 
@@ -53,7 +59,7 @@ final class SectionWriter implements Closeable {
     }
   }
 
-  PartitionInfo finish(long recordCount, long rawBytes) throws IOException {
+  PartitionInfo finish(long recordCount, long rawBytes, long contentDigest) throws IOException {
     if (extents != null) {
       extents.closeExtent();
     }
@@ -69,7 +75,14 @@ final class SectionWriter implements Closeable {
         new Footer(spec, recordCount, blocks.getBlockCount(), indexOffset, indexChecksum)
             .toBuffer());
     output.flush();
-    return new PartitionInfo(output.getSizeBytes(), recordCount, rawBytes, output.getChecksum());
+    return new PartitionInfo(
+        output.getSizeBytes(),
+        recordCount,
+        rawBytes,
+        (int) crc32c.getValue(),
+        Sha256.fromDigest(sha256),
+        contentDigest,
+        0);
   }
 
   @Override
@@ -81,6 +94,11 @@ final class SectionWriter implements Closeable {
     }
   }
 
+  private void updateChecksums(ByteBuffer data) {
+    crc32c.update(data.duplicate());
+    sha256.update(data);
+  }
+
   /** Extents follow the last block, so they are buffered in a temporary file until then. */
   private ExtentWriter openExtents() throws IOException {
     if (extents == null) {
@@ -88,7 +106,8 @@ final class SectionWriter implements Closeable {
       FileOutput extentOutput =
           new FileOutput(
               opener.openChannel(
-                  extentPath, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE));
+                  extentPath, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE),
+              data -> {});
       extents = new ExtentWriter(extentOutput, blocks, encoding.valueAlphabet());
     }
     return extents;

@@ -17,8 +17,11 @@ public final class ManifestFuzzTarget {
           "cl\u00e9 \"id\"",
           List.of("segment", "score\n"),
           List.of(
-              new PartitionInfo(5L << 30, 3_000_000_000L, 4L << 30, -1),
-              new PartitionInfo(8192, 0, 0, 10)));
+              new PartitionInfo(
+                  5L << 30, 3_000_000_000L, 4L << 30, -1, new Sha256(1, -2, 3, -4), -5L, 600),
+              new PartitionInfo(8192, 0, 0, 10)),
+          List.of(new ColumnStatistics("score", "int64", 3, 7)),
+          new BuildId(-9));
 
   private ManifestFuzzTarget() {}
 

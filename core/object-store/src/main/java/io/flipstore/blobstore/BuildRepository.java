@@ -101,6 +101,19 @@ public final class BuildRepository {
     return Optional.of(record);
   }
 
+  /**
+   * Returns the manifest of the build that the table's highest version names, which is live or
+   * about to be. Empty if the table has no version, or that build has been deleted.
+   */
+  public Optional<Manifest> readPublishedManifest(String table) throws IOException {
+    List<Long> versions = listVersions(table);
+    if (versions.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<PublishRecord> record = readPublishRecord(table, versions.get(versions.size() - 1));
+    return record.isEmpty() ? Optional.empty() : readManifest(table, record.get().buildId());
+  }
+
   /** Returns the tables that have a build or a publish record. */
   public List<String> listTables() throws IOException {
     return store.listDirectories(BucketLayout.TABLES_PREFIX);

@@ -10,16 +10,15 @@ import io.flipstore.storage.PartitionReader;
 import io.flipstore.storage.PartitionSpec;
 import io.flipstore.storage.PartitionWriter;
 import io.flipstore.storage.RecordSample;
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.apache.spark.SparkFiles;
 import org.apache.spark.api.java.function.Function2;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -90,11 +89,8 @@ record PartitionTask(BuildTarget target, int partitionCount)
 
   private static boolean matchesStoredFile(BlobStore store, String objectKey, PartitionInfo info)
       throws IOException {
-    try (CheckedInputStream content =
-        new CheckedInputStream(
-            store.openRange(objectKey, 0, Long.MAX_VALUE, PROGRESS_TIMEOUT), new CRC32C())) {
-      return content.transferTo(OutputStream.nullOutputStream()) == info.sizeBytes()
-          && (int) content.getChecksum().getValue() == info.crc32c();
+    try (InputStream content = store.openRange(objectKey, 0, Long.MAX_VALUE, PROGRESS_TIMEOUT)) {
+      return Sha256.hashStream(content).equals(info.sha256());
     }
   }
 }

@@ -2,6 +2,7 @@ package io.flipstore.server;
 
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.server.lookup.LookupSettings;
+import io.flipstore.server.storage.PacedDisk;
 import io.flipstore.service.Configuration;
 import java.nio.file.Path;
 import java.util.ArrayList;

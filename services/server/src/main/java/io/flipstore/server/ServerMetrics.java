@@ -1,9 +1,15 @@
 package io.flipstore.server;
 
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.server.cluster.ClusterView;
+import io.flipstore.server.cluster.ServingState;
+import io.flipstore.server.heartbeat.ResourceMonitor;
 import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.lookup.LookupStatistics;
 import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.source.TransferStatistics;
+import io.flipstore.server.storage.DataDirectory;
+import io.flipstore.server.transfer.TransferContext;
 import io.flipstore.service.CallbackMetrics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.server.recovery.LeaseOverride;
+import io.flipstore.server.recovery.LeaseOverrideClient;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.auth.Right;
 import io.flipstore.storage.Manifest;

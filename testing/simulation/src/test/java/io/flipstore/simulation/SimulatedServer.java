@@ -12,7 +12,7 @@ import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.server.LeaseTable;
+import io.flipstore.server.cluster.LeaseTable;
 import io.flipstore.simulation.SimulatedDisk.PartitionFile;
 import io.flipstore.simulation.SimulatedLeader.Reply;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import io.flipstore.coordinator.CoordinatorSettings;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.GatewaySettings;
 import io.flipstore.reconciler.SwapSettings;
-import io.flipstore.server.ServerSettings;
+import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.LookupSettings;
 import io.flipstore.service.Configuration;
 import java.util.Map;

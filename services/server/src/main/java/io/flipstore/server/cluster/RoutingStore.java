@@ -1,0 +1,195 @@
+package io.flipstore.server.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.service.AtomicFiles;
+import io.flipstore.service.RepeatedErrorLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies routing updates and keeps the result on disk, which makes the server a witness for
+ * coordinators that lost their state. Thread-safe.
+ *
+ * <pre>
+ * 0       4        8                12         20
+ * | magic | CRC32C | format version | revision | routing snapshot ... |
+ * </pre>
+ *
+ * <p>The checksum covers all later bytes.
+ */
+public final class RoutingStore {
+  private static final int MAGIC = 0x46535254; // "FSRT"
+  private static final int FORMAT_VERSION = 1;
+  private static final int CHECKSUM_OFFSET = 4;
+  private static final int VERSION_OFFSET = 8;
+  private static final int REVISION_OFFSET = 12;
+  private static final int SNAPSHOT_OFFSET = 20;
+  private static final long MAX_STORE_DELAY_NANOS = SECONDS.toNanos(60);
+  private static final RepeatedErrorLog ERRORS =
+      new RepeatedErrorLog(LoggerFactory.getLogger(RoutingStore.class));
+
+  /**
+   * The part of the routing that must be on disk before the server acts on it. Without the flips, a
+   * lease override could serve a retired version, and pre-flip coordinator disks would pass the
+   * start gate.
+   */
+  record CriticalState(long epoch, List<VersionState> versions) {}
+
+  record VersionState(
+      String table,
+      long version,
+      BuildId buildId,
+      VersionPhase phase,
+      Map<String, Long> activeVersions) {}
+
+  /** The revision of the current routing, with its {@link RoutingLog#getDigests() digests}. */
+  public record Position(long revision, List<Long> digests) {}
+
+  private final Path file;
+  private final String clusterId;
+  private final String serverId;
+  private RoutingLog log = new RoutingLog(0);
+  private long storedRevision;
+  private long storedAtNanos;
+  private @Nullable CriticalState storedState;
+
+  public RoutingStore(Path file, String clusterId, String serverId) throws IOException {
+    this.file = file;
+    this.clusterId = clusterId;
+    this.serverId = serverId;
+    storedRevision = readFile().revision();
+  }
+
+  /**
+   * Returns the routing after {@code updates}.
+   *
+   * @throws IOException if it is from another cluster, or older than the stored routing
+   */
+  synchronized Routing applyUpdates(List<byte[]> updates, long nowNanos) throws IOException {
+    for (byte[] update : updates) {
+      if (log.applyUpdate(update) == RoutingLog.Outcome.BASE_MISMATCH) {
+        throw new IOException("A routing update does not follow revision " + getRevision());
+      }
+    }
+    Routing routing = log.getRouting();
+    if (routing.revision() < storedRevision || !routing.clusterId().equals(clusterId)) {
+      log = new RoutingLog(0);
+      throw new IOException(
+          "Routing has cluster id '%s' and revision %d, expected '%s' and at least %d"
+              .formatted(routing.clusterId(), routing.revision(), clusterId, storedRevision));
+    }
+    if (routing.revision() > storedRevision) {
+      storeIfDue(routing, nowNanos);
+    }
+    return routing;
+  }
+
+  synchronized long getRevision() {
+    return log.getRouting().revision();
+  }
+
+  public synchronized Position getPosition() {
+    return new Position(getRevision(), log.getDigests());
+  }
+
+  public synchronized long getHighestRevision() {
+    return Math.max(storedRevision, getRevision());
+  }
+
+  /** Returns the newest routing that this process or an earlier one has seen. */
+  public synchronized ServerWitness getWitness() throws IOException {
+    return getRevision() == 0 ? readFile() : createWitness(getRevision(), getSnapshot());
+  }
+
+  private void storeIfDue(Routing routing, long nowNanos) {
+    CriticalState state = getCriticalState(routing);
+    if (state.equals(storedState) && nowNanos - storedAtNanos < MAX_STORE_DELAY_NANOS) {
+      return;
+    }
+    byte[] snapshot = getSnapshot();
+    ByteBuffer content = ByteBuffer.allocate(SNAPSHOT_OFFSET + snapshot.length);
+    content
+        .putInt(0, MAGIC)
+        .putInt(VERSION_OFFSET, FORMAT_VERSION)
+        .putLong(REVISION_OFFSET, routing.revision())
+        .put(SNAPSHOT_OFFSET, snapshot);
+    content.putInt(CHECKSUM_OFFSET, computeChecksum(content.array()));
+    try {
+      AtomicFiles.write(file, content.array());
+      storedRevision = routing.revision();
+      storedAtNanos = nowNanos;
+      storedState = state;
+    } catch (IOException e) {
+      // A server with a full disk must still follow the routing. The others remain as witnesses.
+      ERRORS.warn("Cannot write " + file, e);
+    }
+  }
+
+  private ServerWitness readFile() throws IOException {
+    if (Files.notExists(file)) {
+      return createWitness(0, new byte[0]);
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    ByteBuffer content = ByteBuffer.wrap(bytes);
+    if (bytes.length < SNAPSHOT_OFFSET
+        || content.getInt(0) != MAGIC
+        || content.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
+      ERRORS.warn("Ignoring " + file + ": its header or checksum is invalid");
+      return createWitness(0, new byte[0]);
+    }
+    if (content.getInt(VERSION_OFFSET) != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format version %d, expected %d"
+              .formatted(file, content.getInt(VERSION_OFFSET), FORMAT_VERSION));
+    }
+    return createWitness(
+        content.getLong(REVISION_OFFSET), Arrays.copyOfRange(bytes, SNAPSHOT_OFFSET, bytes.length));
+  }
+
+  private ServerWitness createWitness(long revision, byte[] snapshot) {
+    return new ServerWitness(clusterId, serverId, revision, snapshot);
+  }
+
+  private byte[] getSnapshot() {
+    return log.getUpdatesSince(0).getFirst();
+  }
+
+  private static CriticalState getCriticalState(Routing routing) {
+    List<VersionState> versions = new ArrayList<>();
+    for (TableRouting table : routing.tables().values()) {
+      for (VersionRouting version : table.versions()) {
+        versions.add(
+            new VersionState(
+                table.name(),
+                version.version(),
+                version.buildId(),
+                version.phase(),
+                table.activeVersions()));
+      }
+    }
+    return new CriticalState(Routing.getEpoch(routing.revision()), versions);
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, VERSION_OFFSET, bytes.length - VERSION_OFFSET);
+    return (int) checksum.getValue();
+  }
+}

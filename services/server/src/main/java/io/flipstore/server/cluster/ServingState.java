@@ -1,0 +1,141 @@
+package io.flipstore.server.cluster;
+
+import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.LookupServer;
+import io.flipstore.server.lookup.ServedVersion;
+import io.flipstore.server.storage.Inventory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Combines routing, leases and open files into the catalog of the read path. Thread-safe.
+ *
+ * <p>A change is installed in the catalog before the getters return it. So a heartbeat never
+ * reports a partition or a lease that a lookup would not find.
+ */
+public final class ServingState {
+  private static final Logger LOG = LoggerFactory.getLogger(ServingState.class);
+
+  private final Readiness readiness = new Readiness();
+  private final String serverId;
+  private final RoutingStore routingStore;
+  private final RoutingLog clientRouting;
+  private final LookupServer lookupServer;
+  private volatile ClusterView view = ClusterView.EMPTY;
+  private volatile Inventory inventory = Inventory.EMPTY;
+
+  /** {@code clientRouting} is the log that {@code lookupServer} relays to clients. */
+  public ServingState(
+      String serverId,
+      RoutingStore routingStore,
+      RoutingLog clientRouting,
+      LookupServer lookupServer) {
+    this.serverId = serverId;
+    this.routingStore = routingStore;
+    this.clientRouting = clientRouting;
+    this.lookupServer = lookupServer;
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  public Inventory getInventory() {
+    return inventory;
+  }
+
+  public synchronized void setInventory(Inventory next) {
+    installCatalog(view, next);
+  }
+
+  public synchronized void applyResponse(HeartbeatResponse response, long sentNanos)
+      throws IOException {
+    boolean hadOverride = view.leases().getOverrideRemainingMillis(sentNanos) > 0;
+    if (response.rejection() != null) {
+      installView(new ClusterView(view.assignment(), LeaseTable.EMPTY, false, null), List.of());
+    } else {
+      installView(
+          new ClusterView(
+              applyRouting(response.routingUpdates(), sentNanos),
+              LeaseTable.fromLeases(response.leases(), sentNanos),
+              response.usesTransferTurns(),
+              sentNanos),
+          response.routingUpdates());
+      lookupServer.confirmRouting(sentNanos);
+    }
+    if (hadOverride) {
+      LOG.warn("Lease override ended: the coordinators answered a heartbeat");
+    }
+  }
+
+  /**
+   * Answers from every version that is not retired until {@code expiryNanos}, or until the
+   * coordinators answer a heartbeat.
+   *
+   * @param routingSnapshot used if it is newer than this server's own routing; may be empty
+   */
+  public synchronized void overrideLeases(byte[] routingSnapshot, long nowNanos, long expiryNanos)
+      throws IOException {
+    List<byte[]> snapshots =
+        Stream.of(routingStore.getWitness().routingSnapshot(), routingSnapshot)
+            .filter(snapshot -> snapshot.length > 0)
+            .toList();
+    installView(
+        new ClusterView(
+            applyRouting(snapshots, nowNanos),
+            view.leases().withOverride(expiryNanos),
+            view.usesTransferTurns(),
+            view.confirmedAtNanos()),
+        snapshots);
+  }
+
+  public boolean isReady(long nowNanos) {
+    return readiness.isReady(view, nowNanos);
+  }
+
+  private ServerAssignment applyRouting(List<byte[]> updates, long nowNanos) throws IOException {
+    return view.assignment().withRouting(routingStore.applyUpdates(updates, nowNanos), serverId);
+  }
+
+  private void installView(ClusterView next, List<byte[]> routingUpdates) {
+    installCatalog(next, inventory);
+    Routing routing = next.assignment().getRouting();
+    if (routing.revision() > clientRouting.getRouting().revision()) {
+      clientRouting.publish(routing, routingUpdates);
+    }
+  }
+
+  private void installCatalog(ClusterView nextView, Inventory nextInventory) {
+    List<ServedVersion> catalog = new ArrayList<>();
+    for (ServerAssignment.AssignedVersion version : nextView.assignment().getVersions()) {
+      String table = version.build().table();
+      VersionRouting routing = version.routing();
+      catalog.add(
+          new ServedVersion(
+              table,
+              routing.version(),
+              routing.buildId(),
+              routing.hashSeed(),
+              routing.partitionCount(),
+              version.isRetained() ? Map.of() : nextInventory.getPartitions(version.build()),
+              nextView.leases().getExpiryNanos(table, routing.version()),
+              version.isRetained()
+                  ? nextView.assignment().findActivatedSuccessor(version)
+                  : nextView.leases().getSuccessorVersion(table, routing.version()),
+              version.isRetained()));
+    }
+    lookupServer.setCatalog(catalog);
+    view = nextView;
+    inventory = nextInventory;
+    readiness.updateProgress(nextView.assignment(), nextInventory, BootClock.readNanos());
+  }
+}

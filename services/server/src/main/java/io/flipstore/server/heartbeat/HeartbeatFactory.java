@@ -1,0 +1,98 @@
+package io.flipstore.server.heartbeat;
+
+import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.server.cluster.ClusterView;
+import io.flipstore.server.cluster.LeaseTable;
+import io.flipstore.server.cluster.RoutingStore;
+import io.flipstore.server.cluster.ServerAssignment;
+import io.flipstore.server.cluster.ServingState;
+import io.flipstore.server.lookup.LookupServer;
+import io.flipstore.server.lookup.VersionCounters;
+import io.flipstore.server.storage.Inventory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Describes the server's present state as a {@link Heartbeat}. Not thread-safe. */
+public final class HeartbeatFactory {
+  private final ServerIdentity identity;
+  private final ServingState state;
+  private final RoutingStore routingStore;
+  private final LookupServer lookupServer;
+  private final ResourceMonitor resources;
+  private long sequence;
+
+  public HeartbeatFactory(
+      ServerIdentity identity,
+      ServingState state,
+      RoutingStore routingStore,
+      LookupServer lookupServer,
+      ResourceMonitor resources) {
+    this.identity = identity;
+    this.state = state;
+    this.routingStore = routingStore;
+    this.lookupServer = lookupServer;
+    this.resources = resources;
+  }
+
+  Heartbeat createHeartbeat(boolean isStopping, long nowNanos) {
+    ClusterView view = state.getView();
+    Inventory inventory = state.getInventory();
+    RoutingStore.Position position = routingStore.getPosition();
+    return new Heartbeat(
+        identity,
+        ++sequence,
+        isStopping,
+        position.revision(),
+        position.digests(),
+        routingStore.getHighestRevision(),
+        resources.getResources(inventory),
+        reportBuilds(view, inventory),
+        reportVersions(view, nowNanos));
+  }
+
+  private static List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {
+    List<BuildReport> reports = new ArrayList<>();
+    inventory
+        .builds()
+        .forEach((build, files) -> {
+          // An unassigned file is about to be deleted, so the leader must not count on it.
+          BitSet kept = view.assignment().getKeptPartitions(build);
+          List<Integer> ready =
+              files.partitions().keySet().stream()
+                  .filter(partition -> !view.isMember() || kept.get(partition))
+                  .toList();
+          reports.add(
+              new BuildReport(
+                  build.table(), build.buildId(), ready, files.partialBytes(), files.problem()));
+        });
+    return reports;
+  }
+
+  private List<VersionReport> reportVersions(ClusterView view, long nowNanos) {
+    // A new leader takes these times as witnesses of what its predecessor granted.
+    LeaseTable leases = view.leases().withOverride(LeaseTable.NO_LEASE);
+    List<VersionReport> reports = new ArrayList<>();
+    for (ServerAssignment.AssignedVersion assigned : view.assignment().getVersions()) {
+      String table = assigned.build().table();
+      long version = assigned.routing().version();
+      if (!assigned.isRetained() && leases.isValid(table, version, nowNanos)) {
+        VersionCounters counters =
+            lookupServer.getVersionCounters(version, assigned.build().buildId());
+        reports.add(
+            new VersionReport(
+                table,
+                version,
+                leases.getLeaseRemainingMillis(table, version, nowNanos),
+                leases.getDeadlineRemainingMillis(table, version, nowNanos),
+                counters.getHitCount(),
+                counters.getMissCount(),
+                counters.getErrorCount()));
+      }
+    }
+    return reports;
+  }
+}

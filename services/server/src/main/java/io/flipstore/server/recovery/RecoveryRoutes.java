@@ -1,0 +1,55 @@
+package io.flipstore.server.recovery;
+
+import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.protocol.Durations;
+import io.flipstore.server.cluster.RoutingStore;
+import io.flipstore.server.cluster.ServingState;
+import io.flipstore.server.lookup.BootClock;
+import io.flipstore.service.auth.Principal;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.Exchange;
+import io.flipstore.service.http.HttpService;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The endpoints that work without coordinators: the witness and the lease override. */
+public final class RecoveryRoutes {
+  static final String OVERRIDE_PATH = "/v1/lease-override";
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
+
+  private final RoutingStore routingStore;
+  private final ServingState state;
+
+  public RecoveryRoutes(RoutingStore routingStore, ServingState state) {
+    this.routingStore = routingStore;
+    this.state = state;
+  }
+
+  public void addRoutes(HttpService service) {
+    service.addJsonRoute("GET", ServerWitness.PATH, this::getWitness);
+    service.addRoute("POST", OVERRIDE_PATH, this::overrideLeases);
+  }
+
+  private ServerWitness getWitness(Exchange exchange) throws IOException {
+    if (!exchange.authenticate().hasRight(Right.NODE)) {
+      exchange.requireRight(Right.ADMIN);
+    }
+    return routingStore.getWitness();
+  }
+
+  private void overrideLeases(Exchange exchange) throws IOException {
+    Principal operator = exchange.requireRight(Right.ADMIN);
+    LeaseOverride request = exchange.readJson(LeaseOverride.class);
+    long nowNanos = BootClock.readNanos();
+    state.overrideLeases(
+        request.routingSnapshot(), nowNanos, nowNanos + request.duration().toNanos());
+    LOG.warn(
+        "Lease override set to {} by token '{}' from {}. Reason: {}",
+        Durations.format(request.duration()),
+        operator.name(),
+        exchange.getRemoteAddress(),
+        request.reason());
+  }
+}

@@ -1,0 +1,200 @@
+package io.flipstore.server.source;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.server.cluster.ClusterView;
+import io.flipstore.server.cluster.ServerAssignment;
+import io.flipstore.server.storage.BuildKey;
+import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.transfer.TransferContext;
+import io.flipstore.service.Errors;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.ServiceClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Chooses between the blob store and peers, and avoids sources that failed. Thread-safe. */
+public final class FileSources {
+  private static final String BLOB_STORE_NAME = "the blob store";
+  private static final long MIN_PENALTY_NANOS = SECONDS.toNanos(5);
+  private static final long MAX_PENALTY_NANOS = SECONDS.toNanos(60);
+  private static final int PEER_WAIT_TIMEOUT_COUNT = 6;
+  private static final Logger LOG = LoggerFactory.getLogger(FileSources.class);
+
+  /** Consumes a stream. It throws {@link SourceException} for a fault of the source. */
+  @FunctionalInterface
+  public interface StreamReader {
+    void readStream(SourceStream stream) throws IOException;
+  }
+
+  /** A peer, or the blob store if {@code peer} is null. */
+  private record Source(String name, @Nullable ServerInfo peer) {}
+
+  private record Penalty(long startNanos, long durationNanos) {}
+
+  private final Map<String, Penalty> penaltiesBySource = new ConcurrentHashMap<>();
+  private final BlobStore blobStore;
+  private final ServiceClient peerClient;
+  private final TransferContext context;
+  private final Supplier<ClusterView> view;
+
+  public FileSources(
+      BlobStore blobStore,
+      ServiceClient peerClient,
+      TransferContext context,
+      Supplier<ClusterView> view) {
+    this.blobStore = blobStore;
+    this.peerClient = peerClient;
+    this.context = context;
+    this.view = view;
+  }
+
+  /**
+   * Requests the manifest of {@code build} in the background. The first request loads about 1,000
+   * classes, which after a restart would otherwise happen during the next swap, while the server
+   * answers lookups.
+   */
+  public void startWarmUp(BuildKey build) {
+    String key = new FileKey(build, FileKey.MANIFEST).getObjectKey();
+    Thread.ofPlatform()
+        .name("blob-store-warm-up")
+        .daemon()
+        .start(() -> {
+          try (InputStream input =
+              blobStore.openRange(key, 0, 1, context.settings().progressTimeout())) {
+            input.transferTo(OutputStream.nullOutputStream());
+          } catch (IOException e) {
+            LOG.info("The warm-up request to the blob store failed: {}", Errors.describe(e));
+          }
+        });
+  }
+
+  public RemoteFile locateFile(FileKey file) {
+    return new RemoteFile(file);
+  }
+
+  /**
+   * The copies of one file. It counts failures for itself too, because a source that is healthy for
+   * other files may hold a corrupt copy of this one. For one thread at a time.
+   */
+  public final class RemoteFile {
+    private final Map<String, Integer> failureCounts = new HashMap<>();
+    private final FileKey file;
+    private long peerWaitEndNanos = System.nanoTime();
+
+    private RemoteFile(FileKey file) {
+      this.file = file;
+    }
+
+    /**
+     * Returns whether to leave a slow blob store to the file's seeder. If all replicas shared its
+     * bandwidth, none would finish early enough to supply the others.
+     */
+    public boolean isWaitingForPeer() {
+      ServerAssignment assignment = view.get().assignment();
+      return System.nanoTime() - peerWaitEndNanos < 0
+          && assignment.hasOtherSeeder(file)
+          && assignment.findPeers(file).isEmpty();
+    }
+
+    /** Passes the best source's bytes from {@code offset} to {@code reader}. */
+    public void readFrom(long offset, StreamReader reader) throws IOException {
+      for (Source source : rankSources()) {
+        long startNanos = System.nanoTime();
+        try (SourceStream stream = openStream(source, offset)) {
+          if (stream != null) {
+            reader.readStream(stream);
+            penaltiesBySource.remove(source.name());
+            return;
+          }
+        } catch (SourceException e) {
+          recordFailure(source);
+          if (source.peer() == null) {
+            startPeerWaitIfSlow(startNanos);
+          }
+          throw new IOException("Download from " + source.name() + " failed: " + e.getMessage(), e);
+        }
+      }
+    }
+
+    /** The list always includes the blob store. */
+    private List<Source> rankSources() {
+      List<Source> sources = new ArrayList<>();
+      for (ServerInfo peer : view.get().assignment().findPeers(file)) {
+        sources.add(new Source("peer " + peer.id(), peer));
+      }
+      sources.add(
+          context.settings().preferPeers() ? sources.size() : 0, new Source(BLOB_STORE_NAME, null));
+      Set<String> penalized = findPenalizedSources();
+      sources.sort(
+          Comparator.comparing((Source source) -> failureCounts.getOrDefault(source.name(), 0))
+              .thenComparing(source -> penalized.contains(source.name())));
+      return sources;
+    }
+
+    /** Returns null if {@code source} is a peer that is busy or no longer holds the file. */
+    private @Nullable SourceStream openStream(Source source, long offset) throws SourceException {
+      Duration timeout = context.settings().progressTimeout();
+      ServerInfo peer = source.peer();
+      try {
+        InputStream input =
+            peer == null
+                ? blobStore.openRange(file.getObjectKey(), offset, Long.MAX_VALUE, timeout)
+                : peerClient.openStream(
+                    peer.httpAddress(), PeerUploads.formatPath(file, offset), Map.of(), timeout);
+        return new SourceStream(input, peer != null, context);
+      } catch (HttpException e) {
+        if (PeerUploads.isRoutineRefusal(e)) {
+          return null;
+        }
+        throw new SourceException(e);
+      } catch (IOException e) {
+        throw new SourceException(e);
+      }
+    }
+
+    private void startPeerWaitIfSlow(long attemptStartNanos) {
+      long timeoutNanos = context.settings().progressTimeout().toNanos();
+      if (System.nanoTime() - attemptStartNanos >= timeoutNanos) {
+        peerWaitEndNanos = System.nanoTime() + PEER_WAIT_TIMEOUT_COUNT * timeoutNanos;
+      }
+    }
+
+    private void recordFailure(Source source) {
+      failureCounts.merge(source.name(), 1, Integer::sum);
+      penaltiesBySource.compute(
+          source.name(),
+          (_, previous) ->
+              new Penalty(
+                  System.nanoTime(),
+                  previous == null
+                      ? MIN_PENALTY_NANOS
+                      : Math.min(previous.durationNanos() * 2, MAX_PENALTY_NANOS)));
+    }
+  }
+
+  private Set<String> findPenalizedSources() {
+    long nowNanos = System.nanoTime();
+    return penaltiesBySource.entrySet().stream()
+        .filter(
+            entry -> nowNanos - entry.getValue().startNanos() < entry.getValue().durationNanos())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+}

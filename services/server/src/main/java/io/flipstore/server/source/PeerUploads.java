@@ -1,0 +1,136 @@
+package io.flipstore.server.source;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.server.storage.BuildKey;
+import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.PacedDisk;
+import io.flipstore.server.transfer.TransferContext;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.Exchange;
+import io.flipstore.service.http.HttpException;
+import io.flipstore.service.http.HttpService;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Serves this server's verified files to its peers, within the transfer budget. Thread-safe. */
+public final class PeerUploads {
+  private static final String PATH_PREFIX = "/v1/files/";
+  private static final String CONTENT_TYPE = "application/octet-stream";
+  private static final String BUSY_CODE = "too_many_uploads";
+  private static final String MISSING_CODE = "file_not_held";
+  private static final int MAX_ACTIVE_UPLOADS = 4;
+
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** For each upload's thread, when it last sent a chunk. */
+  private final Map<Thread, AtomicLong> progressNanosByUpload = new HashMap<>();
+
+  private final TransferContext context;
+
+  public PeerUploads(TransferContext context) {
+    this.context = context;
+  }
+
+  static String formatPath(FileKey file, long offset) {
+    return PATH_PREFIX + file + "?offset=" + offset;
+  }
+
+  /** Returns whether {@code error} is a healthy peer's reason to ask another source. */
+  static boolean isRoutineRefusal(HttpException error) {
+    return error.getCode().equals(BUSY_CODE) || error.getCode().equals(MISSING_CODE);
+  }
+
+  public void addRoutes(HttpService service) {
+    service.addRoute("GET", PATH_PREFIX + "{table}/{build}/{file}", this::sendFile);
+  }
+
+  private void sendFile(Exchange exchange) throws IOException {
+    exchange.requireRight(Right.NODE);
+    BuildKey build =
+        new BuildKey(
+            exchange.getPathParameter("table"), BuildId.parse(exchange.getPathParameter("build")));
+    FileKey file = FileKey.parseFileName(build, exchange.getPathParameter("file"));
+    if (file == null) {
+      throw HttpException.createBadRequest("Expected the name of a manifest or a partition file");
+    }
+    Path path = context.directory().getFile(file);
+    try {
+      if (file.isManifest()) {
+        exchange.sendBytes(200, CONTENT_TYPE, Files.readAllBytes(path));
+      } else {
+        sendPartition(
+            exchange, path, exchange.findQueryParameter("offset").map(Long::parseLong).orElse(0L));
+      }
+    } catch (NoSuchFileException e) {
+      throw new HttpException(404, MISSING_CODE, "This server does not hold " + file);
+    }
+  }
+
+  private void sendPartition(Exchange exchange, Path path, long startOffset) throws IOException {
+    AtomicLong progressNanos = beginUpload();
+    try (PacedDisk.PacedFile input = context.disk().openFile(path, StandardOpenOption.READ)) {
+      long sizeBytes = input.getSizeBytes();
+      if (startOffset < 0
+          || startOffset > sizeBytes
+          || startOffset % PacedDisk.ALIGNMENT_BYTES != 0) {
+        throw HttpException.createBadRequest(
+            "offset is %d, expected a multiple of %d up to %d"
+                .formatted(startOffset, PacedDisk.ALIGNMENT_BYTES, sizeBytes));
+      }
+      OutputStream output = exchange.startResponse(200, CONTENT_TYPE, sizeBytes - startOffset);
+      byte[] bytes = new byte[context.disk().getChunkBytes()];
+      for (long offset = startOffset; offset < sizeBytes; ) {
+        ByteBuffer chunk = input.readChunk(offset);
+        int byteCount = chunk.remaining();
+        if (byteCount == 0) {
+          throw new EOFException(path + " was truncated during its upload");
+        }
+        chunk.get(bytes, 0, byteCount);
+        output.write(bytes, 0, byteCount);
+        offset += byteCount;
+        context.statistics().uploadedBytes.add(byteCount);
+        progressNanos.set(System.nanoTime());
+      }
+    } finally {
+      endUpload();
+    }
+  }
+
+  /**
+   * Aborts the uploads whose peers have stopped reading. The HTTP server has no write timeout, but
+   * an interrupt closes the socket.
+   */
+  private void abortStalledUploads() {
+    long nowNanos = System.nanoTime();
+    progressNanosByUpload.forEach((thread, progressNanos) -> {
+      if (nowNanos - progressNanos.get() > STALL_TIMEOUT_NANOS) {
+        thread.interrupt();
+      }
+    });
+  }
+
+  private synchronized AtomicLong beginUpload() {
+    abortStalledUploads();
+    if (progressNanosByUpload.size() >= MAX_ACTIVE_UPLOADS) {
+      throw new HttpException(503, BUSY_CODE, MAX_ACTIVE_UPLOADS + " uploads are running");
+    }
+    AtomicLong progressNanos = new AtomicLong(System.nanoTime());
+    progressNanosByUpload.put(Thread.currentThread(), progressNanos);
+    return progressNanos;
+  }
+
+  private synchronized void endUpload() {
+    progressNanosByUpload.remove(Thread.currentThread());
+  }
+}

@@ -1,0 +1,23 @@
+package io.flipstore.server.storage;
+
+import io.flipstore.server.lookup.OpenPartition;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable snapshot of the local files.
+ *
+ * @param usedBytes the size of all partition files; one being downloaded counts in full
+ */
+public record Inventory(Map<BuildKey, BuildFiles> builds, long usedBytes) {
+  public static final Inventory EMPTY = new Inventory(Map.of(), 0);
+
+  /** The files of one build, in the terms of {@link io.flipstore.control.heartbeat.BuildReport}. */
+  public record BuildFiles(
+      Map<Integer, OpenPartition> partitions, long partialBytes, @Nullable String problem) {}
+
+  public Map<Integer, OpenPartition> getPartitions(BuildKey build) {
+    BuildFiles files = builds.get(build);
+    return files == null ? Map.of() : files.partitions();
+  }
+}

@@ -1,0 +1,71 @@
+package io.flipstore.server.transfer;
+
+import io.flipstore.control.heartbeat.TransferTurnRules;
+import io.flipstore.server.storage.BuildKey;
+import java.util.Comparator;
+import java.util.List;
+
+/** Orders the builds that a server has yet to download. */
+final class DownloadOrder {
+  /** Covers the delays between turns, retries and the rest of the budget's users. */
+  private static final double RATE_MARGIN = 1.5;
+
+  /**
+   * The incomplete share of one build.
+   *
+   * @param deadlineRemainingMillis {@link Long#MAX_VALUE} if no swap waits for the build
+   */
+  record PendingBuild(BuildKey build, long pendingBytes, long deadlineRemainingMillis) {
+    boolean isSmall() {
+      return pendingBytes <= TransferTurnRules.SMALL_WORK_BYTES;
+    }
+
+    private boolean hasDeadline() {
+      return deadlineRemainingMillis != Long.MAX_VALUE;
+    }
+
+    /** Sizes within a factor of 8 share a class, so that servers agree on similar builds. */
+    private int getSizeClass() {
+      return (Long.SIZE - Long.numberOfLeadingZeros(pendingBytes)) / 3;
+    }
+  }
+
+  private static final Comparator<PendingBuild> BY_DEADLINE =
+      Comparator.comparing((PendingBuild build) -> !build.isSmall())
+          .thenComparingLong(PendingBuild::deadlineRemainingMillis)
+          .thenComparingLong(PendingBuild::pendingBytes);
+  private static final Comparator<PendingBuild> BY_SIZE =
+      Comparator.comparingInt(PendingBuild::getSizeClass)
+          .thenComparing(PendingBuild::hasDeadline)
+          .thenComparing(BY_DEADLINE);
+
+  private DownloadOrder() {}
+
+  /**
+   * Sorts by earliest deadline, with two exceptions if every deadline can still be met: much
+   * smaller work goes first, and a missing copy of a served version precedes a swap of similar
+   * size.
+   *
+   * @param bytesPerSecond the average rate, including the waits for turns
+   */
+  static List<PendingBuild> sortBuilds(List<PendingBuild> builds, long bytesPerSecond) {
+    List<PendingBuild> bySize = builds.stream().sorted(BY_SIZE).toList();
+    return computeRequiredRate(bySize) <= bytesPerSecond
+        ? bySize
+        : builds.stream().sorted(BY_DEADLINE).toList();
+  }
+
+  /** Returns the average bytes per second that meet every deadline in the given order. */
+  static long computeRequiredRate(List<PendingBuild> builds) {
+    double requiredRate = 0;
+    long cumulativeBytes = 0;
+    for (PendingBuild build : builds) {
+      cumulativeBytes += build.pendingBytes();
+      requiredRate =
+          Math.max(
+              requiredRate,
+              cumulativeBytes * 1000.0 / Math.max(1, build.deadlineRemainingMillis()));
+    }
+    return (long) (requiredRate * RATE_MARGIN);
+  }
+}

@@ -1,0 +1,39 @@
+package io.flipstore.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.protocol.BuildId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir Path root;
+
+  @Test
+  void keepsDiskIdAndRefusesAnotherIdentityOrFormat() throws IOException {
+    long diskId = new DataDirectory(root, "cluster", "server", null).getDiskId();
+
+    assertThat(new DataDirectory(root, "cluster", "server", null).getDiskId()).isEqualTo(diskId);
+    assertThatThrownBy(() -> new DataDirectory(root, "other", "server", null))
+        .hasMessageContaining("cluster id 'cluster', expected 'other'");
+    assertThatThrownBy(() -> new DataDirectory(root, "cluster", "other", null))
+        .hasMessageContaining("server id 'server', expected 'other'");
+    Files.writeString(root.resolve("identity.json"), "{\"format_version\": 2}");
+    assertThatThrownBy(() -> new DataDirectory(root, "cluster", "server", null))
+        .hasMessageContaining("format version '2', expected '1'");
+  }
+
+  @Test
+  void ignoresDirectoriesThatAreNotBuilds() throws IOException {
+    DataDirectory directory = new DataDirectory(root, "cluster", "server", null);
+    BuildKey build = new BuildKey("t", new BuildId(7));
+    directory.createBuildDirectory(build);
+    Files.createDirectories(root.resolve("tables/t/notes"));
+
+    assertThat(directory.listBuilds()).containsExactly(build);
+  }
+}

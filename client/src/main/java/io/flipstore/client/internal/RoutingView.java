@@ -45,7 +45,7 @@ final class RoutingView {
           name.equals(WarmUp.TABLE)
               ? WarmUp.createTableRouting(routing, pool)
               : routing.tables().get(name);
-      if (tableRouting != null && !tableRouting.versions().isEmpty()) {
+      if (tableRouting != null && tableRouting.hasPublishedVersion()) {
         table =
             new TableView(
                 tableRouting, pool.state.getVersionRule(name), pool.state.settings.zone());

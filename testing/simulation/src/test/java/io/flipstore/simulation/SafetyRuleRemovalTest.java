@@ -57,22 +57,45 @@ class SafetyRuleRemovalTest {
             "client.internal.VersionRule", "tryDeliver", Body.RETURN_TRUE, P2_MONOTONIC_VERSIONS),
         new Removal("server.LeaseTable", "isValid", Body.RETURN_TRUE, P3_DEADLINE),
         new Removal(
-            "reconciler.LeaseIssuer", "getDurationMillis", Body.RETURN_ONE_DAY, P3_DEADLINE),
-        new Removal("reconciler.Expiry", "limitTo", Body.DO_NOTHING, P3_DEADLINE),
-        new Removal("reconciler.Expiry", "markInherited", Body.DO_NOTHING, P3_DEADLINE),
-        new Removal("reconciler.Coverage", "isComplete", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
-        new Removal("reconciler.Staging", "isBlocking", Body.RETURN_FALSE, P4_ZONE_COVERAGE),
-        new Removal("reconciler.Rollout", "isExpiring", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+            "reconciler.rollout.LeaseIssuer",
+            "getDurationMillis",
+            Body.RETURN_ONE_DAY,
+            P3_DEADLINE),
+        new Removal("reconciler.rollout.Expiry", "limitTo", Body.DO_NOTHING, P3_DEADLINE),
+        new Removal("reconciler.rollout.Expiry", "markInherited", Body.DO_NOTHING, P3_DEADLINE),
         new Removal(
-            "reconciler.Rollbacks", "rollBackAutomatically", Body.DO_NOTHING, P4_ZONE_COVERAGE),
-        new Removal("reconciler.Repairer", "canKeepPartition", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
-        new Removal("reconciler.Repairer", "canRemoveReplicas", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
-        new Removal("reconciler.Retirement", "hasDrained", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+            "reconciler.rollout.Coverage", "isComplete", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
         new Removal(
-            "reconciler.ServerOperations", "isServedByOther", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+            "reconciler.rollout.Staging", "isBlocking", Body.RETURN_FALSE, P4_ZONE_COVERAGE),
+        new Removal("reconciler.rollout.Rollout", "isExpiring", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
         new Removal(
-            "reconciler.HeartbeatProcessor", "mayHoldIdentity", Body.RETURN_TRUE, UNIQUE_IDENTITY),
-        new Removal("reconciler.TurnScheduler", "hasWork", Body.RETURN_FALSE, LIVENESS),
+            "reconciler.rollout.Rollbacks",
+            "rollBackAutomatically",
+            Body.DO_NOTHING,
+            P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.placement.Repairer",
+            "canKeepPartition",
+            Body.RETURN_TRUE,
+            P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.placement.Repairer",
+            "canRemoveReplicas",
+            Body.RETURN_TRUE,
+            P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.rollout.Retirement", "hasDrained", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.membership.ServerOperations",
+            "isServedByOther",
+            Body.RETURN_TRUE,
+            P4_ZONE_COVERAGE),
+        new Removal(
+            "reconciler.membership.HeartbeatProcessor",
+            "mayHoldIdentity",
+            Body.RETURN_TRUE,
+            UNIQUE_IDENTITY),
+        new Removal("reconciler.placement.TurnScheduler", "hasWork", Body.RETURN_FALSE, LIVENESS),
         // These rules live in code that does I/O, so they are removed from the simulation's models.
         new Removal(
             "simulation.SimulatedServer",

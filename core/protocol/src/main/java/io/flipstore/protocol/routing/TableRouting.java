@@ -16,6 +16,9 @@ public record TableRouting(
     Map<String, Long> activeVersions,
     List<VersionRouting> versions,
     TaggedFields fields) {
+  /** The source of {@link #getDataset()}; absent for a table that is a dataset of its own. */
+  public static final TaggedField<String> DATASET = TaggedField.ofString(1);
+
   public TableRouting {
     activeVersions = SortedMaps.copyOf(activeVersions);
     versions = List.copyOf(versions);
@@ -24,6 +27,24 @@ public record TableRouting(
   public TableRouting(
       String name, Map<String, Long> activeVersions, List<VersionRouting> versions) {
     this(name, activeVersions, versions, TaggedFields.EMPTY);
+  }
+
+  /**
+   * Returns the name of the dataset whose version numbers this table shares, which for a lone table
+   * is its own name. The tables of a dataset have the same staging and activated versions, except
+   * that a table lacks those before its first build.
+   *
+   * <p>The name changes when the table has joined a dataset. Every version of the dataset that can
+   * then be requested is above all numbers that its tables had before the join.
+   */
+  public String getDataset() {
+    String dataset = fields.getValue(DATASET);
+    return dataset.isEmpty() ? name : dataset;
+  }
+
+  /** Returns whether the table has a version other than a staged build. */
+  public boolean hasPublishedVersion() {
+    return versions.stream().anyMatch(VersionRouting::isPublished);
   }
 
   public @Nullable VersionRouting findVersion(long version) {

@@ -16,6 +16,12 @@ public record VersionRouting(
     VersionPhase phase,
     List<List<Replica>> partitions,
     TaggedFields fields) {
+  /**
+   * The {@code version} of a build that is staged but not published. It is below every client's
+   * minimum version, and servers answer no lookup from it.
+   */
+  public static final long UNPUBLISHED = -1;
+
   public VersionRouting {
     partitions = List.copyOf(partitions);
   }
@@ -31,6 +37,10 @@ public record VersionRouting(
 
   public VersionRouting withFields(TaggedFields newFields) {
     return new VersionRouting(version, buildId, hashSeed, phase, partitions, newFields);
+  }
+
+  public boolean isPublished() {
+    return version != UNPUBLISHED;
   }
 
   public int partitionCount() {

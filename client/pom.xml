@@ -19,10 +19,5 @@
       <artifactId>flipstore-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.yaml</groupId>
-      <artifactId>snakeyaml</artifactId>
-      <version>2.7</version>
-    </dependency>
   </dependencies>
 </project>

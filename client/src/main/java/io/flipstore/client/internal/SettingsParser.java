@@ -1,9 +1,9 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.protocol.Durations;
+import io.flipstore.protocol.YamlParser;
 import io.flipstore.protocol.net.Addresses;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,11 +14,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.Yaml;
-import org.yaml.snakeyaml.constructor.SafeConstructor;
-import org.yaml.snakeyaml.error.MarkedYAMLException;
-import org.yaml.snakeyaml.error.YAMLException;
 
 /** Builds {@link ClientSettings} from a configuration document and overrides with dotted names. */
 public final class SettingsParser {
@@ -38,23 +33,19 @@ public final class SettingsParser {
     if (file == null) {
       return parseDocument(Map.of(), Path.of(""), overrides);
     }
-    try (Reader reader = Files.newBufferedReader(file)) {
-      Object document = new Yaml(new SafeConstructor(new LoaderOptions())).load(reader);
-      if (!(document instanceof Map<?, ?> mapping)) {
-        throw new IllegalArgumentException("Configuration file " + file + " is not a YAML mapping");
-      }
-      return parseDocument(mapping, file.toAbsolutePath().resolveSibling(""), overrides);
+    Object document;
+    try {
+      document = YamlParser.parseDocument(Files.readString(file)).orElse(null);
     } catch (IOException e) {
       throw new IllegalArgumentException("Cannot read configuration file " + file + ": " + e, e);
-    } catch (YAMLException e) {
-      // The parser's message quotes the source line, which may hold a secret.
-      String position =
-          e instanceof MarkedYAMLException marked
-              ? " at line " + (marked.getProblemMark().getLine() + 1)
-              : "";
+    } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "Configuration file " + file + " has invalid YAML" + position);
+          "Configuration file " + file + " has " + e.getMessage(), e);
     }
+    if (!(document instanceof Map<?, ?> mapping)) {
+      throw new IllegalArgumentException("Configuration file " + file + " is not a YAML mapping");
+    }
+    return parseDocument(mapping, file.toAbsolutePath().resolveSibling(""), overrides);
   }
 
   /** Parses nested maps. Relative paths are resolved against {@code baseDirectory}. */

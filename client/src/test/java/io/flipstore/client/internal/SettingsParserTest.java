@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsParserTest {
   @TempDir Path directory;
@@ -59,6 +60,13 @@ class SettingsParserTest {
         .isThrownBy(() -> SettingsParser.parseFile(file, Map.of()))
         .withMessageContaining(expectedMessage)
         .withMessageNotContaining("hidden");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no", "01", "1e3", "2027-01-08"})
+  void readsZoneAsWritten(String zone) throws IOException {
+    Path file = writeFile("\uFEFFbootstrap: 'h:1'\r\nzone: " + zone);
+    assertThat(SettingsParser.parseFile(file, Map.of()).zone()).isEqualTo(zone);
   }
 
   private Path writeFile(String content) throws IOException {

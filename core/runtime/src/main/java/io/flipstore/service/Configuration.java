@@ -237,7 +237,7 @@ public final class Configuration {
         boolean isCollection = value.startsWith("[") || value.startsWith("{");
         parent.set(name, isCollection ? YamlFiles.parse(value) : new TextNode(value));
       }
-    } catch (IOException e) {
+    } catch (IllegalArgumentException e) {
       throw new ConfigurationException(
           "The value of " + matcher.group(1) + name + " is not a valid YAML list or mapping", e);
     }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.flipstore.client.LookupResult;
 import io.flipstore.gateway.ResultDocument.Encoding;
 import io.flipstore.service.Json;
-import io.flipstore.service.auth.BearerTokens;
 import io.flipstore.service.http.HttpException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -47,13 +46,14 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   HttpHandler(
       Backend backend,
       ReplyQueue queue,
+      Session session,
       BrowserGuard browserGuard,
       MonitoringEndpoints monitoring) {
     this.backend = backend;
     this.queue = queue;
     this.browserGuard = browserGuard;
     this.monitoring = monitoring;
-    session = new Session(backend.tokenStore());
+    this.session = session;
   }
 
   @Override
@@ -95,8 +95,6 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
               "The request is malformed, or its line or headers are too long");
     }
     browserGuard.checkHeaders(request.headers());
-    session.setToken(
-        BearerTokens.parseHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION)));
 
     RequestTarget target = RequestTarget.parse(request.uri());
     String path = target.path();

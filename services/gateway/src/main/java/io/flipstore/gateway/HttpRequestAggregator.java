@@ -1,20 +1,35 @@
 package io.flipstore.gateway;
 
+import io.flipstore.service.auth.BearerTokens;
 import io.flipstore.service.http.HttpException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
 
 /**
- * Passes an oversized request on as a failed one, so that its response keeps the pipeline's order.
+ * Reads a request's token, and buffers a body only if that token is valid. Passes a refused request
+ * on as a failed one, so that its response keeps the pipeline's order.
  */
 final class HttpRequestAggregator extends HttpObjectAggregator {
-  HttpRequestAggregator() {
+  private final Session session;
+
+  HttpRequestAggregator(Session session) {
     super(Gateway.MAX_REQUEST_BYTES, /* closeOnExpectationFailed= */ true);
+    this.session = session;
+  }
+
+  @Override
+  protected boolean isContentLengthInvalid(HttpMessage head, int maxContentLength) {
+    session.setToken(BearerTokens.parseHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION)));
+    return session.isAuthenticated()
+        ? super.isContentLengthInvalid(head, maxContentLength)
+        : super.isContentLengthInvalid(head, 0) || HttpUtil.isTransferEncodingChunked(head);
   }
 
   @Override
@@ -23,7 +38,10 @@ final class HttpRequestAggregator extends HttpObjectAggregator {
         new DefaultFullHttpRequest(oversized.protocolVersion(), HttpMethod.POST, "/");
     String message = "The request body exceeds " + Gateway.MAX_REQUEST_BYTES + " bytes";
     failed.setDecoderResult(
-        DecoderResult.failure(new HttpException(413, "body_too_large", message)));
+        DecoderResult.failure(
+            session.isAuthenticated()
+                ? new HttpException(413, "body_too_large", message)
+                : session.createAuthenticationError()));
     context.fireChannelRead(failed);
   }
 }

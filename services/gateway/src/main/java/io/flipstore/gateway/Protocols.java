@@ -16,18 +16,28 @@ record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints
   private static final int MAX_PIPELINE_DEPTH = Integer.MAX_VALUE;
 
   void addRespHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
+    Session session = addSession(pipeline, queue);
     pipeline.addLast(
         new RedisDecoder(/* decodeInlineCommands= */ true),
         new RespCommandAggregator(),
-        new RespHandler(backend, queue));
+        new RespHandler(backend, queue, session));
   }
 
   void addHttpHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
+    Session session = addSession(pipeline, queue);
     pipeline.addLast(
         new HttpServerCodec(
             new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES),
             MAX_PIPELINE_DEPTH),
-        new HttpRequestAggregator(),
-        new HttpHandler(backend, queue, browserGuard, monitoring));
+        new HttpRequestAggregator(session),
+        new HttpHandler(backend, queue, session, browserGuard, monitoring));
+  }
+
+  private Session addSession(ChannelPipeline pipeline, ReplyQueue queue) {
+    Session session = new Session(backend.tokenStore());
+    if (!session.isAuthenticated()) {
+      pipeline.addLast(new AuthenticationLimits(session, queue));
+    }
+    return session;
   }
 }

@@ -67,6 +67,10 @@ final class ReplyQueue extends ChannelDuplexHandler {
     }
   }
 
+  int getReplyCount() {
+    return replies.size();
+  }
+
   /** Ignores further requests, and closes the connection after the replies that are queued. */
   void closeAfterReplies() {
     isClosing = true;

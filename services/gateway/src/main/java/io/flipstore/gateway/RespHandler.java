@@ -35,9 +35,9 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
 
   private long transactionBytes;
 
-  RespHandler(Backend backend, ReplyQueue queue) {
+  RespHandler(Backend backend, ReplyQueue queue, Session session) {
     this.queue = queue;
-    session = new Session(backend.tokenStore());
+    this.session = session;
     writer = new RespWriter(queue);
     lookupCommands = new RespLookupCommands(backend, session, writer);
     connectionCommands = new RespConnectionCommands(session, writer);

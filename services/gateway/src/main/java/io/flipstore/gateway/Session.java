@@ -45,11 +45,15 @@ final class Session {
 
   void requireAuthentication() {
     if (!isAuthenticated()) {
-      throw new HttpException(
-          401,
-          "unauthenticated",
-          token.isEmpty() ? "Authentication required" : "The token is unknown or revoked");
+      throw createAuthenticationError();
     }
+  }
+
+  HttpException createAuthenticationError() {
+    return new HttpException(
+        401,
+        "unauthenticated",
+        token.isEmpty() ? "Authentication required" : "The token is unknown or revoked");
   }
 
   void requireReadRight(String table) {

@@ -192,7 +192,8 @@ final class Dispatcher implements LookupSender.Router {
     for (int index = 0; index < lookups.length; index++) {
       int partition = table.computePartition(version, request.keys[index]);
       lookups[index] =
-          new KeyLookup(request, index, version.version(), version.buildId().value(), partition);
+          new KeyLookup(
+              request, index, version.version(), table.getQualifiedBuildId(version), partition);
     }
     request.lookups = lookups;
     request.versionRule = table.versionRule;

@@ -1,6 +1,7 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.client.FlipstoreClient;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.TableRouting;
@@ -18,6 +19,8 @@ final class TableView {
   private final @Nullable String zone;
   private @Nullable KeyHasher hasher;
   private long hashSeed;
+  private @Nullable BuildId buildId;
+  private long qualifiedBuildId;
 
   TableView(TableRouting routing, VersionRule versionRule, @Nullable String zone) {
     this.routing = routing;
@@ -47,6 +50,14 @@ final class TableView {
       hasher = new KeyHasher(hashSeed);
     }
     return KeyHasher.getPartition(hasher.hashKey(key), version.partitionCount());
+  }
+
+  long getQualifiedBuildId(VersionRouting version) {
+    if (!version.buildId().equals(buildId)) {
+      buildId = version.buildId();
+      qualifiedBuildId = buildId.getQualifiedId(routing.name());
+    }
+    return qualifiedBuildId;
   }
 
   /** Returns the replicas of the lookup's partition; none if its version has left the routing. */

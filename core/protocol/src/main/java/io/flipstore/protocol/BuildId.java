@@ -1,5 +1,9 @@
 package io.flipstore.protocol;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -18,6 +22,20 @@ public record BuildId(long value) implements Comparable<BuildId> {
           "Invalid build id '" + text + "': expected " + DIGIT_COUNT + " hexadecimal digits");
     }
     return new BuildId(HexFormat.fromHexDigitsToLong(text));
+  }
+
+  /**
+   * Returns the number by which a lookup names this build of {@code table}. Publishers choose build
+   * ids, so two tables may use the same one. SHA-256 keeps a publisher from choosing an id whose
+   * result equals that of another table; it is too slow to call for each lookup.
+   */
+  public long getQualifiedId(String table) {
+    try {
+      byte[] name = (table + "/" + this).getBytes(StandardCharsets.UTF_8);
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(name)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every Java runtime must provide SHA-256", e);
+    }
   }
 
   @Override

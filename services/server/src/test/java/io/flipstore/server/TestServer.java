@@ -137,7 +137,11 @@ final class TestServer {
     ByteBuf request = Unpooled.buffer();
     new Hello("").writeFrame(request);
     Frames.writeLookup(
-        request, 1, version, build.buildId().value(), ServerFixture.createKey(keyIndex));
+        request,
+        1,
+        version,
+        build.buildId().getQualifiedId(build.table()),
+        ServerFixture.createKey(keyIndex));
     try (Socket socket = new Socket()) {
       socket.connect(addresses.lookupAddress());
       socket.setSoTimeout(30_000);

@@ -9,6 +9,7 @@ import io.flipstore.control.CoordinatorClient;
 import io.flipstore.integration.support.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,6 +23,23 @@ class FailedSwapTest {
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster(options -> options.zoneCount(2).serversPerZone(1).groupsPerZone(1));
+
+  @Test
+  void buildIdOfADroppedTableDoesNotBringBackItsAnswers() throws Exception {
+    for (String table : List.of("first", "second")) {
+      Path rows = CLUSTER.writeCsv(Map.of("shared", table, table, "own"));
+      CLUSTER
+          .runCommand("push", table, rows, "--build-id", "00000000000000aa", "--wait")
+          .assertSuccess();
+      try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
+        assertThat(client.get(table, "shared").value()).asString().isEqualTo(table);
+        for (String key : List.of("first", "second")) {
+          assertThat(client.get(table, key).isPresent()).isEqualTo(key.equals(table));
+        }
+      }
+      CLUSTER.runCommand("drop", table, "--yes").assertSuccess();
+    }
+  }
 
   @Test
   void hitRateCollapseRollsBackBeforeTheSecondZoneFlips() throws Exception {

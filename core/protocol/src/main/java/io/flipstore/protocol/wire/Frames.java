@@ -20,8 +20,9 @@ import io.netty.buffer.ByteBuf;
  * +---------+----------+-----
  * </pre>
  *
- * <p>The frame size includes the header. A build belongs to one table, so the build id names the
- * table too. The {@code get} methods take the index of the frame's first byte and allocate nothing.
+ * <p>The frame size includes the header. The build id is the result of {@link
+ * io.flipstore.protocol.BuildId#getQualifiedId}, so it names the table too. The {@code get} methods
+ * take the index of the frame's first byte and allocate nothing.
  */
 public final class Frames {
   public static final int PROTOCOL_VERSION = 1;

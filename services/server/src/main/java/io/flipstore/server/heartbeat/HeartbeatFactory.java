@@ -81,7 +81,7 @@ public final class HeartbeatFactory {
       long version = assigned.routing().version();
       if (!assigned.isRetained() && leases.isValid(table, version, nowNanos)) {
         VersionCounters counters =
-            lookupServer.getVersionCounters(version, assigned.build().buildId());
+            lookupServer.getVersionCounters(table, version, assigned.build().buildId());
         reports.add(
             new VersionReport(
                 table,

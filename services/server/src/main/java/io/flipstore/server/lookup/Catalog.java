@@ -2,24 +2,43 @@ package io.flipstore.server.lookup;
 
 import io.flipstore.protocol.wire.Frames;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The versions that a server knows, by version number and build id. Immutable. */
+/** The versions that a server knows, by version number and qualified build id. Immutable. */
 final class Catalog {
   /** An open-addressed table that is never more than half full. */
   private final @Nullable CatalogEntry[] slots;
 
+  /** The build id under which each slot's entry is found. */
+  private final long[] slotBuildIds;
+
   /** Creates a catalog whose versions keep their counters from {@code previous}. */
   Catalog(List<ServedVersion> versions, @Nullable Catalog previous) {
-    slots = new CatalogEntry[Integer.highestOneBit(versions.size() + 1) * 4];
+    slots = new CatalogEntry[Integer.highestOneBit(versions.size() + 1) * 8];
+    slotBuildIds = new long[slots.length];
+    List<CatalogEntry> entries = new ArrayList<>();
     for (ServedVersion served : versions) {
-      long buildId = served.buildId().value();
+      long buildId = served.buildId().getQualifiedId(served.table());
       CatalogEntry earlier =
           previous == null ? null : previous.findEntry(served.version(), buildId);
-      slots[findSlot(served.version(), buildId)] =
-          new CatalogEntry(served, earlier == null ? new VersionCounters() : earlier.counters);
+      entries.add(
+          new CatalogEntry(
+              served, buildId, earlier == null ? new VersionCounters() : earlier.counters));
     }
+    // During a rolling upgrade, clients of release 0.1.0 send unqualified ids. Such an id is
+    // answered only if one table has it, and a qualified id of the same value replaces it.
+    entries.stream()
+        .collect(
+            Collectors.groupingBy(entry -> List.of(entry.version, entry.served.buildId().value())))
+        .forEach((key, matches) -> {
+          if (matches.size() == 1) {
+            putEntry(key.getLast(), matches.getFirst());
+          }
+        });
+    entries.forEach(entry -> putEntry(entry.buildId, entry));
   }
 
   @Nullable CatalogEntry findEntry(long version, long buildId) {
@@ -32,11 +51,17 @@ final class Catalog {
         Frames.getLookupVersion(in, frameIndex), Frames.getLookupBuildId(in, frameIndex));
   }
 
+  private void putEntry(long buildId, CatalogEntry entry) {
+    int slot = findSlot(entry.version, buildId);
+    slots[slot] = entry;
+    slotBuildIds[slot] = buildId;
+  }
+
   private int findSlot(long version, long buildId) {
     int mask = slots.length - 1;
     for (int slot = (int) (buildId + version) & mask; ; slot = (slot + 1) & mask) {
       CatalogEntry entry = slots[slot];
-      if (entry == null || (entry.buildId == buildId && entry.version == version)) {
+      if (entry == null || (slotBuildIds[slot] == buildId && entry.version == version)) {
         return slot;
       }
     }

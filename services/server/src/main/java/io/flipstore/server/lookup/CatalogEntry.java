@@ -9,16 +9,19 @@ import org.jspecify.annotations.Nullable;
 final class CatalogEntry {
   final ServedVersion served;
   final long version;
+
+  /** The qualified build id, which names the table too. */
   final long buildId;
+
   final KeyHasher hasher;
   final VersionCounters counters;
   private final @Nullable OpenPartition[] partitions;
 
-  CatalogEntry(ServedVersion served, VersionCounters counters) {
+  CatalogEntry(ServedVersion served, long buildId, VersionCounters counters) {
     this.served = served;
     this.counters = counters;
     version = served.version();
-    buildId = served.buildId().value();
+    this.buildId = buildId;
     hasher = new KeyHasher(served.hashSeed());
     partitions = new OpenPartition[served.partitionCount()];
     served

@@ -142,8 +142,8 @@ public final class LookupServer implements AutoCloseable {
   }
 
   /** Returns the counters of a version, which are all zero if it is not in the catalog. */
-  public VersionCounters getVersionCounters(long version, BuildId buildId) {
-    CatalogEntry entry = shared.catalog.findEntry(version, buildId.value());
+  public VersionCounters getVersionCounters(String table, long version, BuildId buildId) {
+    CatalogEntry entry = shared.catalog.findEntry(version, buildId.getQualifiedId(table));
     return entry != null ? entry.counters : new VersionCounters();
   }
 

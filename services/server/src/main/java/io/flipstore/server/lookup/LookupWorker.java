@@ -86,7 +86,7 @@ final class LookupWorker implements ReadScheduler.Listener {
     int valueOffset = cachedReplies.writerIndex() + Frames.HEADER_BYTES;
     int valueLength =
         shared.cache.findValue(
-            entry.buildId,
+            partition.getFileId(),
             hash,
             batch.frames.array(),
             keyOffset,
@@ -187,7 +187,13 @@ final class LookupWorker implements ReadScheduler.Listener {
     int valueOffset = isFound ? searcher.getValueOffset() : 0;
     int valueLength = isFound ? searcher.getValueLength() : RecordCache.ABSENT;
     shared.cache.putValue(
-        read.entry.buildId, read.hash, read.key, read.keyLength, value, valueOffset, valueLength);
+        read.partition.getFileId(),
+        read.hash,
+        read.key,
+        read.keyLength,
+        value,
+        valueOffset,
+        valueLength);
     ByteBuf out = connection.replies.getBuffer();
     writeAnswerHeader(out, read.requestId, read.entry, valueLength);
     if (isFound && read.largeBuffer != null && value == read.data) {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class OpenPartition implements Closeable {
   private static final int CLOSED_BIT = Integer.MIN_VALUE;
 
+  private static final AtomicLong LAST_FILE_ID = new AtomicLong();
+
+  private final long fileId = LAST_FILE_ID.incrementAndGet();
   private final Path path;
   private final PartitionIndex index;
   private final boolean isDirect;
@@ -94,6 +98,11 @@ public final class OpenPartition implements Closeable {
       }
       position += byteCount;
     }
+  }
+
+  /** Returns a positive number that no other file opened by this process has. */
+  long getFileId() {
+    return fileId;
   }
 
   public Path getPath() {

@@ -13,8 +13,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * A fixed-size cache of answers, "absent" included, by build id and full key. Thread-safe; no call
- * blocks or allocates. A build never changes, so entries need no invalidation.
+ * A fixed-size cache of answers, "absent" included, by {@link OpenPartition#getFileId} and full
+ * key. Thread-safe; no call blocks or allocates. A file never changes and its id is never reused,
+ * so entries need no invalidation.
  *
  * <p>A key's hash selects one bucket:
  *
@@ -26,7 +27,7 @@ import java.nio.ByteOrder;
  *
  *  0          8            10             12
  * +----------+------------+--------------+-----+-------+
- * | build id | key length | value length | key | value |   entry, padded to 4 bytes
+ * | file id  | key length | value length | key | value |   entry, padded to 4 bytes
  * +----------+------------+--------------+-----+-------+
  * </pre>
  *
@@ -79,7 +80,7 @@ final class RecordCache implements AutoCloseable {
    *     may be overwritten, whatever the result
    */
   int findValue(
-      long buildId,
+      long fileId,
       long hash,
       byte[] key,
       int keyOffset,
@@ -105,7 +106,7 @@ final class RecordCache implements AutoCloseable {
       int maxValueLength = ENTRIES_BYTES - start - KEY_OFFSET - keyLength;
       long entry = bucket + ENTRIES_OFFSET + start;
       if (maxValueLength < 0
-          || memory.get(JAVA_LONG_UNALIGNED, entry) != buildId
+          || memory.get(JAVA_LONG_UNALIGNED, entry) != fileId
           || !hasKey(entry, key, keyOffset, keyLength)) {
         continue;
       }
@@ -132,7 +133,7 @@ final class RecordCache implements AutoCloseable {
    * bucket.
    */
   void putValue(
-      long buildId,
+      long fileId,
       long hash,
       byte[] key,
       int keyLength,
@@ -164,7 +165,7 @@ final class RecordCache implements AutoCloseable {
     }
     int start = getEntryStart(bucket, count);
     long entry = bucket + ENTRIES_OFFSET + start;
-    memory.set(JAVA_LONG_UNALIGNED, entry, buildId);
+    memory.set(JAVA_LONG_UNALIGNED, entry, fileId);
     memory.set(JAVA_SHORT, entry + KEY_LENGTH_OFFSET, (short) keyLength);
     memory.set(JAVA_SHORT, entry + VALUE_LENGTH_OFFSET, (short) valueLength);
     MemorySegment.copy(key, 0, memory, JAVA_BYTE, entry + KEY_OFFSET, keyLength);

@@ -31,6 +31,9 @@ final class WarmUp {
   private static final int MAX_PIPELINE_DEPTH = 8;
   private static final PartitionSpec SPEC = new PartitionSpec(new BuildId(1), 0, 0, 1);
 
+  private static final String TABLE = "warm-up";
+  private static final long QUALIFIED_BUILD_ID = SPEC.buildId().getQualifiedId(TABLE);
+
   private final SplittableRandom random = new SplittableRandom(0);
   private final String token = UUID.randomUUID().toString();
 
@@ -79,7 +82,7 @@ final class WarmUp {
         server.setCatalog(
             List.of(
                 new ServedVersion(
-                    "warm-up",
+                    TABLE,
                     1,
                     SPEC.buildId(),
                     SPEC.hashSeed(),
@@ -110,7 +113,7 @@ final class WarmUp {
             out,
             i,
             version,
-            SPEC.buildId().value(),
+            QUALIFIED_BUILD_ID,
             records.get(random.nextInt(RECORD_COUNT)).getKey());
       }
     });

@@ -243,7 +243,8 @@ class LoadSheddingTest {
       ByteBuf out = Unpooled.buffer();
       for (int i = 0; i < lookupCount; i++) {
         sendTimes.add(nowMillis);
-        Frames.writeLookup(out, sendTimes.size(), 1, BUILD_ID.value(), key.getBytes(UTF_8));
+        Frames.writeLookup(
+            out, sendTimes.size(), 1, BUILD_ID.getQualifiedId("table"), key.getBytes(UTF_8));
       }
       channel.writeInbound(out);
     }

@@ -49,6 +49,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(Transport.class)
 class LookupServerTest {
   private static final BuildId BUILD_ID = new BuildId(42);
+  private static final long QUALIFIED_BUILD_ID = BUILD_ID.getQualifiedId("table");
   private static final Map<String, byte[]> VALUES = createValues();
 
   @Parameter Transport transport;
@@ -108,8 +109,8 @@ class LookupServerTest {
     assertAnswer("key-5", lookUpKey("key-5"));
     assertAnswer("absent", lookUpKey("absent"));
     assertThat(statistics.getDiskReadCount()).isEqualTo(4);
-    assertThat(server.getVersionCounters(1, BUILD_ID).getHitCount()).isEqualTo(3);
-    assertThat(server.getVersionCounters(1, BUILD_ID).getMissCount()).isEqualTo(2);
+    assertThat(server.getVersionCounters("table", 1, BUILD_ID).getHitCount()).isEqualTo(3);
+    assertThat(server.getVersionCounters("table", 1, BUILD_ID).getMissCount()).isEqualTo(2);
   }
 
   @Test
@@ -135,7 +136,8 @@ class LookupServerTest {
             Frames.writeHeader(out, FrameType.PING, id, 0);
           } else {
             long version = id % 13 == 0 ? 2 : 1;
-            Frames.writeLookup(out, id, version, BUILD_ID.value(), keys.apply(id).getBytes(UTF_8));
+            Frames.writeLookup(
+                out, id, version, QUALIFIED_BUILD_ID, keys.apply(id).getBytes(UTF_8));
           }
         }
       });
@@ -167,9 +169,38 @@ class LookupServerTest {
     serveVersion("table", Map.of(), Long.MAX_VALUE, false);
     assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.PARTITION_NOT_HELD);
     serveVersion("other", Map.of(0, partition), Long.MAX_VALUE, false);
-    assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(readError(lookUpInOtherTable("key-5")).code())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
     server.setCatalog(List.of());
     assertThat(readError(lookUpKey("key-5")).code()).isEqualTo(ErrorCode.UNKNOWN_VERSION);
+  }
+
+  @Test
+  void laterBuildWithTheSameIdIsNotAnsweredFromTheCache() throws IOException {
+    assertAnswer("key-5", lookUpKey("key-5"));
+    assertAnswer("other-key", lookUpKey("other-key"));
+    try (OpenPartition other = openOtherBuildWithSameId()) {
+      serveVersion("table", Map.of(0, other), Long.MAX_VALUE, false);
+      assertThat(Frames.getType(lookUpKey("key-5"), 0)).isEqualTo(FrameType.ABSENT);
+      assertThat(Frames.getType(lookUpKey("other-key"), 0)).isEqualTo(FrameType.VALUE);
+    }
+  }
+
+  @Test
+  void tablesWithTheSameBuildIdAndVersionKeepTheirOwnDataAndRights() throws IOException {
+    assertAnswer("key-5", lookUpKey(BUILD_ID.value(), "key-5"));
+    try (OpenPartition other = openOtherBuildWithSameId()) {
+      server.setCatalog(
+          List.of(
+              createVersion("table", Map.of(0, partition), Long.MAX_VALUE, false),
+              createVersion("other", Map.of(0, other), Long.MAX_VALUE, false)));
+      assertAnswer("key-5", lookUpKey("key-5"));
+      assertAnswer("other-key", lookUpKey("other-key"));
+      assertThat(readError(lookUpKey(BUILD_ID.value(), "key-5")).code())
+          .isEqualTo(ErrorCode.UNKNOWN_VERSION);
+      assertThat(readError(lookUpInOtherTable("other-key")).code())
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
   }
 
   @Test
@@ -303,10 +334,24 @@ class LookupServerTest {
       Map<Integer, OpenPartition> partitions,
       long leaseExpiryNanos,
       boolean isRetired) {
-    server.setCatalog(
-        List.of(
-            new ServedVersion(
-                table, 1, BUILD_ID, 7, 1, partitions, leaseExpiryNanos, 2, isRetired)));
+    server.setCatalog(List.of(createVersion(table, partitions, leaseExpiryNanos, isRetired)));
+  }
+
+  private static ServedVersion createVersion(
+      String table,
+      Map<Integer, OpenPartition> partitions,
+      long leaseExpiryNanos,
+      boolean isRetired) {
+    return new ServedVersion(table, 1, BUILD_ID, 7, 1, partitions, leaseExpiryNanos, 2, isRetired);
+  }
+
+  private OpenPartition openOtherBuildWithSameId() throws IOException {
+    Path file = directory.resolve("other-partition");
+    PartitionFiles.write(
+        file,
+        new PartitionSpec(BUILD_ID, 7, 0, 1),
+        List.of(Map.entry("other-key".getBytes(UTF_8), new byte[1])));
+    return server.openPartition(file, BUILD_ID, 0);
   }
 
   private BlockingConnection openConnection() throws IOException {
@@ -322,13 +367,22 @@ class LookupServerTest {
     target.sendFrames(out -> {
       for (int requestId = 1; requestId <= count; requestId++) {
         Frames.writeLookup(
-            out, requestId, 1, BUILD_ID.value(), keyByRequestId.apply(requestId).getBytes(UTF_8));
+            out, requestId, 1, QUALIFIED_BUILD_ID, keyByRequestId.apply(requestId).getBytes(UTF_8));
       }
     });
   }
 
   private ByteBuf lookUpKey(String key) throws IOException {
     sendLookups(connection, 1, requestId -> key);
+    return connection.receiveFrame();
+  }
+
+  private ByteBuf lookUpInOtherTable(String key) throws IOException {
+    return lookUpKey(BUILD_ID.getQualifiedId("other"), key);
+  }
+
+  private ByteBuf lookUpKey(long buildId, String key) throws IOException {
+    connection.sendFrames(out -> Frames.writeLookup(out, 1, 1, buildId, key.getBytes(UTF_8)));
     return connection.receiveFrame();
   }
 

@@ -79,7 +79,10 @@ class IsolatedServerTest {
       throws IOException {
     for (int keyIndex = 0; keyIndex < 1000; keyIndex++) {
       DirectLookup lookup =
-          new DirectLookup(cluster.nodes.getNode(SERVER).port(), buildId, "key-" + keyIndex);
+          new DirectLookup(
+              cluster.nodes.getNode(SERVER).port(),
+              buildId.getQualifiedId(cluster.getTable()),
+              "key-" + keyIndex);
       if (lookup.findError() == null) {
         return lookup;
       }
@@ -88,12 +91,12 @@ class IsolatedServerTest {
   }
 
   /** A lookup of version 1 on one server, without the client's routing and failover. */
-  private record DirectLookup(int port, BuildId buildId, String key) {
+  private record DirectLookup(int port, long qualifiedBuildId, String key) {
     /** Returns null if the server answers. */
     ErrorCode findError() throws IOException {
       ByteBuf request = Unpooled.buffer();
       new Hello("").writeFrame(request);
-      Frames.writeLookup(request, 1, 1, buildId.value(), key.getBytes(UTF_8));
+      Frames.writeLookup(request, 1, 1, qualifiedBuildId, key.getBytes(UTF_8));
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
         request.readBytes(socket.getOutputStream(), request.readableBytes());
         DataInputStream input = new DataInputStream(socket.getInputStream());

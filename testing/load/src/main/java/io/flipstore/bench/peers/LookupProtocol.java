@@ -1,7 +1,6 @@
 package io.flipstore.bench.peers;
 
 import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -10,7 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 
 /** Sends lookups of a table's first version to a loopback server that holds all its partitions. */
-public record LookupProtocol(GeneratedTable table, BuildId buildId) implements PeerProtocol {
+public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implements PeerProtocol {
   @Override
   public void writeHandshake(ByteBuf out) {
     new Hello("").writeFrame(out);
@@ -18,7 +17,7 @@ public record LookupProtocol(GeneratedTable table, BuildId buildId) implements P
 
   @Override
   public void writeRequest(ByteBuf out, int requestIndex, long keyIndex) {
-    Frames.writeLookup(out, requestIndex + 1, 1, buildId.value(), table.getKey(keyIndex));
+    Frames.writeLookup(out, requestIndex + 1, 1, qualifiedBuildId, table.getKey(keyIndex));
   }
 
   @Override

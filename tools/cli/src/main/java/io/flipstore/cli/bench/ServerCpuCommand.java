@@ -117,7 +117,7 @@ final class ServerCpuCommand implements Callable<Integer> {
 
   private PeerProtocol createProtocol(GeneratedTable table) {
     if (buildId != null) {
-      return new LookupProtocol(table, buildId);
+      return new LookupProtocol(table, buildId.getQualifiedId(table.getName()));
     }
     return isRedis ? new RedisProtocol(table) : new EchoProtocol(table);
   }

@@ -3,7 +3,6 @@ package io.flipstore.service;
 import io.flipstore.protocol.Limits;
 import io.flipstore.service.auth.TokenStore;
 import io.flipstore.service.http.HttpService;
-import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -25,6 +26,7 @@ public final class NodeContext implements AutoCloseable {
   private final boolean isInsecure;
   private final FileChannel lockFile;
   private final TokenStore tokenStore;
+  private final Optional<HostCertificate> certificate;
   private final PrometheusRegistry metricsRegistry = new PrometheusRegistry();
 
   /**
@@ -38,6 +40,11 @@ public final class NodeContext implements AutoCloseable {
     this.dataDirectory = Files.createDirectories(dataDirectory).toAbsolutePath();
     this.configuration = configuration;
     this.isInsecure = isInsecure;
+    certificate =
+        configuration
+            .findTls()
+            .filter(tls -> tls.certificateFile() != null)
+            .map(HostCertificate::new);
     configuration.findTls().ifPresent(this::registerCertificateExpiry);
     lockFile = lockDirectory(dataDirectory);
     try {
@@ -68,6 +75,22 @@ public final class NodeContext implements AutoCloseable {
     return metricsRegistry;
   }
 
+  /** Returns the certificate for a listening port, or empty if the cluster uses plaintext. */
+  public Optional<HostCertificate> findCertificate() {
+    configuration.findTls().ifPresent(TlsSettings::requireCertificateFile);
+    return certificate;
+  }
+
+  /** Returns when the certificate that this process presents expires, or empty if it has none. */
+  public Optional<Instant> findCertificateExpiry() {
+    return certificate.map(HostCertificate::getExpiry);
+  }
+
+  /** Returns whether peers refuse this process's certificate because it has expired. */
+  public boolean isCertificateExpired() {
+    return findCertificateExpiry().filter(Instant.now()::isAfter).isPresent();
+  }
+
   /** Lookups need a token with TLS. Without TLS the port is on loopback or explicitly insecure. */
   public boolean isLookupTokenRequired() {
     return configuration.findTls().isPresent();
@@ -96,24 +119,29 @@ public final class NodeContext implements AutoCloseable {
   public HttpService createHttpService(InetSocketAddress address, BooleanSupplier isReady)
       throws IOException {
     checkListenAddress(address);
-    HttpService service =
-        new HttpService(address, configuration.findTls().orElse(null), tokenStore);
-    new MonitoringRoutes(metricsRegistry, isReady, isLookupTokenRequired()).addTo(service);
+    HttpService service = new HttpService(address, findCertificate().orElse(null), tokenStore);
+    new MonitoringRoutes(
+            metricsRegistry,
+            () -> isReady.getAsBoolean() && !isCertificateExpired(),
+            isLookupTokenRequired())
+        .addTo(service);
     return service;
   }
 
   @Override
   public void close() throws IOException {
     tokenStore.close();
+    certificate.ifPresent(HostCertificate::close);
     lockFile.close();
   }
 
   private void registerCertificateExpiry(TlsSettings tls) {
-    Gauge.builder()
-        .name("flipstore_certificate_expiry_timestamp_seconds")
-        .help("When the first of this process's TLS certificates expires")
-        .register(metricsRegistry)
-        .set((double) tls.readEarliestExpiry().getEpochSecond());
+    Instant initialExpiry = tls.readEarliestExpiry();
+    new CallbackMetrics(metricsRegistry, "flipstore_")
+        .addGauge(
+            "certificate_expiry_timestamp_seconds",
+            "When the first of this process's TLS certificates expires",
+            () -> findCertificateExpiry().orElse(initialExpiry).getEpochSecond());
   }
 
   private static FileChannel lockDirectory(Path directory) throws IOException {

@@ -5,8 +5,8 @@ import io.flipstore.protocol.net.Addresses;
 import io.flipstore.service.CallbackMetrics;
 import io.flipstore.service.ConfigurationException;
 import io.flipstore.service.Errors;
+import io.flipstore.service.HostCertificate;
 import io.flipstore.service.NodeContext;
-import io.flipstore.service.TlsSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,7 +52,7 @@ final class BlobService implements Closeable {
     DurableBackend backend =
         new DurableBackend(rootDirectory, syncer, context.getMetricsRegistry());
     proxy =
-        configureEndpoint(address, context.getConfiguration().findTls())
+        configureEndpoint(address, context.findCertificate())
             .blobStore(backend)
             .awsAuthentication(
                 AuthenticationType.AWS_V4, settings.accessKey(), settings.secretKey())
@@ -88,16 +88,16 @@ final class BlobService implements Closeable {
   }
 
   private static S3Proxy.Builder configureEndpoint(
-      InetSocketAddress address, Optional<TlsSettings> tls) {
+      InetSocketAddress address, Optional<HostCertificate> certificate) {
     String authority =
         Addresses.formatAddress(address.getAddress().getHostAddress(), address.getPort());
-    if (tls.isEmpty()) {
+    if (certificate.isEmpty()) {
       return S3Proxy.builder().endpoint(URI.create("http://" + authority));
     }
-    tls.get().requireCertificateFile();
+
     return S3Proxy.builder()
         .secureEndpoint(URI.create("https://" + authority))
-        .sslContext(tls.get().createSslContext());
+        .sslContext(certificate.get().createJdkContext());
   }
 
   /** Creates the bucket, deletes the temporary files of a crashed run and returns the root. */

@@ -4,10 +4,10 @@ import io.flipstore.client.UnavailableException;
 import io.flipstore.client.internal.ClientSettings;
 import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.protocol.net.Addresses;
-import io.flipstore.protocol.net.TlsFiles;
 import io.flipstore.service.Configuration;
+import io.flipstore.service.ConfigurationException;
+import io.flipstore.service.HostCertificate;
 import io.flipstore.service.NodeContext;
-import io.flipstore.service.TlsSettings;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -67,7 +67,11 @@ public final class Gateway implements AutoCloseable {
     Configuration configuration = context.getConfiguration();
     GatewaySettings settings = configuration.getSection("gateway", GatewaySettings.DEFAULTS);
     ClientSettings clientSettings = ClientConfigurations.createSettings(configuration, zone);
-    SslContext sslContext = createSslContext(configuration.findTls().orElse(null), httpAddress);
+    SslContext sslContext = createSslContext(context, httpAddress);
+    if (sslContext == null && settings.requireCallerToken()) {
+      throw new ConfigurationException(
+          "A sidecar lets every local process read what its token allows, and gateway.require_caller_token is set because this token can read every table. Create a configuration for the sidecar with 'flipstore add-client NAME --tables TABLE,...'");
+    }
     FloorStore floors = settings.shared() ? null : openFloors(context);
     EventLoopGroup eventLoops =
         BusyPollStrategy.createEventLoops(clientSettings.ioThreads(), settings.busyPoll());
@@ -86,7 +90,9 @@ public final class Gateway implements AutoCloseable {
     new GatewayMetrics(context.getMetricsRegistry(), client)
         .registerAll(listeners::getConnectionCount);
     MonitoringEndpoints monitoring =
-        new MonitoringEndpoints(context.getMetricsRegistry(), client::isReady);
+        new MonitoringEndpoints(
+            context.getMetricsRegistry(),
+            () -> client.isReady() && !context.isCertificateExpired());
     BrowserGuard guard =
         new BrowserGuard(sslContext == null && httpAddress.getAddress().isLoopbackAddress());
     Protocols protocols = new Protocols(backend, guard, monitoring);
@@ -131,11 +137,11 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns null for plaintext, which a sidecar without a certificate may use on loopback. */
   private static @Nullable SslContext createSslContext(
-      @Nullable TlsSettings tls, InetSocketAddress address) throws IOException {
-    if (tls == null
-        || (tls.certificateFile() == null && address.getAddress().isLoopbackAddress())) {
+      NodeContext context, InetSocketAddress address) {
+    if (context.getConfiguration().findPath("tls.certificate_file").isEmpty()
+        && address.getAddress().isLoopbackAddress()) {
       return null;
     }
-    return TlsFiles.createServerContext(tls.requireCertificateFile(), tls.requireKeyFile());
+    return context.findCertificate().map(HostCertificate::createNettyContext).orElse(null);
   }
 }

@@ -11,6 +11,8 @@ import java.time.Duration;
  *     journal/gateway.md.
  * @param requireVersionToken false lets a shared gateway answer lookups without a token, whose
  *     callers may then see versions go backward
+ * @param requireCallerToken whether the gateway refuses to start without a certificate, when it
+ *     could not authenticate its callers
  * @param maxConnections the limit on open connections, HTTP and RESP together
  * @param busyPoll how long a thread polls after an event before it blocks, which saves two wake-ups
  *     per lookup: about 0.1 ms at p50 and 0.4 ms at p99 on a virtual machine. Off because it
@@ -18,9 +20,13 @@ import java.time.Duration;
  *     journal/gateway.md.
  */
 public record GatewaySettings(
-    boolean shared, boolean requireVersionToken, int maxConnections, Duration busyPoll) {
+    boolean shared,
+    boolean requireVersionToken,
+    boolean requireCallerToken,
+    int maxConnections,
+    Duration busyPoll) {
   public static final GatewaySettings DEFAULTS =
-      new GatewaySettings(false, true, 10_000, Duration.ZERO);
+      new GatewaySettings(false, true, false, 10_000, Duration.ZERO);
 
   public GatewaySettings {
     if (maxConnections < 1) {

@@ -1,11 +1,10 @@
 package io.flipstore.server;
 
-import io.flipstore.protocol.net.TlsFiles;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.server.lookup.LookupEndpoint;
 import io.flipstore.server.lookup.ReadAuthorizer;
+import io.flipstore.service.HostCertificate;
 import io.flipstore.service.NodeContext;
-import io.flipstore.service.TlsSettings;
 import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.auth.TokenStore;
@@ -21,13 +20,10 @@ final class LookupEndpoints {
   static LookupEndpoint createEndpoint(NodeContext node, InetSocketAddress address)
       throws IOException {
     node.checkListenAddress(address);
-    TlsSettings tls = node.getConfiguration().findTls().orElse(null);
     return new LookupEndpoint(
         address,
         new HelloReply(node.getConfiguration().getClusterId(), node.getId()),
-        tls == null
-            ? null
-            : TlsFiles.createServerContext(tls.requireCertificateFile(), tls.requireKeyFile()),
+        node.findCertificate().map(HostCertificate::createNettyContext).orElse(null),
         node.isLookupTokenRequired()
             ? token -> findReadableTables(node.getTokenStore(), token)
             : ReadAuthorizer.ALLOW_ALL);

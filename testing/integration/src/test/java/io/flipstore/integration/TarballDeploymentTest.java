@@ -1,6 +1,7 @@
 package io.flipstore.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.integration.support.CommandResult;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 class TarballDeploymentTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String NODE_CONFIG = "secrets/nodes/127.0.0.1/node.yaml";
+
+  private static final String PUBLISHER_CONFIG = "secrets/publishers/nightly/publisher.yaml";
 
   private final List<RunningCommand> services = new ArrayList<>();
   @TempDir Path directory;
@@ -62,6 +65,8 @@ class TarballDeploymentTest {
     runCommand(
         "init --dir secrets --blob-service %s --coordinators %s --servers %s,%s",
         getAddress(0), getAddress(2), getAddress(10), getAddress(12));
+    runCommand("add-client pixel --tables %s --dir secrets", "table");
+    runCommand("add-client nightly --publisher --tables %s --dir secrets", "table");
     startService(
         "blob-service --config %s --data-dir blobs --listen %s", NODE_CONFIG, getAddress(0));
     startService("coordinator --config %s --data-dir state --id coordinator-0", NODE_CONFIG);
@@ -75,12 +80,12 @@ class TarballDeploymentTest {
         .forEach(offset ->
             waitForResponse(tlsClient, offset, "/health/ready", "{\"status\":\"ready\"}"));
     startService(
-        "gateway --config secrets/client/client.yaml --data-dir floors --id sidecar --zone eu-1 --listen %s",
+        "gateway --config secrets/clients/pixel/client.yaml --data-dir floors --id sidecar --zone eu-1 --listen %s",
         getAddress(20));
 
     for (String value : List.of("first", "second")) {
       Files.writeString(directory.resolve("input.csv"), "key,value\nk," + value + "\n");
-      runCommand("push table input.csv --wait --config %s", "secrets/admin.yaml");
+      runCommand("push table input.csv --wait --config %s", PUBLISHER_CONFIG);
 
       CommandResult lookup =
           runCommand("get table k --json --config %s", "secrets/client/client.yaml");
@@ -88,6 +93,31 @@ class TarballDeploymentTest {
       waitForResponse(
           new ServiceClient(Configuration.createEmpty()), 20, "/v1/tables/table/keys/k", value);
     }
+    assertBundlesAreLimitedToTheirTables();
+  }
+
+  private void assertBundlesAreLimitedToTheirTables() throws Exception {
+    for (String command : List.of("push other input.csv", "freeze table")) {
+      assertThat(
+              startCommand("%s --config %s", command, PUBLISHER_CONFIG).waitForResult().toString())
+          .contains("nightly", "right");
+    }
+    runCommand("push other input.csv --wait --config %s", "secrets/admin.yaml");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() ->
+            assertThatThrownBy(() ->
+                    new ServiceClient(Configuration.createEmpty())
+                        .sendRequest(
+                            "GET", getAddress(20), "/v1/tables/other/keys/k", null, TIMEOUT))
+                .hasFieldOrPropertyWithValue("code", "gateway_access_denied"));
+    assertThat(
+            startCommand(
+                    "gateway --config secrets/client/client.yaml --data-dir unused --id unused --listen %s",
+                    getAddress(22))
+                .waitForResult()
+                .toString())
+        .contains("add-client");
   }
 
   private void waitForResponse(

@@ -1,16 +1,11 @@
 package io.flipstore.service.auth;
 
 import io.flipstore.service.Configuration;
-import io.flipstore.service.ConfigurationException;
-import io.flipstore.service.Errors;
-import io.flipstore.service.RepeatedErrorLog;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.flipstore.service.WatchedFiles;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +16,7 @@ import org.slf4j.LoggerFactory;
 public final class TokenStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TokenStore.class);
 
-  private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
-  private final ScheduledExecutorService reloader =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("token-reloader").daemon().factory());
-  private byte[] loadedContent = {};
+  private Future<?> polling = CompletableFuture.completedFuture(true);
   private volatile TokenSet snapshot;
 
   /** Creates a store whose tokens never change. */
@@ -50,33 +41,16 @@ public final class TokenStore implements AutoCloseable {
 
   @Override
   public void close() {
-    reloader.shutdown();
+    polling.cancel(false);
   }
 
   private void watchFile(Path file) {
-    loadedContent = readContent(file);
+    WatchedFiles watched = new WatchedFiles("tokens_file", List.of(file));
     snapshot = TokenSet.load(file);
-    var _ = reloader.scheduleWithFixedDelay(() -> reloadIfChanged(file), 1, 1, TimeUnit.SECONDS);
-  }
-
-  private void reloadIfChanged(Path file) {
-    try {
-      byte[] content = readContent(file);
-      if (!Arrays.equals(content, loadedContent)) {
-        snapshot = TokenSet.load(file);
-        loadedContent = content;
-        LOG.info("Reloaded {}: accepted tokens are {}", file, snapshot.getPrincipals());
-      }
-    } catch (RuntimeException e) {
-      errorLog.warn("Keeping the previous tokens", e);
-    }
-  }
-
-  private static byte[] readContent(Path file) {
-    try {
-      return Files.readAllBytes(file);
-    } catch (IOException e) {
-      throw new ConfigurationException("Cannot read tokens_file: " + Errors.describe(e), e);
-    }
+    polling =
+        watched.startPolling(() -> {
+          snapshot = TokenSet.load(file);
+          LOG.info("Reloaded {}: accepted tokens are {}", file, snapshot.getPrincipals());
+        });
   }
 }

@@ -5,8 +5,8 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.flipstore.service.Errors;
+import io.flipstore.service.HostCertificate;
 import io.flipstore.service.RepeatedErrorLog;
-import io.flipstore.service.TlsSettings;
 import io.flipstore.service.auth.TokenStore;
 import java.io.IOException;
 import java.net.BindException;
@@ -64,11 +64,12 @@ public final class HttpService implements AutoCloseable {
   private final TokenStore tokenStore;
   private final HttpServer server;
 
-  /** Binds {@code address}, with TLS unless {@code tls} is null. */
-  public HttpService(InetSocketAddress address, @Nullable TlsSettings tls, TokenStore tokenStore)
+  /** Binds {@code address}, with TLS unless {@code certificate} is null. */
+  public HttpService(
+      InetSocketAddress address, @Nullable HostCertificate certificate, TokenStore tokenStore)
       throws IOException {
     this.tokenStore = tokenStore;
-    server = tls == null ? HttpServer.create() : createHttpsServer(tls);
+    server = certificate == null ? HttpServer.create() : createHttpsServer(certificate);
     try {
       server.bind(address, ACCEPT_BACKLOG);
     } catch (BindException e) {
@@ -107,9 +108,8 @@ public final class HttpService implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private static HttpServer createHttpsServer(TlsSettings tls) throws IOException {
-    tls.requireCertificateFile();
-    HttpsConfigurator configurator = new HttpsConfigurator(tls.createSslContext());
+  private static HttpServer createHttpsServer(HostCertificate certificate) throws IOException {
+    HttpsConfigurator configurator = new HttpsConfigurator(certificate.createJdkContext());
     HttpsServer server = HttpsServer.create();
     server.setHttpsConfigurator(configurator);
     return server;

@@ -23,7 +23,8 @@ final class AddHostCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "HOST",
-      description = "DNS name or IP address that others connect to.")
+      description =
+          "DNS name or IP address that others connect to. *.NAME covers every host of a service.")
   private List<String> hosts;
 
   @Option(

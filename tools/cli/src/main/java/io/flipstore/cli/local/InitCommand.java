@@ -107,7 +107,8 @@ final class InitCommand implements Callable<Integer> {
             Created cluster %s in %s. Keep this directory private.
               admin.yaml   the configuration for operators
               nodes/HOST/  copy to /etc/flipstore on each host
-              client/      copy to applications
+              client/      for Java applications that may read every table
+            For each gateway sidecar or batch job, run 'flipstore add-client NAME --tables TABLE,...'.
             The coordinators' ids, in the order given: %s\
             """
                 .formatted(

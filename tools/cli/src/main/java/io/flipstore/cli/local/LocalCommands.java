@@ -10,6 +10,7 @@ public final class LocalCommands {
           LocalCommand.class,
           InitCommand.class,
           AddHostCommand.class,
+          AddClientCommand.class,
           TokenCommand.class,
           DoctorCommand.class,
           ClasspathCommand.class);

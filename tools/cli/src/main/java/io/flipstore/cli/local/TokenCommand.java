@@ -41,11 +41,13 @@ final class TokenCommand {
       } catch (IllegalArgumentException e) {
         throw new UsageException(e);
       }
-      output.printProgress(
-          "Updated "
-              + files.getTokensFile()
-              + ". Copy it to any other hosts; no restart is needed.");
+      printTokensUpdate(files, output);
     }
+  }
+
+  static void printTokensUpdate(ClusterFiles files, OutputOptions output) {
+    output.printProgress(
+        "Updated " + files.getTokensFile() + ". Copy it to any other hosts; no restart is needed.");
   }
 
   @Command(name = "create", description = "Create a token and print it. Only its hash is stored.")

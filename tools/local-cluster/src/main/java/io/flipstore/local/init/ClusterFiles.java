@@ -25,7 +25,9 @@ import java.util.regex.Pattern;
 /** The directory that holds a cluster's configuration files, tokens and certificates. */
 public final class ClusterFiles {
   private static final String TOKENS_FILE = "tokens.yaml";
-  private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+  private static final List<String> READER_OVERRIDES = List.of("blob_store=", "coordinators=");
+  private static final Pattern HOST_NAME =
+      Pattern.compile("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
 
   private final Path directory;
 
@@ -58,7 +60,9 @@ public final class ClusterFiles {
         "blob_store.ca_file=" + (isTlsEnabled ? CA_FILE : ""));
   }
 
-  /** Returns {@code host} if it is a DNS name or an IP address. */
+  /**
+   * Returns {@code host} if it is a DNS name, which may start with {@code *.}, or an IP address.
+   */
   public static String checkHost(String host) {
     if (!HOST_NAME.matcher(host).matches()
         && !(host.matches("[0-9A-Fa-f:.]+") && NetUtil.isValidIpV6Address(host))) {
@@ -114,6 +118,7 @@ public final class ClusterFiles {
     }
     try (var _ = FileLocks.acquireLock(directory.resolve("tokens.lock"))) {
       update.apply(TokenSet.load(getTokensFile())).write(getTokensFile());
+      copyTokensToHostBundles();
     }
   }
 
@@ -126,7 +131,7 @@ public final class ClusterFiles {
       List<String> overrides = new ArrayList<>();
       overrides.add("token_file=" + profile.getTokenFileName());
       if (profile.getRight() == Right.READ) {
-        overrides.addAll(List.of("blob_store=", "coordinators="));
+        overrides.addAll(READER_OVERRIDES);
       }
       if (profile.isService()) {
         overrides.add("tokens_file=" + TOKENS_FILE);
@@ -151,7 +156,8 @@ public final class ClusterFiles {
    * Writes the files that {@code host} needs, with a new certificate, and returns their directory.
    */
   public Path writeHostBundle(ConfigProfile profile, String host) throws IOException {
-    Path bundle = directory.resolve(profile + "s").resolve(checkHost(host));
+    Path bundle =
+        directory.resolve(profile + "s").resolve(checkHost(host).replace("*", "_wildcard"));
     copyProfile(profile, bundle);
     copyFile(TOKENS_FILE, bundle);
     if (isTlsEnabled()) {
@@ -165,7 +171,53 @@ public final class ClusterFiles {
   public Path writeClientBundle() throws IOException {
     Path bundle = directory.resolve(ConfigProfile.CLIENT.toString());
     copyProfile(ConfigProfile.CLIENT, bundle);
+    if (isTlsEnabled()) {
+      Path file = bundle.resolve(ConfigProfile.CLIENT.getConfigFileName());
+      Configuration.load(file)
+          .withOverrides(List.of("gateway.require_caller_token=true"))
+          .write(file);
+    }
     return bundle;
+  }
+
+  /**
+   * Creates the token {@code name} for {@code tables}, writes the files that its holder needs, and
+   * returns their directory.
+   *
+   * @param isPublisher whether the holder also builds and publishes, and so gets the bucket's
+   *     settings
+   */
+  public Path writeScopedBundle(String name, List<String> tables, boolean isPublisher)
+      throws IOException {
+    String baseName = isPublisher ? "publisher" : "client";
+    Configuration configuration =
+        Configuration.load(getConfigFile(isPublisher ? ConfigProfile.ADMIN : ConfigProfile.CLIENT))
+            .withOverrides(isPublisher ? List.of() : READER_OVERRIDES)
+            .withSetting("token_file", baseName + ".token");
+    String token = TokenSet.generateToken();
+    List<Right> rights = isPublisher ? List.of(Right.READ, Right.PUBLISH) : List.of(Right.READ);
+    updateTokens(tokens -> tokens.withToken(name, token, rights, tables));
+    Path bundle = directory.resolve(baseName + "s").resolve(name);
+    AtomicFiles.writeString(bundle.resolve(baseName + ".token"), token + "\n");
+    configuration.write(bundle.resolve(baseName + ".yaml"));
+    if (isTlsEnabled()) {
+      copyFile(CA_FILE, bundle);
+    }
+    return bundle;
+  }
+
+  private void copyTokensToHostBundles() throws IOException {
+    for (ConfigProfile profile : List.of(ConfigProfile.NODE, ConfigProfile.GATEWAY)) {
+      Path parent = directory.resolve(profile + "s");
+      if (Files.isDirectory(parent)) {
+        try (var bundles =
+            Files.newDirectoryStream(parent, bundle -> Files.exists(bundle.resolve(TOKENS_FILE)))) {
+          for (Path bundle : bundles) {
+            copyFile(TOKENS_FILE, bundle);
+          }
+        }
+      }
+    }
   }
 
   private boolean isTlsEnabled() {

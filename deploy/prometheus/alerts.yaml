@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "Zone {{ $labels.zone }} has no replica of some partitions of {{ $labels.table }}"
           runbook: docs/runbook.md#flipstorecoveragelost
+      - alert: FlipstoreCopiesMissing
+        expr: flipstore_coordinator_missing_copies > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Zone {{ $labels.zone }} lacks {{ $value }} of its configured copies"
+          runbook: docs/runbook.md#flipstorecopiesmissing
       - alert: FlipstoreServersDown
         expr: flipstore_coordinator_servers{health=~"unavailable|lost"} > 0
         for: 10m

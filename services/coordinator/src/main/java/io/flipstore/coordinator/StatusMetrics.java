@@ -38,6 +38,7 @@ final class StatusMetrics implements MultiCollector {
     BUILD_AGE_SECONDS("Age of the table's oldest active build, from its data time if it has one"),
     COVERAGE_RATIO("Share of the active version's partitions with a serving replica in the zone"),
     MIN_REPLICAS("The fewest serving replicas that a partition has in the zone"),
+    MISSING_COPIES("Configured copies that the zone has too few servers or too little disk for"),
     ACTIVE_VERSION("The version that the zone's clients ask for"),
     DEADLINE_SLACK_SECONDS("Time until a pending swap's deadline, less its estimated duration"),
     LAST_SWAP_FAILED("1 if the table's newest version is rejected or an automatic rollback");
@@ -113,6 +114,11 @@ final class StatusMetrics implements MultiCollector {
   private static void addCluster(Gauges gauges, ClusterStatus cluster) {
     gauges.addFlag(Metric.REPAIR_SUSPENDED, Labels.EMPTY, cluster.isRepairSuspended());
     gauges.addValue(Metric.WAITING_PUBLISHES, Labels.EMPTY, cluster.waitingPublishes().size());
+    cluster
+        .zones()
+        .forEach(zone ->
+            gauges.addValue(
+                Metric.MISSING_COPIES, Labels.of("zone", zone.name()), zone.missingCopyCount()));
     Map<Labels, Integer> serverCounts = new HashMap<>();
     for (ServerStatus server : cluster.servers()) {
       Labels zone = Labels.of("zone", server.zone());

@@ -83,9 +83,9 @@ public final class Reconciler {
       ReconcilerClock clock,
       ClusterState state) {
     cluster = new Cluster(clusterId, epoch, settings, clock, state);
-    heartbeats = new HeartbeatProcessor(cluster);
     leases = new LeaseIssuer(cluster);
     failures = new FailureDetector(cluster);
+    heartbeats = new HeartbeatProcessor(cluster, failures);
     turns = new TurnScheduler(cluster);
     stragglers = new StragglerDetector(cluster, turns);
     repairer = new Repairer(cluster);
@@ -133,7 +133,7 @@ public final class Reconciler {
             || cluster.tables.values().stream().anyMatch(Table::hasPendingVersion)
             || cluster.fleet.getServers().stream()
                 .anyMatch(server ->
-                    server.isLive
+                    server.isLive()
                         && (server.allocations.getPendingBytes() > 0
                             || server.deletion.needsTurn()));
   }

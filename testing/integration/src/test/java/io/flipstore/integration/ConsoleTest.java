@@ -116,7 +116,7 @@ class ConsoleTest {
         "test",
         1,
         false,
-        ZONES.stream().map(zone -> new ZoneStatus(zone, true, 333, 333, 0)).toList(),
+        ZONES.stream().map(zone -> new ZoneStatus(zone, true, 333, 333, 0, 0)).toList(),
         List.of(createTable()),
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
         List.of(),

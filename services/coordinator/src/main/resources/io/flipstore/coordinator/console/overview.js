@@ -89,6 +89,9 @@ function listWarnings(status) {
       ? `Zone ${name} has no replica of some partitions of ${uncovered.join(", ")}.`
       : [];
   });
+  for (const zone of status.zones.filter((each) => each.missing_copy_count > 0)) {
+    warnings.push(`Zone ${zone.name} lacks ${zone.missing_copy_count} of its configured copies.`);
+  }
   if (status.is_repair_suspended) {
     warnings.push("Repair is suspended: the leader receives heartbeats from too few servers.");
   }

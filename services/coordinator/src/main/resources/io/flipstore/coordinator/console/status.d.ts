@@ -32,6 +32,7 @@ interface ZoneStatus {
   is_reachable: boolean;
   server_count: number;
   live_server_count: number;
+  missing_copy_count: number;
   transfer_group: number | null;
 }
 

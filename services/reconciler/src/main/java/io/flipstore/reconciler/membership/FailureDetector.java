@@ -55,16 +55,26 @@ public final class FailureDetector {
     updateSelfSuspicion(total);
     boolean isAwaitingServer = false;
     for (Server server : cluster.fleet.getServers()) {
-      if (!server.isLive) {
+      if (!server.isLive() && server.getLiveness() != Liveness.JOINING) {
         updateUnresponsiveServer(server);
-        isAwaitingServer |= server.isAwaited();
       }
+      isAwaitingServer |= server.isAwaited();
     }
     if (total.liveCount() > 0) {
       firstLiveMillis = Math.min(firstLiveMillis, cluster.nowMillis);
       cluster.isSoftStateRebuilt |=
           !isAwaitingServer
               || cluster.nowMillis - firstLiveMillis > 2 * cluster.timing.serverTimeoutMillis;
+    }
+  }
+
+  /** Notes that a heartbeat of {@code server} acknowledged a response of this leader. */
+  void recordAcknowledgement(Server server) {
+    server.lastAcknowledgementMillis = cluster.nowMillis;
+    server.setLiveness(Liveness.LIVE);
+    if (server.getRecord().availability() != Availability.AVAILABLE) {
+      server.setAvailability(Availability.AVAILABLE);
+      cluster.events.addInfo("Server %s is available again", server.id);
     }
   }
 
@@ -75,11 +85,15 @@ public final class FailureDetector {
     int unresponsiveCount = 0;
     for (Server server : zone.getServers()) {
       long unresponsiveMillis = getUnresponsiveMillis(server, Timing.DISTANT_PAST);
-      server.isLive &= unresponsiveMillis <= timeoutMillis;
-      server.isJoining &= !server.isLive && unresponsiveMillis <= timeoutMillis;
-      liveCount += server.isLive ? 1 : 0;
-      lateCount += server.isLive && unresponsiveMillis > timeoutMillis / 2 ? 1 : 0;
-      unresponsiveCount += !server.isLive && !server.isJoining && server.isExpected() ? 1 : 0;
+      if (unresponsiveMillis > timeoutMillis && !server.hasFailed()) {
+        server.setLiveness(Liveness.UNRESPONSIVE);
+      }
+      liveCount += server.isLive() ? 1 : 0;
+      lateCount += server.isLive() && unresponsiveMillis > timeoutMillis / 2 ? 1 : 0;
+      unresponsiveCount +=
+          !server.isLive() && server.getLiveness() != Liveness.JOINING && server.isExpected()
+              ? 1
+              : 0;
     }
     return new ServerCounts(liveCount, lateCount, unresponsiveCount);
   }
@@ -116,7 +130,7 @@ public final class FailureDetector {
     long timeoutMillis = cluster.timing.serverTimeoutMillis;
     Zone zone = server.zone;
     // Servers reconnect at different times after an outage, so they get one more timeout.
-    server.hasFailed =
+    boolean hasFailed =
         server.isLost()
             || getUnresponsiveMillis(server, zone.lastUnreachableMillis + timeoutMillis)
                 > timeoutMillis;
@@ -128,13 +142,16 @@ public final class FailureDetector {
     boolean isSeparateFailure =
         trustedSinceMillis
             < Math.max(server.lastAcknowledgementMillis, cluster.termStartMillis + timeoutMillis);
-    server.hasCrashed =
-        server.hasFailed
-            && isSeparateFailure
-            && (server.heartbeat == null || !server.heartbeat.isStopping());
+    if (!hasFailed) {
+      server.setLiveness(Liveness.UNRESPONSIVE);
+    } else if (isSeparateFailure && (server.heartbeat == null || !server.heartbeat.isStopping())) {
+      server.setLiveness(Liveness.CRASHED);
+    } else {
+      server.setLiveness(Liveness.FAILED);
+    }
     boolean isGraceOver =
         isUnavailable
-            && server.hasFailed
+            && hasFailed
             && getUnresponsiveMillis(server, trustedSinceMillis)
                 > cluster.settings.repairGracePeriod().toMillis();
     // A server whose leases ran out while its zone kept reporting certainly serves nothing.

@@ -32,7 +32,7 @@ public final class Fleet {
     for (ServerRecord record : storedRecords) {
       storeRecord(record);
       if (record.membership() != Membership.DECOMMISSIONED) {
-        addServer(record, nowMillis);
+        addServer(record, Liveness.UNRESPONSIVE, nowMillis);
       }
     }
     cachedRecords = storedRecords;
@@ -98,7 +98,7 @@ public final class Fleet {
             Membership.MEMBER);
     storeRecord(record);
     lastJoinMillis = nowMillis;
-    return addServer(record, nowMillis);
+    return addServer(record, Liveness.JOINING, nowMillis);
   }
 
   /** Removes a server that has no assignments. Its record stays, to refuse its heartbeats. */
@@ -111,6 +111,13 @@ public final class Fleet {
     }
   }
 
+  /** Moves a server that has no assignments to another group of its zone. */
+  void moveServer(Server server, int groupIndex) {
+    server.zone.removeServer(server);
+    server.setGroup(server.zone.getOrCreateGroup(groupIndex));
+    server.zone.addServer(server);
+  }
+
   public List<ServerRecord> toRecords() {
     if (cachedRecords == null) {
       cachedRecords = List.copyOf(records.values());
@@ -118,10 +125,11 @@ public final class Fleet {
     return cachedRecords;
   }
 
-  private Server addServer(ServerRecord record, long nowMillis) {
+  private Server addServer(ServerRecord record, Liveness liveness, long nowMillis) {
     Zone zone = zones.computeIfAbsent(record.zone(), name -> new Zone(name, nowMillis));
     Server server =
-        new Server(record, zone.getOrCreateGroup(record.group()), nowMillis, this::storeRecord);
+        new Server(
+            record, zone.getOrCreateGroup(record.group()), liveness, nowMillis, this::storeRecord);
     zone.addServer(server);
     servers.put(record.id(), server);
     return server;

@@ -11,7 +11,6 @@ import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.ServerRecord;
-import io.flipstore.reconciler.state.ServerRecord.Availability;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -21,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** Checks a heartbeat's identity and applies its contents to the soft state. */
 public final class HeartbeatProcessor {
   private final Cluster cluster;
+  private final FailureDetector failures;
 
-  public HeartbeatProcessor(Cluster cluster) {
+  public HeartbeatProcessor(Cluster cluster, FailureDetector failures) {
+    this.failures = failures;
     this.cluster = cluster;
   }
 
@@ -69,15 +70,16 @@ public final class HeartbeatProcessor {
     }
     if (previous == null) {
       server.setIdentity(heartbeat.identity());
-      server.isIncarnationConfirmed = false;
+      server.fencedIncarnation = null;
 
     } else if (heartbeat.sequence() <= previous.sequence()) {
       return;
     } else if (heartbeat.routingRevision() >= server.expectedRevision) {
-      recordAcknowledgement(server);
+      server.fencedIncarnation = server.previousIncarnation;
+      failures.recordAcknowledgement(server);
     }
-    // The order of arrival proves nothing about the time of sending: two heartbeats of a killed
-    // process can both arrive late. A revision cannot be reported before it exists.
+    // Two heartbeats of a killed process can both arrive late, so arrival order does not bound
+    // sentAfterMillis. The creation time of the reported routingRevision does.
     server.sentAfterMillis =
         heartbeat.routingRevision() >= server.expectedRevision
             ? server.expectedRevisionMillis
@@ -99,8 +101,7 @@ public final class HeartbeatProcessor {
     // A new process could bind the registered address only because the previous one has exited.
     boolean isRestart =
         identity.lookupAddress().equals(server.getRecord().lookupAddress())
-            && !(server.isIncarnationConfirmed
-                && Objects.equals(server.previousIncarnation, identity.incarnation()));
+            && !Objects.equals(server.fencedIncarnation, identity.incarnation());
     return isRestart
         || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
   }
@@ -111,22 +112,9 @@ public final class HeartbeatProcessor {
       server =
           cluster.fleet.registerServer(
               identity, cluster.settings.groupsPerZone(), cluster.nowMillis);
-      server.isJoining = true;
       cluster.events.addInfo("Server %s joined %s", server.id, server.group);
     }
     return server;
-  }
-
-  private void recordAcknowledgement(Server server) {
-    server.lastAcknowledgementMillis = cluster.nowMillis;
-    server.isLive = true;
-    server.isIncarnationConfirmed = true;
-    server.hasFailed = false;
-    server.hasCrashed = false;
-    if (server.getRecord().availability() != Availability.AVAILABLE) {
-      server.setAvailability(Availability.AVAILABLE);
-      cluster.events.addInfo("Server %s is available again", server.id);
-    }
   }
 
   private void applyBuildReports(Server server, Heartbeat heartbeat) {

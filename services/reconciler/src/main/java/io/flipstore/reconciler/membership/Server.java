@@ -24,7 +24,7 @@ public final class Server {
   public final int number;
   public final String id;
   public final Zone zone;
-  public final ReplicaGroup group;
+  public ReplicaGroup group;
   public final ServerAllocations allocations = new ServerAllocations();
   public final TransferProgress progress = new TransferProgress();
   public final DeletionProgress deletion = new DeletionProgress();
@@ -38,8 +38,11 @@ public final class Server {
   /** The process that held this identity before the current one. */
   @Nullable Long previousIncarnation;
 
-  /** Whether the current process has answered a response, which a late heartbeat cannot do. */
-  boolean isIncarnationConfirmed;
+  /**
+   * Equals {@link #previousIncarnation} once the current process has acknowledged a response, which
+   * a late heartbeat cannot do.
+   */
+  @Nullable Long fencedIncarnation;
 
   public long lastHeartbeatMillis;
 
@@ -55,23 +58,9 @@ public final class Server {
   /** A time that is known to precede the sending of {@link #heartbeat}. */
   long sentAfterMillis = Timing.DISTANT_PAST;
 
-  /** Whether messages have passed in both directions within the server timeout. */
-  public boolean isLive;
+  DrainState drainState;
 
-  /** Whether it has just registered and has not yet had time to acknowledge a response. */
-  boolean isJoining;
-
-  /** Whether it has timed out while its zone was reachable, which points to the server itself. */
-  public boolean hasFailed;
-
-  /**
-   * Whether it has failed without announcing a shutdown, while most servers of its zone and of the
-   * cluster kept reporting. Neither a rolling restart nor a mass outage has that effect.
-   */
-  public boolean hasCrashed;
-
-  /** Whether it is draining and its zone no longer depends on it. */
-  public boolean isDrained;
+  private Liveness liveness;
 
   private final Consumer<ServerRecord> recordListener;
   private ServerRecord record;
@@ -79,10 +68,14 @@ public final class Server {
   Server(
       ServerRecord record,
       ReplicaGroup group,
+      Liveness liveness,
       long nowMillis,
       Consumer<ServerRecord> recordListener) {
     this.record = record;
     this.group = group;
+    this.liveness = liveness;
+    drainState =
+        record.membership() == Membership.DRAINING ? DrainState.DRAINING : DrainState.NOT_DRAINING;
     this.recordListener = recordListener;
     number = record.number();
     id = record.id();
@@ -95,8 +88,43 @@ public final class Server {
     return record;
   }
 
+  public boolean isLive() {
+    return liveness == Liveness.LIVE;
+  }
+
+  public boolean hasFailed() {
+    return liveness == Liveness.FAILED || hasCrashed();
+  }
+
+  public boolean hasCrashed() {
+    return liveness == Liveness.CRASHED;
+  }
+
+  /**
+   * Returns whether it gives up its partitions, for an operator or in order to change its group.
+   */
   public boolean isDraining() {
+    return drainState != DrainState.NOT_DRAINING;
+  }
+
+  public boolean isDrained() {
+    return drainState == DrainState.DRAINED;
+  }
+
+  boolean isDrainRequested() {
     return record.membership() == Membership.DRAINING;
+  }
+
+  Liveness getLiveness() {
+    return liveness;
+  }
+
+  void setLiveness(Liveness next) {
+    if (!liveness.canBecome(next)) {
+      throw new IllegalStateException(
+          "Server " + id + " cannot go from " + liveness + " to " + next);
+    }
+    liveness = next;
   }
 
   boolean isLost() {
@@ -110,11 +138,11 @@ public final class Server {
 
   /** Returns whether the server is recorded as available, but is not live under this leader. */
   public boolean isAwaited() {
-    return !isLive && record.availability() == Availability.AVAILABLE;
+    return !isLive() && record.availability() == Availability.AVAILABLE;
   }
 
   public boolean isServing() {
-    return isLive && heartbeat != null && !heartbeat.isStopping();
+    return isLive() && heartbeat != null && !heartbeat.isStopping();
   }
 
   /** Returns whether the server may be given more partitions. */
@@ -143,7 +171,7 @@ public final class Server {
       return ServerHealth.STOPPING;
     }
     if (isDraining()) {
-      return isDrained ? ServerHealth.DRAINED : ServerHealth.DRAINING;
+      return isDrained() ? ServerHealth.DRAINED : ServerHealth.DRAINING;
     }
     return ServerHealth.SERVING;
   }
@@ -168,6 +196,11 @@ public final class Server {
 
   void setMembership(Membership membership) {
     updateRecord(record.withStatus(record.availability(), membership));
+  }
+
+  void setGroup(ReplicaGroup newGroup) {
+    group = newGroup;
+    updateRecord(record.withGroup(newGroup.index));
   }
 
   void setIdentity(ServerIdentity identity) {

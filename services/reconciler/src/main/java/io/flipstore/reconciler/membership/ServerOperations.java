@@ -21,7 +21,7 @@ public final class ServerOperations {
   }
 
   public void drainServer(Server server) {
-    if (server.isDraining()) {
+    if (server.isDrainRequested()) {
       return;
     }
     if (!cluster.isSoftStateRebuilt) {
@@ -37,13 +37,14 @@ public final class ServerOperations {
               .formatted(server.id, server.zone.name));
     }
     server.setMembership(Membership.DRAINING);
+    server.drainState = DrainState.DRAINING;
     cluster.events.addInfo("Server %s is draining", server.id);
   }
 
   public void undrainServer(Server server) {
-    if (server.isDraining()) {
+    if (server.isDrainRequested()) {
       server.setMembership(Membership.MEMBER);
-      server.isDrained = false;
+      server.drainState = DrainState.NOT_DRAINING;
       cluster.events.addInfo("Server %s is no longer draining", server.id);
     }
   }
@@ -56,7 +57,7 @@ public final class ServerOperations {
     boolean isUnresponsive =
         server.getRecord().availability() != ServerRecord.Availability.AVAILABLE
             || cluster.nowMillis - server.lastHeartbeatMillis > cluster.timing.serverTimeoutMillis;
-    if (!server.isDrained && !isUnresponsive) {
+    if (!server.isDrained() && !isUnresponsive) {
       throw new AdminException(
           AdminException.Code.REJECTED,
           "Server '%s' is still serving; run 'flipstore drain %s --wait' first".formatted(id, id));
@@ -66,16 +67,37 @@ public final class ServerOperations {
     cluster.events.addInfo("Server %s was decommissioned", id);
   }
 
-  /** Marks the draining servers whose partitions have all been moved or are served elsewhere. */
+  /** Advances the drains that operators requested, and those that restore a missing group. */
   public void updateDrainProgress() {
-    for (Server server : cluster.fleet.getServers()) {
-      if (server.isDraining()) {
-        server.isDrained =
-            getServedAssignments(server)
-                .allMatch(assignment ->
-                    !isBeingCopied(assignment) && isServedByOther(assignment, server));
+    for (Zone zone : cluster.fleet.getZones()) {
+      GroupSplit split = GroupSplit.planSplit(zone, cluster.settings.groupsPerZone());
+      for (Server server : zone.getServers()) {
+        boolean shouldDrain =
+            server.isDrainRequested() || (split != null && split.servers().contains(server));
+        server.drainState = shouldDrain ? computeDrainProgress(server) : DrainState.NOT_DRAINING;
+      }
+      if (split != null
+          && split.servers().stream()
+              .allMatch(server -> getServedAssignments(server).findAny().isEmpty())) {
+        for (Server server : split.servers()) {
+          List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
+          cluster.fleet.moveServer(server, split.groupIndex());
+          server.drainState = DrainState.NOT_DRAINING;
+          cluster.events.addInfo(
+              "Server %s moved to %s, which had no servers", server.id, server.group);
+        }
       }
     }
+  }
+
+  /** A drain that starts now has no candidates yet, so it cannot be complete. */
+  private static DrainState computeDrainProgress(Server server) {
+    boolean isDrained =
+        server.isDraining()
+            && getServedAssignments(server)
+                .allMatch(assignment ->
+                    !isBeingCopied(assignment) && isServedByOther(assignment, server));
+    return isDrained ? DrainState.DRAINED : DrainState.DRAINING;
   }
 
   private void reassignAllocation(Allocation allocation) {

@@ -62,6 +62,13 @@ public final class Zone {
         .orElseThrow();
   }
 
+  int findUnusedGroupIndex() {
+    return IntStream.rangeClosed(0, groups.size())
+        .filter(index -> !groups.containsKey(index))
+        .findFirst()
+        .orElseThrow();
+  }
+
   void addServer(Server server) {
     servers.add(server);
     server.group.servers.add(server);

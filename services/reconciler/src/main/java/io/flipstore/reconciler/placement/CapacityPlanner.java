@@ -119,11 +119,14 @@ public final class CapacityPlanner {
     Set<BuildId> freedBuilds = new HashSet<>(getSupersededBuilds(placement.table));
     evictedVersions.forEach(version -> freedBuilds.add(version.buildId));
     Map<ReplicaGroup, List<Server>> copies = new LinkedHashMap<>();
+    Placement predecessor =
+        PlacementPlanner.findPredecessor(placement, cluster.placements.values());
     List<ReplicaGroup> fullGroups = new ArrayList<>();
     for (Zone zone : cluster.fleet.getZones()) {
       for (ReplicaGroup group : zone.getGroups()) {
         if (!placement.hasCopy(group) && !group.getPlacementTargets().isEmpty()) {
-          List<Server> owners = PlacementPlanner.planCopy(placement, group, freedBuilds);
+          List<Server> owners =
+              PlacementPlanner.planCopy(placement, predecessor, group, freedBuilds);
           if (owners == null) {
             fullGroups.add(group);
           } else {

@@ -4,9 +4,12 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.membership.ReplicaGroup;
 import io.flipstore.reconciler.membership.Server;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -17,20 +20,49 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the owners of one replica group's copy of a build.
  *
- * <p>Each partition goes to the server with the fewest partitions of this build, which spreads the
+ * <p>A partition stays on the server that holds it in the table's previous build, where a patch
+ * applies. Any other goes to the server with the fewest partitions of this build, which spreads the
  * table's traffic and download, and among those to the one with the fewest bytes over all tables.
  * Each group takes the partitions in its own pseudo-random order, so that the partitions of one
  * server lie on many different servers of another group.
  */
 final class PlacementPlanner {
-  private record Target(Server server, int partitionCount, long loadBytes, long freeBytes) {}
+  private record Target(Server server, int partitionCount, long loadBytes, long freeBytes) {
+    Target withPartition(long sizeBytes) {
+      return new Target(server, partitionCount + 1, loadBytes + sizeBytes, freeBytes - sizeBytes);
+    }
+  }
 
   private static final Comparator<Target> TARGET_ORDER =
       Comparator.comparingInt(Target::partitionCount)
           .thenComparingLong(Target::loadBytes)
           .thenComparingInt(target -> target.server().number);
 
+  /**
+   * Limits the imbalance that one build passes on to the next, as after a swap during an outage.
+   */
+  private static final double MAX_INHERITED_COUNT_RATIO = 1.25;
+
   private PlacementPlanner() {}
+
+  /**
+   * Returns the table's other placement with the same partition count, or null if it has none. It
+   * prefers the live build, against which patches are made.
+   */
+  static @Nullable Placement findPredecessor(
+      Placement placement, Collection<Placement> placements) {
+    return placements.stream()
+        .filter(other ->
+            other.table.equals(placement.table)
+                && !other.equals(placement)
+                && other.getPartitionCount() == placement.getPartitionCount())
+        .max(
+            Comparator.comparing(
+                Placement::getRole,
+                Comparator.comparing(Placement.Role::isServed)
+                    .thenComparing(role -> !role.isSwapping())))
+        .orElse(null);
+  }
 
   /**
    * Returns the owner of each partition, or null if the copy does not fit in the group.
@@ -38,13 +70,36 @@ final class PlacementPlanner {
    * @param evictedBuilds the builds whose disk space counts as free
    */
   static @Nullable List<Server> planCopy(
-      Placement placement, ReplicaGroup group, Set<BuildId> evictedBuilds) {
-    PriorityQueue<Target> targets = new PriorityQueue<>(TARGET_ORDER);
+      Placement placement,
+      @Nullable Placement predecessor,
+      ReplicaGroup group,
+      Set<BuildId> evictedBuilds) {
+    Map<Server, Target> targetsByServer = new LinkedHashMap<>();
     for (Server server : group.getPlacementTargets()) {
-      targets.add(createTarget(server, placement.table, evictedBuilds));
+      targetsByServer.put(server, createTarget(server, placement.table, evictedBuilds));
     }
     Server[] owners = new Server[placement.getPartitionCount()];
+    if (predecessor != null && predecessor.hasCopy(group)) {
+      double maxCount = MAX_INHERITED_COUNT_RATIO * owners.length / targetsByServer.size();
+      for (int partition = 0; partition < owners.length; partition++) {
+        long sizeBytes = placement.getPartitionBytes(partition);
+        Server holder =
+            predecessor.getAssignment(group, partition).getAllocations().getLast().server;
+        Target target = targetsByServer.get(holder);
+        if (target != null
+            && target.partitionCount() < maxCount
+            && target.freeBytes() >= sizeBytes) {
+          owners[partition] = holder;
+          targetsByServer.put(holder, target.withPartition(sizeBytes));
+        }
+      }
+    }
+    PriorityQueue<Target> targets = new PriorityQueue<>(TARGET_ORDER);
+    targets.addAll(targetsByServer.values());
     for (int partition : shufflePartitions(placement, group)) {
+      if (owners[partition] != null) {
+        continue;
+      }
       long sizeBytes = placement.getPartitionBytes(partition);
       // Hash partitions are nearly equal in size, so a server without space for one is full.
       Target target = targets.poll();
@@ -55,12 +110,7 @@ final class PlacementPlanner {
         return null;
       }
       owners[partition] = target.server();
-      targets.add(
-          new Target(
-              target.server(),
-              target.partitionCount() + 1,
-              target.loadBytes() + sizeBytes,
-              target.freeBytes() - sizeBytes));
+      targets.add(target.withPartition(sizeBytes));
     }
     return List.of(owners);
   }

@@ -49,7 +49,9 @@ public final class Rebalancer {
   private void addMissingCopies(ReplicaGroup group) {
     for (Placement placement : cluster.placements.values()) {
       if (placement.getRole().isServed() && !placement.hasCopy(group)) {
-        List<Server> owners = PlacementPlanner.planCopy(placement, group, Set.of());
+        Placement predecessor =
+            PlacementPlanner.findPredecessor(placement, cluster.placements.values());
+        List<Server> owners = PlacementPlanner.planCopy(placement, predecessor, group, Set.of());
         if (owners != null) {
           placement.addCopy(group, owners);
           cluster.events.addInfo("Placed a copy of table %s in %s", placement.table, group);

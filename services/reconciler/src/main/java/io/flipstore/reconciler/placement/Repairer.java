@@ -88,10 +88,10 @@ public final class Repairer {
     if (!server.isExpected()) {
       return true;
     }
-    if (!server.hasFailed) {
+    if (!server.hasFailed()) {
       return !owner.isReady(assignment.partition) && !isWaitingForBlobStore(assignment);
     }
-    if (server.hasCrashed && !hasReplicaInZone(owner, assignment.partition)) {
+    if (server.hasCrashed() && !hasReplicaInZone(owner, assignment.partition)) {
       return true;
     }
     // During the grace period, a failed server keeps everything else that no swap is waiting for.
@@ -183,7 +183,7 @@ public final class Repairer {
 
   /** A straggler may be stalled on one corrupt file only, so it is better than a failed server. */
   private static boolean isImprovement(Server current, Server target) {
-    return !target.progress.isStraggler || current.hasFailed || current.isDraining();
+    return !target.progress.isStraggler || current.hasFailed() || current.isDraining();
   }
 
   private void finishHandoverIfSafe(PartitionAssignment assignment, Allocation newOwner) {
@@ -209,6 +209,6 @@ public final class Repairer {
   }
 
   private static boolean isFaulty(Server server) {
-    return server.hasFailed || server.isDraining() || server.progress.isStraggler;
+    return server.hasFailed() || server.isDraining() || server.progress.isStraggler;
   }
 }

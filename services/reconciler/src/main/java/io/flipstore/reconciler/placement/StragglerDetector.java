@@ -34,7 +34,7 @@ public final class StragglerDetector {
     for (Zone zone : cluster.fleet.getZones()) {
       List<Server> measuredServers = new ArrayList<>();
       for (Server server : zone.getServers()) {
-        if (!server.isLive || server.allocations.getPendingBytes() == 0) {
+        if (!server.isLive() || server.allocations.getPendingBytes() == 0) {
           server.progress.markIdle();
         } else if (server.progress.advanceWindow(
             turns.isWaitingForTurn(server) ? 0 : elapsedMillis,
@@ -85,7 +85,7 @@ public final class StragglerDetector {
     List<Long> rates = new ArrayList<>();
     for (Server server : zone.getServers()) {
       Long rate = server.progress.findBytesPerSecond();
-      if (server.isLive && (rate != null || server.progress.isIdle())) {
+      if (server.isLive() && (rate != null || server.progress.isIdle())) {
         rates.add(rate != null ? rate : server.getMaxTransferBytesPerSecond());
       }
     }

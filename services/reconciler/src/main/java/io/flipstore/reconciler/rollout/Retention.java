@@ -97,7 +97,7 @@ public final class Retention {
     }
     return cluster.fleet.getServers().stream()
         .filter(server ->
-            !server.isLive
+            !server.isLive()
                 || requireNonNull(server.heartbeat).builds().stream()
                     .anyMatch(report -> purgedBuilds.contains(report.buildId())))
         .map(server -> server.id)

@@ -48,7 +48,7 @@ public final class Retirement {
     if (table.flipAcknowledgedMillis == Timing.DISTANT_FUTURE
         && cluster.fleet.getServers().stream()
             .noneMatch(server ->
-                server.isLive
+                server.isLive()
                     && requireNonNull(server.heartbeat).routingRevision()
                         < table.lastFlipRevision)) {
       table.flipAcknowledgedMillis = cluster.nowMillis;

@@ -87,7 +87,7 @@ public final class Staging {
     return current != null
         && zone.getServers().stream()
             .anyMatch(server ->
-                (!server.isLive || server.hasLease(current))
+                (!server.isLive() || server.hasLease(current))
                     && server.allocations.findAllocation(current.buildId) != null);
   }
 

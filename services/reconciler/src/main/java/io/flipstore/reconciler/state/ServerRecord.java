@@ -42,4 +42,9 @@ public record ServerRecord(
         newAvailability,
         newMembership);
   }
+
+  public ServerRecord withGroup(int newGroup) {
+    return new ServerRecord(
+        number, id, zone, newGroup, diskId, lookupAddress, httpAddress, availability, membership);
+  }
 }

@@ -53,7 +53,7 @@ public final class StatusReporter {
         cluster.id,
         cluster.revision,
         isRepairSuspended,
-        cluster.fleet.getZones().stream().map(StatusReporter::getZoneStatus).toList(),
+        cluster.fleet.getZones().stream().map(this::getZoneStatus).toList(),
         cluster.tables.values().stream()
             .filter(table -> !table.isDropped())
             .map(table -> getTableStatus(table, getCurrentVersions(table)))
@@ -127,7 +127,7 @@ public final class StatusReporter {
   public ServerStatus getServerStatus(Server server) {
     ServerRecord record = server.getRecord();
     Heartbeat heartbeat = server.heartbeat;
-    ServerHealth health = server.isDrained ? ServerHealth.DRAINED : server.getHealth();
+    ServerHealth health = server.isDrained() ? ServerHealth.DRAINED : server.getHealth();
     return new ServerStatus(
         record.id(),
         record.zone(),
@@ -162,13 +162,20 @@ public final class StatusReporter {
         heartbeat == null ? List.of() : heartbeat.identity().fallbacks());
   }
 
-  private static ZoneStatus getZoneStatus(Zone zone) {
+  private ZoneStatus getZoneStatus(Zone zone) {
+    int copyCount =
+        cluster.placements.values().stream()
+            .filter(placement -> placement.getRole().isServed())
+            .mapToInt(placement -> placement.getCopies(zone).size())
+            .min()
+            .orElse(zone.getGroups().size());
     return new ZoneStatus(
         zone.name,
         zone.isReachable,
         zone.getServers().size(),
-        (int) zone.getServers().stream().filter(server -> server.isLive).count(),
-        zone.transferGroup == null ? null : zone.transferGroup.index);
+        (int) zone.getServers().stream().filter(server -> server.isLive()).count(),
+        zone.transferGroup == null ? null : zone.transferGroup.index,
+        Math.max(0, cluster.settings.groupsPerZone() - copyCount));
   }
 
   private static List<Version> getCurrentVersions(Table table) {
@@ -218,7 +225,7 @@ public final class StatusReporter {
 
   private @Nullable Long findShortestLease(Version version) {
     return cluster.fleet.getServers().stream()
-        .filter(server -> server.isLive && server.hasLease(version))
+        .filter(server -> server.isLive() && server.hasLease(version))
         .map(server ->
             getLeaseRemainingMillis(server, requireNonNull(server.versionReports.get(version))))
         .min(Long::compare)

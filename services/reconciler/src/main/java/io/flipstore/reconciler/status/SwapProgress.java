@@ -59,7 +59,7 @@ public final class SwapProgress {
   List<SwapBlocker> getBlockers(Version version) {
     return cluster.getPlacement(version).getAllocations().stream()
         .filter(allocation ->
-            (!allocation.getPendingPartitions().isEmpty() || !allocation.server.isLive)
+            (!allocation.getPendingPartitions().isEmpty() || !allocation.server.isLive())
                 && !version.table.isActiveIn(version, allocation.server.zone))
         .sorted(
             Comparator.comparing(SwapProgress::isFaulty)
@@ -141,14 +141,14 @@ public final class SwapProgress {
   }
 
   private static boolean isFaulty(Allocation allocation) {
-    return !allocation.server.isLive
+    return !allocation.server.isLive()
         || allocation.server.progress.isStraggler
         || allocation.findProblem() != null;
   }
 
   private String describeAllocation(Allocation allocation) {
     Server server = allocation.server;
-    if (!server.isLive) {
+    if (!server.isLive()) {
       return "no heartbeat for %d s%s"
           .formatted(
               (cluster.nowMillis - server.lastAcknowledgementMillis) / 1000,

@@ -39,6 +39,7 @@ final class StatusFormatter {
             "Cluster " + status.clusterId() + repairNote,
             formatCoordinators(coordinators),
             formatZones(status.zones()),
+            formatMissingCopies(status.zones()),
             status.tables().isEmpty() ? "No tables" : formatTables(status.tables()),
             formatSwaps(status),
             formatServers(status.servers(), listsAllServers),
@@ -65,6 +66,15 @@ final class StatusFormatter {
           zone.transferGroup() == null ? "-" : "group " + zone.transferGroup());
     }
     return zones.isEmpty() ? "No servers" : text.toString();
+  }
+
+  private static String formatMissingCopies(List<ZoneStatus> zones) {
+    return zones.stream()
+        .filter(zone -> zone.missingCopyCount() > 0)
+        .map(zone ->
+            "Warning: zone %s lacks %d of the copies in swap.groups_per_zone; add servers or disk space"
+                .formatted(zone.name(), zone.missingCopyCount()))
+        .collect(Collectors.joining("\n"));
   }
 
   private static String formatTables(List<TableStatus> tables) {

@@ -1,11 +1,7 @@
 package io.flipstore.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 
@@ -13,7 +9,6 @@ import java.util.function.Function;
 public final class DuplicateReport implements Serializable {
   private static final long serialVersionUID = 1L;
   private static final int MAX_EXAMPLES = 5;
-  private static final int MAX_KEY_CHARACTERS = 100;
 
   private final ArrayList<byte[]> exampleKeys = new ArrayList<>();
   private long conflictCount;
@@ -38,7 +33,10 @@ public final class DuplicateReport implements Serializable {
     return List.copyOf(exampleKeys);
   }
 
-  /** Returns an error message for the user. It contains keys, so it must not be logged. */
+  /**
+   * Returns an error message for the user. It reaches job logs, so it names keys only by their
+   * digests.
+   */
   public String describeConflicts() {
     return describeConflicts(key -> List.of());
   }
@@ -49,7 +47,7 @@ public final class DuplicateReport implements Serializable {
     message.append(conflictCount).append(conflictCount == 1 ? " key has" : " keys have");
     message.append(" more than one value. Keep one row per key. Examples:");
     for (byte[] key : exampleKeys) {
-      message.append("\n  key ").append(formatKey(key));
+      message.append("\n  key with SHA-256 ").append(Sha256.hashBytes(key));
       List<String> locations = locationsByKey.apply(key);
       if (!locations.isEmpty()) {
         message.append(": ").append(String.join(" and ", locations));
@@ -67,16 +65,5 @@ public final class DuplicateReport implements Serializable {
     if (exampleKeys.size() < MAX_EXAMPLES) {
       exampleKeys.add(key);
     }
-  }
-
-  /** Uses hexadecimal for keys that are not printable, so no control code reaches a terminal. */
-  private static String formatKey(byte[] key) {
-    String text = new String(key, UTF_8);
-    boolean isPrintable =
-        Arrays.equals(text.getBytes(UTF_8), key) && text.chars().noneMatch(Character::isISOControl);
-    String formatted = isPrintable ? "'" + text + "'" : "0x" + HexFormat.of().formatHex(key);
-    return formatted.length() <= MAX_KEY_CHARACTERS
-        ? formatted
-        : formatted.substring(0, MAX_KEY_CHARACTERS) + "...";
   }
 }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -39,6 +41,16 @@ public record Sha256(long word0, long word1, long word2, long word3) implements 
   /** Parses the result of {@link #toString()}. */
   public static Sha256 parse(String text) {
     return fromBytes(HexFormat.of().parseHex(text));
+  }
+
+  public static Sha256 hashBytes(byte[] content) {
+    return fromBytes(createDigest().digest(content));
+  }
+
+  public static Sha256 hashFile(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return hashStream(input);
+    }
   }
 
   /** Reads {@code input} to its end, without closing it. */

@@ -66,7 +66,9 @@ class PartitionWriterTest {
     }
 
     assertThat(duplicates.getConflictCount()).isEqualTo(2);
-    assertThat(duplicates.describeConflicts()).contains("key 0x1b5b324a", "key 'caf\u00e9'");
+    assertThat(duplicates.describeConflicts())
+        .contains(Sha256.hashBytes(duplicates.getExampleKeys().get(0)).toString())
+        .doesNotContain("1b5b324a", "\u001b", "caf\u00e9");
   }
 
   @Test

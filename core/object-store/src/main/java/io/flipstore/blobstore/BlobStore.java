@@ -1,5 +1,6 @@
 package io.flipstore.blobstore;
 
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,8 +19,21 @@ public interface BlobStore extends AutoCloseable {
 
   void put(String key, byte[] content) throws IOException;
 
-  /** Uploads a file without buffering it in the heap. */
-  void putFile(String key, Path file) throws IOException;
+  /** As {@link #put}, but retries transient errors for minutes. For the result of a long job. */
+  default void putWithLongRetries(String key, byte[] content) throws IOException {
+    put(key, content);
+  }
+
+  /**
+   * Uploads a file without buffering it in the heap, and retries transient errors for minutes. The
+   * store refuses the upload unless the bytes that it receives have the digest {@code sha256}.
+   */
+  void putFile(String key, Path file, Sha256 sha256) throws IOException;
+
+  /** Uploads a file whose digest is not known yet. */
+  default void putFile(String key, Path file) throws IOException {
+    putFile(key, file, Sha256.hashFile(file));
+  }
 
   /**
    * Creates the object atomically unless it exists.
@@ -28,8 +42,8 @@ public interface BlobStore extends AutoCloseable {
    */
   boolean putIfAbsent(String key, byte[] content) throws IOException;
 
-  /** As {@link #putIfAbsent}, for a file of at most 5 GB. */
-  boolean putFileIfAbsent(String key, Path file) throws IOException;
+  /** Combines {@link #putIfAbsent} and {@code putFile}, for a file of at most 5 GB. */
+  boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException;
 
   /** Starts a streaming upload of unknown size. */
   BlobUpload startUpload(String key) throws IOException;
@@ -50,6 +64,14 @@ public interface BlobStore extends AutoCloseable {
   /** Returns the object's metadata, or empty if it does not exist. */
   Optional<BlobInfo> head(String key) throws IOException;
 
+  /**
+   * Returns the SHA-256 that the store verified when the object was uploaded, or empty if it keeps
+   * none.
+   *
+   * @throws BlobNotFoundException if the object does not exist
+   */
+  Optional<Sha256> getStoredSha256(String key) throws IOException;
+
   /** Returns every object whose key starts with {@code keyPrefix}, sorted by key. */
   List<BlobInfo> list(String keyPrefix) throws IOException;
 
@@ -60,6 +82,18 @@ public interface BlobStore extends AutoCloseable {
 
   /** Deletes the object if it exists. */
   void delete(String key) throws IOException;
+
+  /** Returns whether the store gave the existing object {@code key} a version id. */
+  boolean isVersioned(String key) throws IOException;
+
+  /**
+   * Returns the noncurrent versions and delete markers under {@code keyPrefix}, which a bucket with
+   * versioning keeps of replaced and deleted objects.
+   */
+  List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException;
+
+  /** Deletes one version permanently. */
+  void deleteVersion(BlobVersion version) throws IOException;
 
   /** Discards the parts of all incomplete uploads under {@code keyPrefix}. */
   void abortUploads(String keyPrefix) throws IOException;

@@ -10,8 +10,10 @@ import java.util.Locale;
  * <pre>
  * tables/TABLE/builds/BUILD_ID/in-progress.json   refreshed while the builder runs
  * tables/TABLE/builds/BUILD_ID/00000.partition
+ * tables/TABLE/builds/BUILD_ID/00000.patch        optional
  * tables/TABLE/builds/BUILD_ID/manifest.json      written last
  * tables/TABLE/versions/N.json                    publish record
+ * build-ids/BUILD_ID.json                         the one manifest that the id may name
  * </pre>
  */
 public final class BucketLayout {
@@ -30,6 +32,14 @@ public final class BucketLayout {
 
   public static String getPartitionKey(String table, BuildId buildId, int partition) {
     return getBuildPrefix(table, buildId) + getPartitionFileName(partition);
+  }
+
+  public static String getPatchKey(String table, BuildId buildId, int partition) {
+    return getBuildPrefix(table, buildId) + String.format(Locale.ROOT, "%05d.patch", partition);
+  }
+
+  static String getBuildIdKey(BuildId buildId) {
+    return "build-ids/" + buildId + ".json";
   }
 
   public static String getPartitionFileName(int partition) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -15,20 +16,28 @@ public final class BuildMarker implements AutoCloseable {
   /** A build without any write for this long is abandoned. */
   public static final Duration EXPIRY = Duration.ofHours(1);
 
-  static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
+  /** The same for a purge, which must not wait that long. Release 0.1.0 writes once a minute. */
+  public static final Duration PURGE_EXPIRY = Duration.ofSeconds(75);
+
+  static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(BuildMarker.class);
   private static final ScheduledExecutorService TIMER = DaemonTimers.createTimer("build-marker");
-  private static final byte[] CONTENT = "{\"format_version\": 1}\n".getBytes(UTF_8);
 
   private final BlobStore store;
   private final String key;
+  private final byte[] content =
+      "{\"format_version\": 1, \"builder_id\": \"%s\"}\n"
+          .formatted(UUID.randomUUID())
+          .getBytes(UTF_8);
   private final Future<?> refreshTask;
   private boolean isClosed;
 
   BuildMarker(BlobStore store, String key, Duration refreshInterval) throws IOException {
     this.store = store;
     this.key = key;
-    store.put(key, CONTENT);
+    if (!ExclusiveObjects.claimObject(store, key, content)) {
+      throw new IOException("Another builder is using the same build id: it has written " + key);
+    }
     long intervalMillis = refreshInterval.toMillis();
     refreshTask =
         TIMER.scheduleWithFixedDelay(
@@ -38,7 +47,7 @@ public final class BuildMarker implements AutoCloseable {
   private synchronized void refreshMarker() {
     try {
       if (!isClosed) {
-        store.put(key, CONTENT);
+        store.put(key, content);
       }
     } catch (IOException e) {
       LOG.warn("Cannot refresh the build marker: {}", e.getMessage());

@@ -1,9 +1,15 @@
 package io.flipstore.blobstore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.ManifestCodec;
+import io.flipstore.storage.PartitionInfo;
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,16 +36,35 @@ public final class BuildRepository {
     Manifest uploadPartitions() throws IOException;
   }
 
-  /** Runs {@code task} under a marker and writes its manifest. A failed build is deleted. */
+  /**
+   * Runs {@code task} under a marker and writes its manifest. If the task fails, the build is
+   * deleted.
+   */
   public Manifest runBuild(String table, BuildId buildId, BuildTask task) throws IOException {
+    checkUnused(table, buildId);
+    BuildMarker marker =
+        new BuildMarker(
+            store, BucketLayout.getMarkerKey(table, buildId), BuildMarker.REFRESH_INTERVAL);
+    try (marker) {
+      Manifest manifest = runTask(table, buildId, task);
+      writeManifest(manifest);
+      return manifest;
+    }
+  }
+
+  /** Only lists, because a builder may have no right to read outside its table's builds. */
+  private void checkUnused(String table, BuildId buildId) throws IOException {
     if (!store.list(BucketLayout.getBuildPrefix(table, buildId)).isEmpty()) {
       throw new IOException("Table " + table + " already has a build with id " + buildId);
     }
-    BuildMarker marker = startBuild(table, buildId);
-    try (marker) {
-      Manifest manifest = task.uploadPartitions();
-      writeManifest(manifest);
-      return manifest;
+    if (!store.list(BucketLayout.getBuildIdKey(buildId)).isEmpty()) {
+      throw new IOException(describeReusedId(buildId));
+    }
+  }
+
+  private Manifest runTask(String table, BuildId buildId, BuildTask task) throws IOException {
+    try {
+      return task.uploadPartitions();
     } catch (Exception e) {
       try {
         deleteBuild(table, buildId);
@@ -50,15 +75,35 @@ public final class BuildRepository {
     }
   }
 
-  /** Marks a build as in progress. Call it before the first upload; close it after the manifest. */
-  public BuildMarker startBuild(String table, BuildId buildId) throws IOException {
-    return new BuildMarker(
-        store, BucketLayout.getMarkerKey(table, buildId), BuildMarker.REFRESH_INTERVAL);
+  /**
+   * Binds the build id to this build permanently, unless it is bound already. The binding outlives
+   * the build, so no cache, file or route ever sees one id with two contents.
+   *
+   * @return false if the id is bound to another build, of any table
+   */
+  public boolean bindBuildId(Manifest manifest) throws IOException {
+    // Only fields that every later release reads the same way may enter the digest.
+    MessageDigest digest = Sha256.createDigest();
+    digest.update((manifest.table() + " " + manifest.createdAt()).getBytes(UTF_8));
+    for (PartitionInfo partition : manifest.partitions()) {
+      if (partition.sha256() != null) {
+        digest.update(partition.sha256().toBytes());
+      }
+    }
+    String json = "{\"format_version\": 1, \"digest\": \"" + Sha256.fromDigest(digest) + "\"}\n";
+    return ExclusiveObjects.claimObject(
+        store, BucketLayout.getBuildIdKey(manifest.buildId()), json.getBytes(UTF_8));
+  }
+
+  public static String describeReusedId(BuildId buildId) {
+    return "Build id "
+        + buildId
+        + " was already used by another build; use a new id, or omit --build-id";
   }
 
   /** Completes a build. All its partition files must have been uploaded. */
   public void writeManifest(Manifest manifest) throws IOException {
-    store.put(
+    store.putWithLongRetries(
         BucketLayout.getManifestKey(manifest.table(), manifest.buildId()),
         ManifestCodec.encode(manifest));
   }
@@ -116,7 +161,9 @@ public final class BuildRepository {
 
   /** Returns the tables that have a build or a publish record. */
   public List<String> listTables() throws IOException {
-    return store.listDirectories(BucketLayout.TABLES_PREFIX);
+    return store.listDirectories(BucketLayout.TABLES_PREFIX).stream()
+        .filter(Limits::isValidName)
+        .toList();
   }
 
   /** Returns the version numbers that have a publish record, in ascending order. */

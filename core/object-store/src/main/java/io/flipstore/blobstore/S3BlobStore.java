@@ -1,20 +1,30 @@
 package io.flipstore.blobstore;
 
+import io.flipstore.blobstore.S3Location.PutOption;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
@@ -31,28 +41,52 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void put(String key, byte[] content) throws IOException {
-    bucket.locateObject(key).putObject(RequestBody.fromBytes(content), /* isConditional= */ false);
+    bucket
+        .locateObject(key)
+        .putObject(RequestBody.fromBytes(content), Sha256.hashBytes(content), Set.of());
   }
 
   @Override
-  public void putFile(String key, Path file) throws IOException {
+  public void putWithLongRetries(String key, byte[] content) throws IOException {
+    bucket
+        .locateObject(key)
+        .putObject(
+            RequestBody.fromBytes(content),
+            Sha256.hashBytes(content),
+            Set.of(PutOption.LONG_RETRIES));
+  }
+
+  @Override
+  public void putFile(String key, Path file, Sha256 sha256) throws IOException {
     if (Files.size(file) <= MAX_SINGLE_PUT_BYTES) {
-      bucket.locateObject(key).putObject(RequestBody.fromFile(file), /* isConditional= */ false);
+      bucket
+          .locateObject(key)
+          .putObject(RequestBody.fromFile(file), sha256, Set.of(PutOption.LONG_RETRIES));
       return;
     }
     try (BlobUpload upload = startUpload(key)) {
-      Files.copy(file, upload);
+      // The store verifies only each part, so the digest of the whole file is compared here.
+      MessageDigest digest = Sha256.createDigest();
+      Files.copy(file, new DigestOutputStream(upload, digest));
+      Sha256 actual = Sha256.fromDigest(digest);
+      if (!actual.equals(sha256)) {
+        throw new CorruptFileException(file.toString(), "SHA-256", sha256, actual);
+      }
       upload.complete();
     }
   }
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
-    return putObjectIfAbsent(key, RequestBody.fromBytes(content));
+    return putObjectIfAbsent(
+        key,
+        RequestBody.fromBytes(content),
+        Sha256.hashBytes(content),
+        Set.of(PutOption.IF_ABSENT));
   }
 
   @Override
-  public boolean putFileIfAbsent(String key, Path file) throws IOException {
+  public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
     if (Files.size(file) > MAX_SINGLE_PUT_BYTES) {
       throw new IOException(
           "Object "
@@ -62,12 +96,17 @@ final class S3BlobStore implements BlobStore {
               + " bytes; the limit is "
               + MAX_SINGLE_PUT_BYTES);
     }
-    return putObjectIfAbsent(key, RequestBody.fromFile(file));
+    return putObjectIfAbsent(
+        key,
+        RequestBody.fromFile(file),
+        sha256,
+        Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
   }
 
-  private boolean putObjectIfAbsent(String key, RequestBody body) throws IOException {
+  private boolean putObjectIfAbsent(
+      String key, RequestBody body, Sha256 sha256, Set<PutOption> options) throws IOException {
     try {
-      bucket.locateObject(key).putObject(body, /* isConditional= */ true);
+      bucket.locateObject(key).putObject(body, sha256, options);
       return true;
     } catch (IOException e) {
       if (S3Errors.hasStatus(e.getCause(), S3Errors.PRECONDITION_FAILED)) {
@@ -125,16 +164,8 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public Optional<BlobInfo> head(String key) throws IOException {
-    S3Location location = bucket.locateObject(key);
-    HeadObjectRequest request =
-        HeadObjectRequest.builder()
-            .bucket(location.bucket())
-            .key(location.key())
-            .overrideConfiguration(location.createOverrides())
-            .build();
     try {
-      HeadObjectResponse response =
-          location.sendRequest("read metadata of", client -> client.headObject(request));
+      HeadObjectResponse response = headObject(key, null);
       return Optional.of(
           new BlobInfo(
               key,
@@ -144,6 +175,62 @@ final class S3BlobStore implements BlobStore {
     } catch (BlobNotFoundException e) {
       return Optional.empty();
     }
+  }
+
+  @Override
+  public Optional<Sha256> getStoredSha256(String key) throws IOException {
+    // The checksum of a multipart upload ends with "-PART_COUNT", and is not that of the content.
+    return Optional.ofNullable(headObject(key, ChecksumMode.ENABLED).checksumSHA256())
+        .filter(checksum -> checksum.matches("[A-Za-z0-9+/]{43}="))
+        .map(checksum -> Sha256.fromBytes(Base64.getDecoder().decode(checksum)));
+  }
+
+  @Override
+  public boolean isVersioned(String key) throws IOException {
+    return headObject(key, null).versionId() != null;
+  }
+
+  private HeadObjectResponse headObject(String key, @Nullable ChecksumMode checksumMode)
+      throws IOException {
+    S3Location location = bucket.locateObject(key);
+    HeadObjectRequest request =
+        HeadObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .checksumMode(checksumMode)
+            .overrideConfiguration(location.createOverrides())
+            .build();
+    return location.sendRequest("read metadata of", client -> client.headObject(request));
+  }
+
+  @Override
+  public List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException {
+    List<BlobVersion> versions = new ArrayList<>();
+    for (S3Location location : bucket.locatePrefix(keyPrefix)) {
+      ListObjectVersionsRequest request =
+          ListObjectVersionsRequest.builder()
+              .bucket(location.bucket())
+              .prefix(location.key())
+              .overrideConfiguration(location.createOverrides())
+              .build();
+      for (ListObjectVersionsResponse page :
+          location.sendRequest(
+              "list versions of",
+              client -> client.listObjectVersionsPaginator(request).stream().toList())) {
+        page.versions().stream()
+            .filter(version -> !version.isLatest())
+            .forEach(version ->
+                versions.add(
+                    new BlobVersion(
+                        bucket.getRelativeKey(version.key()), version.versionId(), false)));
+        page.deleteMarkers()
+            .forEach(marker ->
+                versions.add(
+                    new BlobVersion(
+                        bucket.getRelativeKey(marker.key()), marker.versionId(), true)));
+      }
+    }
+    return versions;
   }
 
   @Override
@@ -191,12 +278,22 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void delete(String key) throws IOException {
+    deleteObject(key, null);
+  }
+
+  @Override
+  public void deleteVersion(BlobVersion version) throws IOException {
+    deleteObject(version.key(), version.versionId());
+  }
+
+  private void deleteObject(String key, @Nullable String versionId) throws IOException {
     S3Location location = bucket.locateObject(key);
     location.sendRequest(
         "delete",
         client ->
             client.deleteObject(request ->
                 request
+                    .versionId(versionId)
                     .bucket(location.bucket())
                     .key(location.key())
                     .overrideConfiguration(location.createOverrides())));

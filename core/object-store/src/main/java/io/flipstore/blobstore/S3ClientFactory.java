@@ -52,7 +52,8 @@ final class S3ClientFactory {
         S3Client.builder()
             .httpClientBuilder(httpClient)
             .forcePathStyle(!settings.endpoints().isEmpty())
-            // Partition files carry their own CRC32C, and many S3 servers reject checksum trailers.
+            // Uploads state their checksum in a header, because many S3 servers reject checksum
+            // trailers.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(overrides ->

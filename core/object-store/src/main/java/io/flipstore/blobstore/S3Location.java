@@ -1,8 +1,11 @@
 package io.flipstore.blobstore;
 
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -20,10 +23,15 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 record S3Location(S3Client client, @Nullable String endpoint, String bucket, String key) {
   private static final Duration BASE_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024;
-  // A large upload belongs to a long build, which should outlast a restart of the server.
-  static final int LARGE_UPLOAD_BYTES = 1024 * 1024;
-  private static final int MAX_LARGE_UPLOAD_ATTEMPTS = 12;
+  // A long build should outlast an outage of the store. The later delays average 10 s.
+  private static final int MAX_LONG_RETRY_ATTEMPTS = 60;
   private static final S3EndpointProvider DEFAULT_PROVIDER = S3EndpointProvider.defaultProvider();
+
+  /** How an object is written. */
+  enum PutOption {
+    IF_ABSENT,
+    LONG_RETRIES
+  }
 
   /** Runs {@code request} and converts its failure to an exception that names this location. */
   <T> T sendRequest(String operation, Function<S3Client, T> request) throws IOException {
@@ -35,20 +43,20 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
   }
 
   AwsRequestOverrideConfiguration createOverrides() {
-    return createOverrides(0);
+    return createOverrides(0, /* hasLongRetries= */ false);
   }
 
   /** Selects the server, and bounds each attempt because a socket write has no timeout. */
-  AwsRequestOverrideConfiguration createOverrides(long uploadBytes) {
+  AwsRequestOverrideConfiguration createOverrides(long uploadBytes, boolean hasLongRetries) {
     AwsRequestOverrideConfiguration.Builder overrides =
         AwsRequestOverrideConfiguration.builder()
             .apiCallAttemptTimeout(
                 BASE_ATTEMPT_TIMEOUT.plusSeconds(uploadBytes / MIN_UPLOAD_BYTES_PER_SECOND));
-    if (uploadBytes >= LARGE_UPLOAD_BYTES) {
+    if (hasLongRetries) {
       overrides.addPlugin(service ->
           service.overrideConfiguration(configuration ->
               configuration.retryStrategy(
-                  S3ClientFactory.createRetryStrategy(MAX_LARGE_UPLOAD_ATTEMPTS))));
+                  S3ClientFactory.createRetryStrategy(MAX_LONG_RETRY_ATTEMPTS))));
     }
     if (endpoint != null) {
       S3EndpointProvider provider =
@@ -59,11 +67,14 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
     return overrides.build();
   }
 
-  void putObject(RequestBody body, boolean isConditional) throws IOException {
+  void putObject(RequestBody body, Sha256 sha256, Set<PutOption> options) throws IOException {
     AwsRequestOverrideConfiguration.Builder overrides =
-        createOverrides(body.optionalContentLength().orElseThrow()).toBuilder();
-    PutObjectRequest.Builder request = PutObjectRequest.builder().bucket(bucket).key(key);
-    if (isConditional) {
+        createOverrides(
+            body.optionalContentLength().orElseThrow(), options.contains(PutOption.LONG_RETRIES))
+            .toBuilder();
+    PutObjectRequest.Builder request =
+        PutObjectRequest.builder().bucket(bucket).key(key).checksumSHA256(encodeChecksum(sha256));
+    if (options.contains(PutOption.IF_ABSENT)) {
       request.ifNoneMatch("*");
       // MinIO drops the connection after status 412, so it must not return to the pool.
       overrides.putHeader("Connection", "close");
@@ -71,6 +82,10 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
     sendRequest(
         "write",
         s3 -> s3.putObject(request.overrideConfiguration(overrides.build()).build(), body));
+  }
+
+  static String encodeChecksum(Sha256 sha256) {
+    return Base64.getEncoder().encodeToString(sha256.toBytes());
   }
 
   S3Location withKey(String fullKey) {

@@ -1,14 +1,18 @@
 package io.flipstore.blobstore;
 
+import io.flipstore.storage.Sha256;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.AbortMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
@@ -61,7 +65,7 @@ final class S3Upload extends BlobUpload {
   public void complete() throws IOException {
     checkOpen();
     if (uploadId == null) {
-      location.putObject(createBody(), /* isConditional= */ false);
+      location.putObject(createBody(), hashBuffer(), Set.of(S3Location.PutOption.LONG_RETRIES));
     } else {
       uploadPart();
       CompleteMultipartUploadRequest request =
@@ -70,7 +74,9 @@ final class S3Upload extends BlobUpload {
               .key(location.key())
               .uploadId(uploadId)
               .multipartUpload(upload -> upload.parts(parts))
-              .overrideConfiguration(location.createOverrides((long) parts.size() * partBytes))
+              .overrideConfiguration(
+                  location.createOverrides(
+                      (long) parts.size() * partBytes, /* hasLongRetries= */ true))
               .build();
       location.sendRequest("complete upload of", client -> client.completeMultipartUpload(request));
     }
@@ -115,6 +121,7 @@ final class S3Upload extends BlobUpload {
     if (uploadId == null) {
       CreateMultipartUploadRequest request =
           CreateMultipartUploadRequest.builder()
+              .checksumAlgorithm(ChecksumAlgorithm.SHA256)
               .bucket(location.bucket())
               .key(location.key())
               .overrideConfiguration(location.createOverrides())
@@ -125,13 +132,16 @@ final class S3Upload extends BlobUpload {
               .uploadId();
     }
     int partNumber = parts.size() + 1;
+    String checksum = S3Location.encodeChecksum(hashBuffer());
     UploadPartRequest request =
         UploadPartRequest.builder()
             .bucket(location.bucket())
             .key(location.key())
             .uploadId(uploadId)
             .partNumber(partNumber)
-            .overrideConfiguration(location.createOverrides(bufferedBytes))
+            .checksumSHA256(checksum)
+            .overrideConfiguration(
+                location.createOverrides(bufferedBytes, /* hasLongRetries= */ true))
             .build();
     String entityTag =
         location
@@ -139,8 +149,19 @@ final class S3Upload extends BlobUpload {
                 "write part " + partNumber + " of",
                 client -> client.uploadPart(request, createBody()))
             .eTag();
-    parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+    parts.add(
+        CompletedPart.builder()
+            .partNumber(partNumber)
+            .eTag(entityTag)
+            .checksumSHA256(checksum)
+            .build());
     bufferedBytes = 0;
+  }
+
+  private Sha256 hashBuffer() {
+    MessageDigest digest = Sha256.createDigest();
+    digest.update(buffer, 0, bufferedBytes);
+    return Sha256.fromDigest(digest);
   }
 
   /** Wraps the buffer, which {@link RequestBody#fromBytes} would copy. */

@@ -1,6 +1,7 @@
 package io.flipstore.blobstore;
 
 import io.flipstore.protocol.BuildId;
+import java.time.Duration;
 import java.time.Instant;
 
 /**
@@ -13,6 +14,11 @@ public record StoredBuild(
 
   /** Returns whether a builder may still be writing, in which case cleanup must skip the build. */
   public boolean isInProgress(Instant now) {
-    return (hasMarker || !hasManifest) && now.isBefore(lastModified.plus(BuildMarker.EXPIRY));
+    return isInProgress(now, BuildMarker.EXPIRY);
+  }
+
+  /** As {@link #isInProgress(Instant)}, for a builder that counts as dead after {@code expiry}. */
+  public boolean isInProgress(Instant now, Duration expiry) {
+    return (hasMarker || !hasManifest) && now.isBefore(lastModified.plus(expiry));
   }
 }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class BuildRepositoryTest {
   private static final BuildId BUILD_ID = new BuildId(-2);
-  private static final Manifest MANIFEST =
+  static final Manifest MANIFEST =
       new Manifest(
           Manifest.FORMAT_VERSION,
           "table",
@@ -65,6 +65,52 @@ class BuildRepositoryTest {
     assertThat(store.list(""))
         .extracting(BlobInfo::key)
         .containsExactly("tables/table/builds/fffffffffffffffe/manifest.json");
+  }
+
+  @Test
+  void failedManifestUploadKeepsThePartitionFiles() throws IOException {
+    BlobStore failingStore =
+        new InMemoryBlobStore() {
+          @Override
+          public void putWithLongRetries(String key, byte[] content) throws IOException {
+            throw new IOException("Status 503");
+          }
+        };
+    String key = BucketLayout.getPartitionKey("table", BUILD_ID, 0);
+
+    assertThatThrownBy(() ->
+            new BuildRepository(failingStore)
+                .runBuild(
+                    "table",
+                    BUILD_ID,
+                    () -> {
+                      failingStore.put(key, new byte[1]);
+                      return MANIFEST;
+                    }))
+        .hasMessage("Status 503");
+
+    assertThat(failingStore.head(key)).isPresent();
+  }
+
+  @Test
+  void boundBuildIdIsRefusedForEveryTableAfterItsBuildIsDeleted() throws IOException {
+    repository.runBuild("table", BUILD_ID, () -> MANIFEST);
+    assertThat(repository.bindBuildId(MANIFEST)).isTrue();
+    repository.deleteBuild("table", BUILD_ID);
+
+    for (String table : List.of("table", "other")) {
+      assertThatThrownBy(() -> repository.runBuild(table, BUILD_ID, () -> MANIFEST))
+          .hasMessageContaining("already used");
+    }
+  }
+
+  @Test
+  void onlyOneBuilderHoldsTheMarker() throws IOException {
+    BuildMarker marker = new BuildMarker(store, "marker", Duration.ofHours(1));
+    try (marker) {
+      assertThatThrownBy(() -> new BuildMarker(store, "marker", Duration.ofHours(1)))
+          .hasMessageContaining("Another builder");
+    }
   }
 
   @Test

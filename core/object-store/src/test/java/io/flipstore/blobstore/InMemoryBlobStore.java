@@ -1,5 +1,6 @@
 package io.flipstore.blobstore;
 
+import io.flipstore.storage.Sha256;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** A fake for the unit tests of all modules. Override a method to inject other faults. */
 public class InMemoryBlobStore implements BlobStore {
   @SuppressWarnings("ArrayRecordComponent")
-  private record StoredObject(BlobInfo info, byte[] content) {}
+  private record StoredObject(BlobInfo info, byte[] content, Sha256 sha256) {}
 
   private final Map<String, StoredObject> objects = new ConcurrentSkipListMap<>();
   private volatile boolean isAvailable = true;
@@ -32,8 +33,8 @@ public class InMemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public void putFile(String key, Path file) throws IOException {
-    put(key, Files.readAllBytes(file));
+  public void putFile(String key, Path file, Sha256 sha256) throws IOException {
+    put(key, readVerifiedFile(file, sha256));
   }
 
   @Override
@@ -42,8 +43,8 @@ public class InMemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public boolean putFileIfAbsent(String key, Path file) throws IOException {
-    return putIfAbsent(key, Files.readAllBytes(file));
+  public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
+    return putIfAbsent(key, readVerifiedFile(file, sha256));
   }
 
   @Override
@@ -116,6 +117,30 @@ public class InMemoryBlobStore implements BlobStore {
   }
 
   @Override
+  public Optional<Sha256> getStoredSha256(String key) throws IOException {
+    StoredObject object = getObjects().get(key);
+    if (object == null) {
+      throw new BlobNotFoundException(key);
+    }
+    return Optional.of(object.sha256());
+  }
+
+  @Override
+  public boolean isVersioned(String key) {
+    return false;
+  }
+
+  @Override
+  public List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException {
+    return List.of();
+  }
+
+  @Override
+  public void deleteVersion(BlobVersion version) throws IOException {
+    throw new IOException("The bucket has no versioning");
+  }
+
+  @Override
   public void abortUploads(String keyPrefix) {}
 
   @Override
@@ -128,9 +153,18 @@ public class InMemoryBlobStore implements BlobStore {
     return objects;
   }
 
+  private static byte[] readVerifiedFile(Path file, Sha256 sha256) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    if (!Sha256.hashBytes(content).equals(sha256)) {
+      throw new IOException("The upload does not have SHA-256 " + sha256);
+    }
+    return content;
+  }
+
   private static StoredObject createObject(String key, byte[] content) {
     return new StoredObject(
         new BlobInfo(key, content.length, Instant.now(), UUID.randomUUID().toString()),
-        content.clone());
+        content.clone(),
+        Sha256.hashBytes(content));
   }
 }

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -89,12 +92,47 @@ class S3FaultTest {
   }
 
   @Test
-  void largeUploadGetsMoreAttempts() throws IOException {
+  void manifestUploadOutlastsTheAttemptsOfOtherRequests() throws IOException {
+    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
+        .forEach(attempt -> addError(503, "ServiceUnavailable"));
+    addReply(200, "");
+
+    new BuildRepository(store).writeManifest(BuildRepositoryTest.MANIFEST);
+
+    assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
+  }
+
+  @Test
+  void smallFileUploadOutlastsTheAttemptsOfOtherRequests(@TempDir Path directory)
+      throws IOException {
     IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
         .forEach(attempt -> addError(500, "InternalError"));
     addReply(200, "");
-    store.put("key", new byte[S3Location.LARGE_UPLOAD_BYTES]);
+
+    store.putFile("key", Files.write(directory.resolve("file"), new byte[1]));
+
     assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
+  }
+
+  @Test
+  void listsAndDeletesNoncurrentVersions() throws IOException {
+    addReply(
+        200,
+        """
+        <ListVersionsResult>
+          <Version><Key>a</Key><VersionId>2</VersionId><IsLatest>true</IsLatest></Version>
+          <DeleteMarker><Key>b</Key><VersionId>4</VersionId><IsLatest>true</IsLatest></DeleteMarker>
+          <Version><Key>b</Key><VersionId>3</VersionId><IsLatest>false</IsLatest></Version>
+        </ListVersionsResult>
+        """);
+    addReply(204, "");
+
+    List<BlobVersion> versions = store.listNoncurrentVersions("");
+    store.deleteVersion(versions.get(0));
+
+    assertThat(versions)
+        .containsExactly(new BlobVersion("b", "3", false), new BlobVersion("b", "4", true));
+    assertThat(requests).endsWith("DELETE /bucket/b?versionId=3");
   }
 
   @Test

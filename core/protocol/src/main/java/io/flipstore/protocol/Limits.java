@@ -13,6 +13,10 @@ public final class Limits {
 
   private Limits() {}
 
+  public static boolean isValidName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
   /**
    * Returns {@code table}, or throws {@link IllegalArgumentException} if it is not a valid name.
    */
@@ -27,7 +31,7 @@ public final class Limits {
    * @param description the kind of name, for the error message
    */
   public static String checkName(String description, String name) {
-    if (!NAME.matcher(name).matches()) {
+    if (!isValidName(name)) {
       throw new IllegalArgumentException(
           "Invalid %s '%s': expected 1 to 128 ASCII letters, digits, '_', '.' or '-', starting with a letter or digit"
               .formatted(description, name));

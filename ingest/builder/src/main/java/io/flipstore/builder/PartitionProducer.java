@@ -1,5 +1,7 @@
 package io.flipstore.builder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.storage.DuplicateReport;
@@ -94,7 +96,9 @@ final class PartitionProducer {
       samplesByPartition.getOrDefault(partition, new RecordSample()).verify(reader);
     }
     uploader.startUpload(
-        BucketLayout.getPartitionKey(context.table(), context.buildId(), partition), file);
+        BucketLayout.getPartitionKey(context.table(), context.buildId(), partition),
+        file,
+        requireNonNull(partitions[partition].sha256()));
   }
 
   /** Divides a sorted record stream among consecutive partitions, including empty ones. */

@@ -1,6 +1,7 @@
 package io.flipstore.builder;
 
 import io.flipstore.blobstore.BlobStore;
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,12 +28,12 @@ final class PartitionUploader implements AutoCloseable {
   /**
    * Uploads and then deletes {@code file}. Blocks at the limit, and may throw an earlier failure.
    */
-  synchronized void startUpload(String key, Path file) throws IOException {
+  synchronized void startUpload(String key, Path file, Sha256 sha256) throws IOException {
     awaitUploadCount(maxUploadCount - 1);
     uploadCount++;
     var _ =
         completions.submit(() -> {
-          store.putFile(key, file);
+          store.putFile(key, file, sha256);
           Files.delete(file);
           return file;
         });

@@ -16,6 +16,7 @@ import io.flipstore.protocol.Limits;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionFiles;
 import io.flipstore.storage.PartitionSpec;
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -113,7 +114,7 @@ class TableBuilderTest {
   }
 
   @Test
-  void conflictNamesTheKeyAndTwoLinesWithDifferentValues() throws IOException {
+  void conflictNamesTwoLinesWithDifferentValuesButNotTheKey() throws IOException {
     settings = settings.withMemoryBytes(SMALL_MEMORY_BYTES);
     var records = generateRecords(10);
     records.addAll(Collections.nCopies(50_000, records.get(2)));
@@ -123,7 +124,8 @@ class TableBuilderTest {
     assertBuildFails(
         new ListSource(records),
         "1 key has",
-        "key 'key-2': rows.csv line 3 and rows.csv line 50011");
+        Sha256.hashBytes(records.get(2).getKey()) + ": rows.csv line 3 and rows.csv line 50011");
+    assertThatThrownBy(() -> buildTable(new ListSource(records))).hasMessageNotContaining("key-2");
   }
 
   @Test
@@ -158,11 +160,11 @@ class TableBuilderTest {
     store =
         new InMemoryBlobStore() {
           @Override
-          public void putFile(String key, Path file) throws IOException {
+          public void putFile(String key, Path file, Sha256 sha256) throws IOException {
             if (key.endsWith("00020.partition")) {
               throw new IOException("upload refused");
             }
-            super.putFile(key, file);
+            super.putFile(key, file, sha256);
           }
         };
 
@@ -175,8 +177,8 @@ class TableBuilderTest {
     store =
         new InMemoryBlobStore() {
           @Override
-          public void putFile(String key, Path file) throws IOException {
-            super.putFile(key, file);
+          public void putFile(String key, Path file, Sha256 sha256) throws IOException {
+            super.putFile(key, file, sha256);
             assertThat(head(BucketLayout.getManifestKey(TABLE, new BuildId(5)))).isEmpty();
             assertThat(head(BucketLayout.getMarkerKey(TABLE, new BuildId(5)))).isPresent();
           }

@@ -1,5 +1,7 @@
 package io.flipstore.spark;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.protocol.BuildId;
@@ -83,7 +85,8 @@ record PartitionTask(BuildTarget target, int partitionCount)
     }
     String objectKey = BucketLayout.getPartitionKey(target.table(), buildId, partition);
     boolean isStored =
-        store.putFileIfAbsent(objectKey, file) || matchesStoredFile(store, objectKey, info);
+        store.putFileIfAbsent(objectKey, file, requireNonNull(info.sha256()))
+            || matchesStoredFile(store, objectKey, info);
     return new Result(info, totals, duplicates, !isStored);
   }
 

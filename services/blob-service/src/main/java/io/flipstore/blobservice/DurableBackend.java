@@ -8,11 +8,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.gaul.s3proxy.blobstore.ForwardingBlobStore;
 import org.gaul.s3proxy.blobstore.domain.MultipartUpload;
+import org.gaul.s3proxy.checksum.FlexChecksum;
 import org.gaul.s3proxy.nio2blob.AbstractNio2BlobStore;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
@@ -23,6 +25,8 @@ import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 
@@ -66,8 +70,23 @@ final class DurableBackend extends ForwardingBlobStore {
 
   @Override
   public PutObjectResponse putBlob(PutObjectRequest request, InputStream payload) {
-    return applyDurably(
-        "put", request.bucket(), request.key(), () -> super.putBlob(request, payload));
+    PutObjectResponse response =
+        applyDurably("put", request.bucket(), request.key(), () -> super.putBlob(request, payload));
+    ModificationStamps.stampFile(getFile(request.bucket(), request.key()));
+    return response;
+  }
+
+  /** Omits the checksum of the upload if another program has written to the file since then. */
+  @Override
+  public HeadObjectResponse blobMetadata(HeadObjectRequest request) {
+    HeadObjectResponse response = super.blobMetadata(request);
+    if (request.checksumMode() == null
+        || ModificationStamps.isUnmodified(getFile(request.bucket(), request.key()))) {
+      return response;
+    }
+    Map<String, String> metadata = new HashMap<>(response.metadata());
+    metadata.keySet().removeIf(name -> name.startsWith(FlexChecksum.METADATA_PREFIX));
+    return response.toBuilder().metadata(metadata).checksumSHA256(null).build();
   }
 
   @Override
@@ -100,8 +119,12 @@ final class DurableBackend extends ForwardingBlobStore {
       return change.get();
     } finally {
       // Also after a failure, because status 412 tells a conditional writer that the object exists.
-      syncAncestors(rootDirectory.resolve(bucket + "/" + key).normalize());
+      syncAncestors(getFile(bucket, key));
     }
+  }
+
+  private Path getFile(String bucket, String key) {
+    return rootDirectory.resolve(bucket + "/" + key).normalize();
   }
 
   private void syncAncestors(Path file) {

@@ -2,6 +2,7 @@ package io.flipstore.blobservice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.flipstore.blobstore.BlobDownload;
 import io.flipstore.blobstore.BlobInfo;
@@ -9,12 +10,16 @@ import io.flipstore.blobstore.BlobNotFoundException;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BlobUpload;
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -22,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -102,6 +108,8 @@ class BlobStoreContractTest {
         upload.complete();
       }
       assertThat(readRange("upload-" + size + "/file", 0, Long.MAX_VALUE)).isEqualTo(content);
+      assertThat(store.getStoredSha256("upload-" + size + "/file"))
+          .isIn(Optional.empty(), Optional.of(Sha256.hashBytes(content)));
     }
   }
 
@@ -110,6 +118,37 @@ class BlobStoreContractTest {
     byte[] content = createContent(1_000_003);
     store.putFile("file", Files.write(directory.resolve("file"), content));
     assertThat(store.get("file").orElseThrow()).isEqualTo(content);
+  }
+
+  @Test
+  void refusesUploadWithAnotherChecksumAndReportsTheVerifiedOne() throws IOException {
+    Path file = Files.write(directory.resolve("checked"), createContent(300_000));
+    Sha256 otherSha256 = Sha256.hashBytes(new byte[1]);
+
+    assertThatThrownBy(() -> store.putFile("checked", file, otherSha256))
+        .hasMessageContaining("400");
+    assertThatThrownBy(() -> store.putFileIfAbsent("checked", file, otherSha256))
+        .hasMessageContaining("400");
+    assertThat(store.head("checked")).isEmpty();
+
+    store.putFile("checked", file);
+    assertThat(store.getStoredSha256("checked")).contains(Sha256.hashFile(file));
+    assertThat(store.isVersioned("checked")).isFalse();
+  }
+
+  @Test
+  void reportsNoChecksumOfFileThatWasModifiedOnDisk() throws IOException {
+    assumeFalse(services.isEmpty());
+    store.put("modified", new byte[] {1});
+
+    try (Stream<Path> files = Files.walk(directory)) {
+      Path file = files.filter(path -> path.endsWith("modified")).findFirst().orElseThrow();
+      Instant uploadTime = Files.getLastModifiedTime(file).toInstant();
+      Files.setLastModifiedTime(
+          Files.write(file, new byte[] {2}), FileTime.from(uploadTime.plusMillis(10)));
+    }
+
+    assertThat(store.getStoredSha256("modified")).isEmpty();
   }
 
   @Test

@@ -85,7 +85,8 @@ class BuildCommandsTest {
     CommandResult result = CLUSTER.runCommand("build", "conflict", rows).assertExitCode(1);
 
     assertThat(result.stderr())
-        .contains("1 key has", "key 'a'", "rows.csv line 2", "rows.csv line 5");
+        .contains("1 key has", "rows.csv line 2", "rows.csv line 5")
+        .doesNotContain("'a'");
     assertThat(store.list(BucketLayout.getBuildsPrefix("conflict"))).isEmpty();
   }
 

@@ -97,9 +97,7 @@ final class AdminRoutes {
   private PurgeResult purgeTable(Exchange exchange) throws Exception {
     Change change = createTableChange(exchange, "purge", Map.of());
     return callReconciler(
-        exchange,
-        change,
-        reconciler -> new PurgeResult(reconciler.purgeTable(change.target()), false));
+        exchange, change, reconciler -> new PurgeResult(reconciler.purgeTable(change.target())));
   }
 
   private PurgeResult purgeBucket(Exchange exchange) throws Exception {

@@ -1,7 +1,9 @@
 package io.flipstore.coordinator.bucket;
 
 import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobVersion;
 import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildMarker;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.StoredBuild;
 import io.flipstore.control.admin.PurgeResult;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,13 +44,19 @@ public final class BucketCleaner {
   private static final Logger LOG = LoggerFactory.getLogger(BucketCleaner.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration SCAN_RETRY_DELAY = Duration.ofSeconds(30);
+
   /** How long a build may wait for its publish, however many newer builds its table has. */
   private static final Duration MIN_AGE_FOR_COUNT_LIMIT = Duration.ofDays(1);
 
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException;
+  }
+
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final DeletionClaims claims = new DeletionClaims();
-  private final BackgroundCalls<String, List<BuildId>> purges =
-      new BackgroundCalls<>(Duration.ZERO);
+  private final BackgroundCalls<String, PurgeResult> purges = new BackgroundCalls<>(Duration.ZERO);
   private final LeaderLoop loop;
   private final BlobStore store;
   private final BuildRepository repository;
@@ -69,23 +78,52 @@ public final class BucketCleaner {
     long nextScanNanos = System.nanoTime();
     boolean isStateChecked = false;
     while (!loop.isEnded()) {
-      try {
-        if (!isStateChecked) {
-          loop.checkRecordedVersions(witness.readHighestVersions());
-          isStateChecked = true;
-        }
-        drops.recordDrops();
+      // A state that is older than the bucket's records does not know which builds are in use.
+      isStateChecked =
+          isStateChecked
+              || tryStep(() -> loop.checkRecordedVersions(witness.readHighestVersions()));
+      if (isStateChecked) {
+        tryStep(drops::recordDrops);
         if (System.nanoTime() - nextScanNanos >= 0) {
-          deleteUnpublishedBuilds(unpublishedRetention);
-          nextScanNanos = System.nanoTime() + scanInterval.toNanos();
+          boolean isScanned = tryStep(() -> deleteUnpublishedBuilds(unpublishedRetention));
+          Duration delay =
+              isScanned ? scanInterval : Collections.min(List.of(scanInterval, SCAN_RETRY_DELAY));
+          nextScanNanos = System.nanoTime() + delay.toNanos();
         }
-        deleteExpiredBuilds();
-      } catch (IOException | RuntimeException e) {
-        if (!loop.isEnded()) {
-          errorLog.warn("Bucket cleanup failed, and will be retried: " + Errors.describe(e));
-        }
+        tryStep(this::deleteExpiredBuilds);
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Runs {@code step}, and returns false after logging its failure. */
+  private boolean tryStep(Step step) {
+    try {
+      step.run();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      if (!loop.isEnded()) {
+        errorLog.warn("Bucket cleanup failed, and will be retried: " + Errors.describe(e));
+      }
+      return false;
+    }
+  }
+
+  /**
+   * Runs every step, so that one failing object does not stop the others, and throws the first
+   * failure.
+   */
+  private static void runAllSteps(List<Step> steps) throws IOException {
+    IOException firstFailure = null;
+    for (Step step : steps) {
+      try {
+        step.run();
+      } catch (IOException e) {
+        firstFailure = Objects.requireNonNullElse(firstFailure, e);
+      }
+    }
+    if (firstFailure != null) {
+      throw firstFailure;
     }
   }
 
@@ -93,8 +131,7 @@ public final class BucketCleaner {
   public PurgeResult purgeBucket(String table) {
     return purges
         .pollResult(table, () -> deleteOldBuilds(table))
-        .map(buildIds -> new PurgeResult(buildIds, true))
-        .orElseGet(() -> new PurgeResult(List.of(), false));
+        .orElseGet(() -> new PurgeResult(List.of()));
   }
 
   DeletionClaims getClaims() {
@@ -102,43 +139,71 @@ public final class BucketCleaner {
   }
 
   void deleteExpiredBuilds() throws IOException {
-    for (var table : loop.callReconciler(Reconciler::getExpiredBuilds).entrySet()) {
-      for (BuildId buildId : table.getValue()) {
-        if (deleteBuild(table.getKey(), buildId)) {
-          loop.runCommand(
-              reconciler -> reconciler.markBuildsDeleted(table.getKey(), Set.of(buildId)));
-        }
-      }
+    deleteExpiredBuilds(_ -> true);
+  }
+
+  private void deleteExpiredBuilds(Predicate<String> isTableSelected) throws IOException {
+    List<Step> steps = new ArrayList<>();
+    loop.callReconciler(Reconciler::getExpiredBuilds)
+        .forEach((table, buildIds) -> {
+          if (isTableSelected.test(table)) {
+            buildIds.forEach(buildId -> steps.add(() -> deleteExpiredBuild(table, buildId)));
+          }
+        });
+    runAllSteps(steps);
+  }
+
+  private void deleteExpiredBuild(String table, BuildId buildId) throws IOException {
+    // Release 0.1.0 published builds without binding their ids.
+    Optional<Manifest> manifest = readIntactManifest(table, buildId);
+    if (manifest.isPresent()) {
+      repository.bindBuildId(manifest.get());
+    }
+    if (deleteBuild(table, buildId)) {
+      loop.runCommand(reconciler -> reconciler.markBuildsDeleted(table, Set.of(buildId)));
     }
   }
 
   void deleteUnpublishedBuilds(Duration retention) throws IOException {
     Instant now = witness.writeMarker(loop.getCommittedZxid());
-    for (String table : repository.listTables()) {
-      List<StoredBuild> builds = repository.listBuilds(table);
-      List<StoredBuild> newestBuilds =
-          builds.stream()
-              .filter(StoredBuild::hasManifest)
-              .sorted(Comparator.comparing(StoredBuild::lastModified).reversed())
-              .limit(TablePolicies.getPolicy(loop.getCommittedState(), table).retainedBuildCount())
-              .toList();
-      Predicate<StoredBuild> isOld =
-          build ->
-              build.lastModified().plus(retention).isBefore(now)
-                  || (!newestBuilds.contains(build)
-                      && build.lastModified().plus(MIN_AGE_FOR_COUNT_LIMIT).isBefore(now));
-      deleteBuilds(table, builds, isOld, now);
-    }
+    runAllSteps(
+        repository.listTables().stream()
+            .<Step>map(table -> () -> deleteUnpublishedBuilds(table, retention, now))
+            .toList());
   }
 
-  private List<BuildId> deleteOldBuilds(String table) throws IOException {
-    deleteExpiredBuilds();
+  private void deleteUnpublishedBuilds(String table, Duration retention, Instant now)
+      throws IOException {
+    List<StoredBuild> builds = repository.listBuilds(table);
+    List<StoredBuild> newestBuilds =
+        builds.stream()
+            .filter(StoredBuild::hasManifest)
+            .sorted(Comparator.comparing(StoredBuild::lastModified).reversed())
+            .limit(TablePolicies.getPolicy(loop.getCommittedState(), table).retainedBuildCount())
+            .toList();
+    Predicate<StoredBuild> isOld =
+        build ->
+            build.lastModified().plus(retention).isBefore(now)
+                || (!newestBuilds.contains(build)
+                    && build.lastModified().plus(MIN_AGE_FOR_COUNT_LIMIT).isBefore(now));
+    deleteBuilds(
+        table,
+        builds,
+        build -> !build.isInProgress(now) && (!build.hasManifest() || isOld.test(build)));
+  }
+
+  private PurgeResult deleteOldBuilds(String table) throws IOException {
+    deleteExpiredBuilds(table::equals);
     Instant now = witness.writeMarker(loop.getCommittedZxid());
     List<StoredBuild> builds = repository.listBuilds(table);
     Set<BuildId> buildsToKeep = loop.callReconciler(Reconciler::getBuildsToKeep);
     Map<BuildId, Instant> creationTimes = new HashMap<>();
     for (StoredBuild build : builds) {
-      creationTimes.put(build.buildId(), readCreationTime(table, build));
+      creationTimes.put(
+          build.buildId(),
+          readIntactManifest(table, build.buildId())
+              .map(Manifest::createdAt)
+              .orElse(build.lastModified()));
     }
     // An unpublished build that is newer than every served one is about to be published.
     Instant cutoff =
@@ -148,31 +213,71 @@ public final class BucketCleaner {
             .max(Comparator.naturalOrder())
             .orElse(Instant.MAX);
     creationTimes.values().removeIf(time -> time.isAfter(cutoff));
-    return deleteBuilds(table, builds, build -> creationTimes.containsKey(build.buildId()), now);
+    Predicate<StoredBuild> isObsolete =
+        build -> !build.hasManifest() || creationTimes.containsKey(build.buildId());
+    Predicate<StoredBuild> isUnfinished =
+        build ->
+            build.isInProgress(now, BuildMarker.PURGE_EXPIRY)
+                && !buildsToKeep.contains(build.buildId());
+    List<BuildId> deletedBuilds =
+        deleteBuilds(table, builds, isObsolete.and(isUnfinished.negate()));
+    List<BuildId> unfinishedBuilds =
+        builds.stream().filter(isObsolete.and(isUnfinished)).map(StoredBuild::buildId).toList();
+    List<BuildId> keptBuilds =
+        builds.stream()
+            .map(StoredBuild::buildId)
+            .filter(id -> !deletedBuilds.contains(id) && !unfinishedBuilds.contains(id))
+            .toList();
+    deleteNoncurrentVersions(table);
+    return new PurgeResult(deletedBuilds, unfinishedBuilds.isEmpty(), unfinishedBuilds, keptBuilds);
   }
 
-  private Instant readCreationTime(String table, StoredBuild build) throws IOException {
+  /** Is synchronized so that no other thread turns objects into noncurrent versions meanwhile. */
+  private synchronized void deleteNoncurrentVersions(String table) throws IOException {
+    List<BlobVersion> versions = List.of();
     try {
-      return repository
-          .readManifest(table, build.buildId())
-          .map(Manifest::createdAt)
-          .orElse(build.lastModified());
-    } catch (CorruptFileException | UnsupportedFormatException e) {
-      return build.lastModified();
-    }
-  }
-
-  /** Deletes the abandoned builds and the finished ones that satisfy {@code isOld}. */
-  private List<BuildId> deleteBuilds(
-      String table, List<StoredBuild> builds, Predicate<StoredBuild> isOld, Instant now)
-      throws IOException {
-    List<BuildId> deletedBuilds = new ArrayList<>();
-    for (StoredBuild build : builds) {
-      boolean isObsolete = !build.hasManifest() || isOld.test(build);
-      if (isObsolete && !build.isInProgress(now) && deleteBuild(table, build.buildId())) {
-        deletedBuilds.add(build.buildId());
+      versions = store.listNoncurrentVersions(BucketLayout.getBuildsPrefix(table));
+      // Deleting a delete marker before the versions below it would restore the object.
+      for (BlobVersion version :
+          versions.stream().sorted(Comparator.comparing(BlobVersion::isDeleteMarker)).toList()) {
+        store.deleteVersion(version);
+      }
+    } catch (IOException e) {
+      // A bucket without versioning need neither implement nor permit the listing.
+      if (!versions.isEmpty() || store.isVersioned(BucketWitness.MARKER_KEY)) {
+        throw new IOException(
+            "The bucket has versioning, and noncurrent versions remain under "
+                + BucketLayout.getBuildsPrefix(table)
+                + "; coordinators need s3:ListBucketVersions and s3:DeleteObjectVersion: "
+                + Errors.describe(e),
+            e);
       }
     }
+  }
+
+  private Optional<Manifest> readIntactManifest(String table, BuildId buildId) throws IOException {
+    try {
+      return repository.readManifest(table, buildId);
+    } catch (CorruptFileException | UnsupportedFormatException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Deletes the builds that satisfy {@code isObsolete}, unless the cluster needs them. */
+  private List<BuildId> deleteBuilds(
+      String table, List<StoredBuild> builds, Predicate<StoredBuild> isObsolete)
+      throws IOException {
+    List<BuildId> deletedBuilds = new ArrayList<>();
+    runAllSteps(
+        builds.stream()
+            .filter(isObsolete)
+            .<Step>map(build ->
+                () -> {
+                  if (deleteBuild(table, build.buildId())) {
+                    deletedBuilds.add(build.buildId());
+                  }
+                })
+            .toList());
     return deletedBuilds;
   }
 

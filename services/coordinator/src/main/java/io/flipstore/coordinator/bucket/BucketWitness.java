@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * that transaction is known to be old. Thread-safe.
  */
 public final class BucketWitness {
-  private static final String MARKER_KEY = "cluster.json";
+  static final String MARKER_KEY = "cluster.json";
   private static final int FORMAT_VERSION = 1;
   private static final String ZXID_ATTRIBUTE = "zxid";
 

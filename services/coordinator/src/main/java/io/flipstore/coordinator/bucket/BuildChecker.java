@@ -4,6 +4,7 @@ import io.flipstore.blobstore.BlobInfo;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.ConditionalWriteIgnoredException;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
@@ -15,9 +16,10 @@ import io.flipstore.storage.UnsupportedFormatException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Checks that a build is complete in the bucket. Thread-safe. */
+/** Checks that a build is complete and intact in the bucket. Thread-safe. */
 final class BuildChecker {
   private final BlobStore store;
 
@@ -26,9 +28,11 @@ final class BuildChecker {
   }
 
   /**
-   * Reads the manifest, and compares it with the size of every partition file.
+   * Reads the manifest, and compares it with the size and checksum of every partition file. Then
+   * binds the build id to the build.
    *
-   * @throws AdminException with code REJECTED if the build is missing or incomplete
+   * @throws AdminException with code REJECTED if the build is missing, incomplete or corrupt, or
+   *     its id has named another build
    */
   BuildDescription checkBuild(String table, BuildId buildId) throws IOException {
     Manifest manifest = readManifest(table, buildId);
@@ -49,7 +53,22 @@ final class BuildChecker {
                 .formatted(key, actualBytes, partitionBytes.get(partition)));
       }
     }
+    Optional<String> corruption = new ChecksumChecker(store, manifest).findCorruption();
+    if (corruption.isPresent()) {
+      throw createRejection(corruption.get());
+    }
+    bindBuildId(manifest);
     return describeBuild(manifest);
+  }
+
+  private void bindBuildId(Manifest manifest) throws IOException {
+    try {
+      if (!new BuildRepository(store).bindBuildId(manifest)) {
+        throw createRejection(BuildRepository.describeReusedId(manifest.buildId()));
+      }
+    } catch (ConditionalWriteIgnoredException e) {
+      throw createRejection(Errors.describe(e));
+    }
   }
 
   static BuildDescription describeBuild(Manifest manifest) {

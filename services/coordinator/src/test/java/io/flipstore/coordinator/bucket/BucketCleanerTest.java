@@ -5,23 +5,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.blobstore.BlobInfo;
+import io.flipstore.blobstore.BlobVersion;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.blobstore.StoredBuild;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionInfo;
+import io.flipstore.storage.Sha256;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +37,42 @@ class BucketCleanerTest {
   private static final class AgingBlobStore extends InMemoryBlobStore {
     Duration elapsedTime = Duration.ZERO;
     Runnable afterDelete = () -> {};
+    final List<BlobVersion> noncurrentVersions = new CopyOnWriteArrayList<>();
+    boolean hasVersioning;
+    boolean permitsVersionRequests = true;
+
+    @Override
+    public List<BlobInfo> list(String keyPrefix) throws IOException {
+      if (keyPrefix.startsWith("tables/forbidden/")) {
+        throw new IOException("Status 403");
+      }
+      return super.list(keyPrefix);
+    }
+
+    @Override
+    public boolean isVersioned(String key) {
+      return hasVersioning;
+    }
+
+    @Override
+    public List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException {
+      if (!permitsVersionRequests) {
+        throw new IOException("Status 403");
+      }
+      return noncurrentVersions.stream()
+          .filter(version -> version.key().startsWith(keyPrefix))
+          .toList();
+    }
+
+    @Override
+    public void deleteVersion(BlobVersion version) {
+      assertThat(
+              version.isDeleteMarker()
+                  && noncurrentVersions.contains(new BlobVersion(version.key(), "1", false)))
+          .as("restores the object")
+          .isFalse();
+      noncurrentVersions.remove(version);
+    }
 
     @Override
     public Optional<BlobInfo> head(String key) throws IOException {
@@ -43,6 +83,10 @@ class BucketCleanerTest {
 
     @Override
     public void delete(String key) throws IOException {
+      if (hasVersioning && get(key).isPresent()) {
+        noncurrentVersions.addAll(
+            List.of(new BlobVersion(key, "2", true), new BlobVersion(key, "1", false)));
+      }
       super.delete(key);
       afterDelete.run();
     }
@@ -60,9 +104,53 @@ class BucketCleanerTest {
     store.put(BucketLayout.getMarkerKey(TABLE, unfinished), new byte[1]);
 
     assertThat(cleanAfter(Duration.ofMinutes(30))).containsExactly(unfinished);
-    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+    store.elapsedTime = Duration.ofSeconds(30);
+    PurgeResult purge =
+        await()
+            .until(
+                () -> cleaner.purgeBucket(TABLE), result -> !result.unfinishedBuildIds().isEmpty());
+    assertThat(purge.isBucketPurged()).isFalse();
+    assertThat(purge.unfinishedBuildIds()).containsExactly(unfinished);
     assertThat(listBuilds()).containsExactly(unfinished);
     assertThat(cleanAfter(Duration.ofHours(2))).isEmpty();
+  }
+
+  @Test
+  void purgeDeletesInterruptedBuildLongBeforeCleanupDoes() throws IOException {
+    store.put(BucketLayout.getPartitionKey(TABLE, new BuildId(1), 0), new byte[1]);
+    store.put(BucketLayout.getMarkerKey(TABLE, new BuildId(1)), new byte[1]);
+    store.elapsedTime = Duration.ofMinutes(2);
+
+    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+
+    assertThat(listBuilds()).isEmpty();
+  }
+
+  @Test
+  void purgeDeletesNoncurrentVersionsOrFails() throws IOException {
+    store.permitsVersionRequests = false;
+    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+
+    store.hasVersioning = true;
+    writeBuild(1);
+    assertThatThrownBy(() -> await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged()))
+        .hasMessageContaining("noncurrent versions remain");
+    assertThat(store.noncurrentVersions).isNotEmpty();
+
+    store.permitsVersionRequests = true;
+    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+    assertThat(store.noncurrentVersions).isEmpty();
+  }
+
+  @Test
+  void unreadableTableAndForeignDirectoryDoNotStopTheScan() throws IOException {
+    store.put("tables/forbidden/builds/x", new byte[1]);
+    store.put("tables/not a table/x", new byte[1]);
+    writeBuild(1);
+
+    assertThatThrownBy(() -> cleanAfter(RETENTION.plusHours(1))).hasMessage("Status 403");
+
+    assertThat(listBuilds()).isEmpty();
   }
 
   @Test
@@ -93,7 +181,7 @@ class BucketCleanerTest {
   }
 
   @Test
-  void buildIdOfDeletedBuildCanBeUsedAgain() throws IOException {
+  void idOfBuildThatWasNeverPublishedCanBeUsedAgain() throws IOException {
     writeBuild(1);
     assertThat(cleanAfter(RETENTION.plusHours(1))).isEmpty();
 
@@ -155,7 +243,8 @@ class BucketCleanerTest {
                 Instant.now(),
                 "key",
                 List.of("value"),
-                List.of(new PartitionInfo(4096, 1, 1, 0))));
+                List.of(
+                    new PartitionInfo(4096, 1, 1, 0, Sha256.hashBytes(new byte[4096]), 0L, 0))));
     return buildId;
   }
 }

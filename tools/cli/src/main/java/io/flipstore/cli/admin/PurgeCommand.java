@@ -3,11 +3,19 @@ package io.flipstore.cli.admin;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.SwapWaiter;
 import io.flipstore.control.admin.PurgeResult;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,54 +25,179 @@ import picocli.CommandLine.Option;
     description =
         "Delete a table's old builds from the bucket and all disks, and bar rollback to them.")
 final class PurgeCommand extends TableCommand {
+  /**
+   * What was deleted, and what is left.
+   *
+   * @param servedBuildIds the builds that a swap was replacing, and that are still served
+   */
   private record Report(
-      String table, Set<BuildId> buildIds, boolean isBucketPurged, List<String> pendingServerIds) {
-    boolean isComplete() {
-      return isBucketPurged && pendingServerIds.isEmpty();
-    }
-
+      String table,
+      Set<BuildId> buildIds,
+      boolean isBucketPurged,
+      Set<BuildId> servedBuildIds,
+      List<BuildId> unfinishedBuildIds,
+      List<BuildId> keptBuildIds,
+      List<String> pendingServerIds) {
     String formatText() {
-      return "Purged builds of table %s: %d\nBucket: %s\nServers pending: %s"
+      return """
+      Purged builds of table %s: %d
+      Bucket: %s
+      Old builds that are still served: %s
+      Builds that are still being written: %s
+      Builds kept, in use or newer: %s
+      Servers pending: %s\
+      """
           .formatted(
               table,
               buildIds.size(),
               isBucketPurged ? "done" : "pending",
-              pendingServerIds.isEmpty() ? "none" : String.join(", ", pendingServerIds));
+              formatList(servedBuildIds),
+              formatList(unfinishedBuildIds),
+              formatList(keptBuildIds),
+              formatList(pendingServerIds));
     }
   }
 
   @Mixin private ConfirmationOption confirmation;
   @Mixin private TimeoutOption timeout;
 
-  @Option(names = "--wait", description = "Also wait until every server has deleted its files.")
-  private boolean waitsForServers;
+  @Option(
+      names = "--wait",
+      description =
+          "Wait for a running swap, unfinished builds and all servers, and fail unless nothing is left.")
+  private boolean waitsForCompletion;
 
   @Override
   void runCommand(CoordinatorClient client) throws IOException {
     confirmation.requireConfirmation(
         output, table, "Every build of table " + table + " that is not served will be deleted");
-    Set<BuildId> buildIds = new TreeSet<>(client.purgeTable(table).buildIds());
     SwapWaiter waiter = timeout.createWaiter(client);
+    Set<BuildId> buildIds = new TreeSet<>();
+    Set<BuildId> servedBuildIds = purgeVersions(client, waiter, buildIds);
     PurgeResult bucket =
-        waiter.pollUntil(() -> client.purgeBucket(table), PurgeResult::isBucketPurged);
-    buildIds.addAll(bucket.buildIds());
+        waiter.pollUntil(
+            () -> client.purgeBucket(table),
+            result -> {
+              buildIds.addAll(result.buildIds());
+              return checkBucket(result);
+            });
+    boolean isBucketPurged = bucket.isBucketPurged() && servedBuildIds.isEmpty();
     List<String> pendingServerIds =
         waiter.pollUntil(
-            () -> client.getTableStatus(table).purgePendingServerIds(), this::checkServers);
-    Report report = new Report(table, buildIds, bucket.isBucketPurged(), pendingServerIds);
+            () -> client.getTableStatus(table).purgePendingServerIds(),
+            ids -> checkServers(client, ids));
+    Report report =
+        new Report(
+            table,
+            buildIds,
+            isBucketPurged,
+            servedBuildIds,
+            bucket.unfinishedBuildIds(),
+            bucket.keptBuildIds(),
+            pendingServerIds);
     output.printResult(report, report::formatText);
-    if (!bucket.isBucketPurged() || (waitsForServers && !report.isComplete())) {
+    if (waitsForCompletion) {
+      requireComplete(report);
+    }
+  }
+
+  private static void requireComplete(Report report) {
+    if (!report.servedBuildIds().isEmpty()) {
+      throw createFailure(
+          "The swap that replaces build "
+              + formatList(report.servedBuildIds())
+              + " has not succeeded; run the command again when a newer build is live");
+    }
+    if (!report.pendingServerIds().isEmpty()) {
+      throw createFailure(
+          "Files may remain on "
+              + formatList(report.pendingServerIds())
+              + "; run the command again. For a decommissioned server, first erase its disk and run 'flipstore decommission ID --disk-erased'");
+    }
+    if (!report.isBucketPurged()) {
       throw createFailure("The purge is not complete at the timeout; run the command again");
     }
   }
 
-  private boolean checkServers(List<String> pendingServerIds) {
-    if (!waitsForServers || pendingServerIds.isEmpty()) {
+  /**
+   * Marks the unused builds as purged, and those that a running swap replaces once it has ended.
+   * Adds them to {@code purgedBuildIds}, and returns the replaced builds that are still served.
+   */
+  private Set<BuildId> purgeVersions(
+      CoordinatorClient client, SwapWaiter waiter, Set<BuildId> purgedBuildIds) {
+    // The status is read first, so that a swap that ends between the two calls is not missed.
+    List<BuildId> initialBuildIds = getServedBuildIds(client);
+    purgedBuildIds.addAll(client.purgeTable(table).buildIds());
+    Set<BuildId> replacedBuildIds = getReplacedBuildIds(initialBuildIds);
+    if (!waitsForCompletion || replacedBuildIds.isEmpty()) {
+      return replacedBuildIds;
+    }
+    List<BuildId> servedBuildIds =
+        waiter.pollUntil(
+            () -> getServedBuildIds(client),
+            ids -> {
+              timeout.printProgress(
+                  "Waiting for the swap that replaces build " + formatList(replacedBuildIds));
+              return Collections.disjoint(getReplacedBuildIds(ids), replacedBuildIds);
+            });
+    replacedBuildIds.retainAll(servedBuildIds);
+    // After a failed swap, another purge would delete the new build instead of the old one.
+    if (replacedBuildIds.isEmpty()) {
+      purgedBuildIds.addAll(client.purgeTable(table).buildIds());
+    }
+    return replacedBuildIds;
+  }
+
+  /**
+   * Returns the builds of the versions that are served or being swapped in, oldest version first.
+   */
+  private List<BuildId> getServedBuildIds(CoordinatorClient client) {
+    // A publish leaves the queue by becoming a version, so the queue is read first.
+    List<BuildId> waitingBuildIds =
+        client.getStatus().waitingPublishes().stream()
+            .filter(publish -> publish.table().equals(table))
+            .map(PublishResult::buildId)
+            .toList();
+    Stream<BuildId> placedBuildIds =
+        client.getTableStatus(table).versions().stream()
+            .filter(version ->
+                version.stage() != VersionStage.RETAINED && version.stage() != VersionStage.REMOVED)
+            .map(VersionStatus::buildId);
+    return Stream.concat(placedBuildIds, waitingBuildIds.stream()).toList();
+  }
+
+  private static Set<BuildId> getReplacedBuildIds(List<BuildId> servedBuildIds) {
+    return servedBuildIds.stream()
+        .filter(id -> !id.equals(servedBuildIds.getLast()))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private boolean checkBucket(PurgeResult result) {
+    if (!result.unfinishedBuildIds().isEmpty()) {
+      timeout.printProgress(
+          "Builds whose builder may still be running: " + formatList(result.unfinishedBuildIds()));
+      return !waitsForCompletion;
+    }
+    return result.isBucketPurged();
+  }
+
+  /** Ends the wait when only decommissioned servers are pending, since they never report again. */
+  private boolean checkServers(CoordinatorClient client, List<String> pendingServerIds) {
+    if (!waitsForCompletion || pendingServerIds.isEmpty()) {
       return true;
     }
     timeout.printProgress(
         "Servers pending: %d, first %s"
             .formatted(pendingServerIds.size(), pendingServerIds.getFirst()));
-    return false;
+    // A token for only some tables sees no servers.
+    List<ServerStatus> servers = client.getStatus().servers();
+    return !servers.isEmpty()
+        && servers.stream().noneMatch(server -> pendingServerIds.contains(server.id()));
+  }
+
+  private static String formatList(Collection<?> elements) {
+    return elements.isEmpty()
+        ? "none"
+        : elements.stream().map(Object::toString).collect(Collectors.joining(", "));
   }
 }

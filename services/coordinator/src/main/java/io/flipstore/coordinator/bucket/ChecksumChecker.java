@@ -1,0 +1,86 @@
+package io.flipstore.coordinator.bucket;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.service.Errors;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.FileVerifier;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionInfo;
+import io.flipstore.storage.Sha256;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Compares the partition files in the bucket with the checksums of one manifest. */
+final class ChecksumChecker {
+  private static final int CONCURRENT_REQUEST_COUNT = 32;
+  private static final int READ_BUFFER_BYTES = 64 * 1024;
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * A file whose SHA-256 the store does not report has to be read. This bounds what a coordinator
+   * reads of one build; servers verify every file in any case.
+   */
+  private static final long MAX_READ_BYTES = 1L << 30;
+
+  private final BlobStore store;
+  private final Manifest manifest;
+  private final AtomicLong readBytes = new AtomicLong();
+
+  ChecksumChecker(BlobStore store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+  }
+
+  /** Returns the error message of the first corrupt file. */
+  Optional<String> findCorruption() throws IOException {
+    try {
+      return IntStream.range(0, manifest.getPartitionCount())
+          .boxed()
+          .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, this::checkPartition))
+          .flatMap(Optional::stream)
+          .findFirst();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private Optional<String> checkPartition(int partition) {
+    String key = BucketLayout.getPartitionKey(manifest.table(), manifest.buildId(), partition);
+    PartitionInfo expected = manifest.partitions().get(partition);
+    try {
+      Sha256 expectedSha256 = expected.sha256();
+      Sha256 storedSha256 = expectedSha256 == null ? null : store.getStoredSha256(key).orElse(null);
+      if (expectedSha256 != null && storedSha256 != null) {
+        if (!storedSha256.equals(expectedSha256)) {
+          throw new CorruptFileException(key, "SHA-256 checksum", expectedSha256, storedSha256);
+        }
+      } else if (readBytes.getAndAdd(expected.sizeBytes()) < MAX_READ_BYTES) {
+        verifyContent(key, expected);
+      }
+      return Optional.empty();
+    } catch (CorruptFileException e) {
+      return Optional.of(Errors.describe(e));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void verifyContent(String key, PartitionInfo expected) throws IOException {
+    FileVerifier verifier = new FileVerifier(expected);
+    byte[] buffer = new byte[READ_BUFFER_BYTES];
+    try (InputStream content = store.openRange(key, 0, Long.MAX_VALUE, PROGRESS_TIMEOUT)) {
+      for (int length = content.read(buffer); length >= 0; length = content.read(buffer)) {
+        verifier.addBytes(ByteBuffer.wrap(buffer, 0, length));
+      }
+    }
+    verifier.verifyFile(key);
+  }
+}

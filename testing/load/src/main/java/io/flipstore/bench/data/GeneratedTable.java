@@ -17,12 +17,19 @@ import org.jspecify.annotations.Nullable;
  * records and its own values. Of every 17 consecutive key indexes it omits one, chosen by the
  * generation, so keys appear and disappear. No generation has an index from {@link
  * #getKeySpaceSize()} up.
+ *
+ * <p>With {@code changedPercent} below 100, consecutive generations differ in only that share of
+ * the records: half of it gets another value, a quarter is added and a quarter is removed. Added
+ * and removed records are at most 1/16 each; other values make up the remainder.
  */
 public final class GeneratedTable {
   /** Generations are numbered from 1 to this value. */
   public static final int MAX_GENERATION = 1000;
 
   public static final long MAX_RECORD_COUNT = 2_000_000_000L;
+
+  /** The {@code changedPercent} with which every generation has its own value for every key. */
+  public static final double ALL_CHANGED_PERCENT = 100;
 
   private static final int GROUP_SIZE = 17;
 
@@ -39,8 +46,24 @@ public final class GeneratedTable {
   private final RecordShape shape;
   private final long recordCount;
   private final long tableSeed;
+  private final double changedPercent;
+
+  /** The probability, per generation, that a group omits another key. */
+  private final double groupChangeRate;
+
+  /** The probability, per generation, that a key gets another value. */
+  private final double valueChangeRate;
 
   public GeneratedTable(long seed, String name, RecordShape shape, long recordCount) {
+    this(seed, name, shape, recordCount, ALL_CHANGED_PERCENT);
+  }
+
+  public GeneratedTable(
+      long seed, String name, RecordShape shape, long recordCount, double changedPercent) {
+    if (!(changedPercent >= 0 && changedPercent <= ALL_CHANGED_PERCENT)) {
+      throw new IllegalArgumentException(
+          "Invalid changed percentage " + changedPercent + ": expected 0 to 100");
+    }
     if (recordCount < 1 || recordCount > MAX_RECORD_COUNT) {
       throw new IllegalArgumentException(
           "Invalid key count %d for table '%s': expected 1 to %d"
@@ -50,6 +73,10 @@ public final class GeneratedTable {
     this.shape = shape;
     this.recordCount = recordCount;
     tableSeed = new KeyHasher(seed).hashKey(name.getBytes(UTF_8));
+    this.changedPercent = changedPercent;
+    double addedFraction = Math.min(changedPercent / 400, 1.0 / (GROUP_SIZE - 1));
+    groupChangeRate = addedFraction * (GROUP_SIZE - 1);
+    valueChangeRate = (changedPercent / 100 - 2 * addedFraction) / (1 - addedFraction);
   }
 
   /** Returns {@code generation}, or throws {@link IllegalArgumentException} if out of range. */
@@ -67,7 +94,16 @@ public final class GeneratedTable {
 
   /** Returns a text that is equal for tables with the same records. */
   public String getFingerprint() {
-    return shape + "-" + recordCount + "-" + Long.toHexString(tableSeed);
+    return shape
+        + "-"
+        + recordCount
+        + "-"
+        + Long.toHexString(tableSeed)
+        + (changesEveryValue() ? "" : "-" + changedPercent);
+  }
+
+  public boolean changesEveryValue() {
+    return changedPercent == ALL_CHANGED_PERCENT;
   }
 
   public long getRecordCount() {
@@ -109,7 +145,9 @@ public final class GeneratedTable {
 
   /** Returns the value that the key has in {@code generation} if it is present there. */
   public byte[] getValue(long keyIndex, int generation) {
-    long valueSeed = getValueSeed(keyIndex, generation);
+    int valueNumber =
+        changesEveryValue() ? generation : 1 + countChanges(keyIndex, generation, valueChangeRate);
+    long valueSeed = getValueSeed(keyIndex, valueNumber);
     return shape.encodeBytes(generateBytes(valueSeed, shape.getRawValueLength(valueSeed)));
   }
 
@@ -123,7 +161,20 @@ public final class GeneratedTable {
   }
 
   private int getOmittedSlot(long group, int generation) {
-    return Math.floorMod(getValueSeed(~group, generation), GROUP_SIZE);
+    return changesEveryValue()
+        ? Math.floorMod(getValueSeed(~group, generation), GROUP_SIZE)
+        : (Math.floorMod(getValueSeed(~group, 1), GROUP_SIZE)
+                + countChanges(~group, generation, groupChangeRate))
+            % GROUP_SIZE;
+  }
+
+  /**
+   * Counts the changes since generation 1 of an item that changes periodically, with a random
+   * phase.
+   */
+  private int countChanges(long itemIndex, int generation, double changeRate) {
+    double phase = (getValueSeed(itemIndex, -1) >>> 11) * 0x1p-53;
+    return (int) (phase + (generation - 1) * changeRate);
   }
 
   private long getValueSeed(long keyIndex, int generation) {

@@ -18,8 +18,10 @@ class GeneratedTableTest {
   void enumeratedRecordsAreExactlyThePresentKeys(
       @ForAll long seed,
       @ForAll @IntRange(min = 1, max = 200) int recordCount,
-      @ForAll @IntRange(min = 1, max = GeneratedTable.MAX_GENERATION) int generation) {
-    GeneratedTable table = new GeneratedTable(seed, "t", RecordShape.BINARY, recordCount);
+      @ForAll @IntRange(min = 1, max = GeneratedTable.MAX_GENERATION) int generation,
+      @ForAll @IntRange(max = 100) int changedPercent) {
+    GeneratedTable table =
+        new GeneratedTable(seed, "t", RecordShape.BINARY, recordCount, changedPercent);
     long[] enumerated =
         LongStream.range(0, recordCount)
             .map(index -> table.getKeyIndex(index, generation))
@@ -71,6 +73,34 @@ class GeneratedTableTest {
     assertThat(LongStream.range(0, 1000).boxed().toList())
         .anyMatch(index -> table.isPresent(index, 1) && !table.isPresent(index, 2))
         .anyMatch(index -> !table.isPresent(index, 1) && table.isPresent(index, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0.25", "8, 2", "40, 6.25"})
+  void consecutiveGenerationsDifferInTheChangedShare(
+      double changedPercent, double expectedAddedPercent) {
+    GeneratedTable table = new GeneratedTable(1, "t", RecordShape.BINARY, 200_000, changedPercent);
+
+    for (int generation : new int[] {1, 2, 999}) {
+      long differentCount =
+          LongStream.range(0, table.getKeySpaceSize())
+              .filter(index ->
+                  !table.matchesAnswer(
+                      index,
+                      generation + 1,
+                      table.isPresent(index, generation)
+                          ? table.getValue(index, generation)
+                          : null))
+              .count();
+      long addedCount =
+          LongStream.range(0, table.getKeySpaceSize())
+              .filter(index ->
+                  !table.isPresent(index, generation) && table.isPresent(index, generation + 1))
+              .count();
+      assertThat(differentCount / 2000.0).isBetween(changedPercent - 0.3, changedPercent + 0.3);
+      assertThat(addedCount / 2000.0)
+          .isBetween(expectedAddedPercent - 0.1, expectedAddedPercent + 0.1);
+    }
   }
 
   @Test

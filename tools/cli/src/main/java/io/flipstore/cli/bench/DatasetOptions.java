@@ -1,6 +1,7 @@
 package io.flipstore.cli.bench;
 
 import io.flipstore.bench.data.Dataset;
+import io.flipstore.bench.data.GeneratedTable;
 import io.flipstore.bench.data.RecordShape;
 import io.flipstore.cli.TableNameConverter;
 import io.flipstore.cli.UsageException;
@@ -40,9 +41,16 @@ final class DatasetOptions {
       description = "Seed of the data. Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
 
+  @Option(
+      names = "--changed-percent",
+      paramLabel = "PERCENT",
+      description =
+          "Records that differ between consecutive generations: half changed, a quarter each added and removed. Default: 100, every value changes.")
+  private double changedPercent = GeneratedTable.ALL_CHANGED_PERCENT;
+
   Dataset createDataset() {
     try {
-      Dataset dataset = new Dataset(name, seed, shape, keyCount, tableCount);
+      Dataset dataset = new Dataset(name, seed, shape, keyCount, tableCount, changedPercent);
       var _ = dataset.getTables(); // Validates each table's name and size.
       return dataset;
     } catch (IllegalArgumentException e) {

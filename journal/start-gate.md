@@ -74,6 +74,20 @@ before its record; both now wait. A restore also revived a dropped table that th
 Revisions cannot expose a leader that started from old state, so it also compares version numbers with its
 witnesses. It stops instead of skipping ahead, since skipping would silently replace an acknowledged build.
 
+## Starting without the bucket
+
+Asking both witnesses made a blob store outage at a full restart an outage of every table. Options:
+
+- Acknowledge a publish only once half of the servers have it, so that the servers alone suffice. It closes every case, but no
+  publish is then acknowledged while two zones are down. Rejected on paper.
+- Pass on the servers alone, and hold publishes until the leader has compared its state with the bucket. Chosen. What remains
+  needs three faults at once: old disks, no bucket, and a change that no answering server has seen. Clients then read what they
+  read before. A rollback in that state takes the unseen publish's number; making it wait would also stop the automatic
+  rollback, which a blob store outage is the main cause of.
+
+A new leader's transaction ids exceed the lost ones, so the late comparison uses version numbers and drops. It takes the
+numbers from the object keys, which also lets the gate skip a damaged record.
+
 ## Limit
 
 Freezes and policies have no witness, so two faults at once (an old disk, and the other holder down) can

@@ -216,7 +216,8 @@ public final class BuildRepository {
 
   private static void checkLocation(String actualKey, String expectedKey) throws IOException {
     if (!actualKey.equals(expectedKey)) {
-      throw new IOException("Object " + actualKey + " has the content of " + expectedKey);
+      throw new UnreadableRecordException(
+          "Object " + actualKey + " has the content of " + expectedKey);
     }
   }
 }

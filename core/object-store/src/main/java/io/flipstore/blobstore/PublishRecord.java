@@ -61,9 +61,10 @@ public record PublishRecord(
             attributes);
       }
     } catch (IOException | IllegalArgumentException | DateTimeException e) {
-      throw new IOException("Publish record " + key + " is corrupt: " + e.getMessage(), e);
+      throw new UnreadableRecordException(
+          "Publish record " + key + " is corrupt: " + e.getMessage(), e);
     }
-    throw new IOException(
+    throw new UnreadableRecordException(
         "Publish record "
             + key
             + " is too "

@@ -7,9 +7,9 @@ import java.time.Duration;
  *
  * @param cleanupInterval how often the bucket is listed for builds that no version names
  * @param unpublishedBuildRetention how long such a build stays after it was finished
- * @param startWithoutWitnesses lets a quorum form while the bucket or most servers do not answer.
- *     Off because old disks then lose acknowledged versions; turn it on for one start, when the
- *     disks are known to be intact. See journal/start-gate.md.
+ * @param startWithoutWitnesses lets a quorum form while most servers do not answer. Off because old
+ *     disks then lose acknowledged versions; turn it on for one start, when the disks are known to
+ *     be intact. See journal/start-gate.md.
  */
 public record CoordinatorSettings(
     Duration cleanupInterval, Duration unpublishedBuildRetention, boolean startWithoutWitnesses) {

@@ -10,13 +10,13 @@ import io.flipstore.coordinator.bucket.BucketWitness;
 import io.flipstore.coordinator.bucket.DropRecorder;
 import io.flipstore.coordinator.bucket.PublishRecordWriter;
 import io.flipstore.coordinator.bucket.PublishService;
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.Ensemble;
-import io.flipstore.coordinator.ensemble.EnsembleMember;
-import io.flipstore.coordinator.ensemble.MemberDisk;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.LoopMetrics;
+import io.flipstore.coordinator.zookeeper.EmbeddedZooKeeper;
 import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.ConfigurationException;
@@ -50,10 +50,10 @@ final class RoleRunner implements RoleSource {
   private final Ensemble ensemble;
   private final BlobStore blobStore;
   private final BucketWitness bucket;
-  private final MemberDisk disk;
+  private final ConsensusEngine engine;
   private final StartGate gate;
   private final LoopMetrics metrics;
-  private volatile @Nullable EnsembleMember member;
+  private volatile ConsensusEngine.@Nullable Member member;
   private volatile @Nullable LeaderTerm term;
 
   RoleRunner(NodeContext context, Ensemble ensemble, BlobStore blobStore) {
@@ -63,8 +63,8 @@ final class RoleRunner implements RoleSource {
     swapSettings = configuration.getSection("swap", SwapSettings.DEFAULTS);
     settings = configuration.getSection(CoordinatorSettings.SECTION, CoordinatorSettings.DEFAULTS);
     bucket = new BucketWitness(blobStore, configuration.getClusterId());
-    disk = new MemberDisk(context.getDataDirectory(), configuration.getClusterId());
-    gate = new StartGate(configuration, ensemble, disk, bucket, settings.startWithoutWitnesses());
+    engine = new EmbeddedZooKeeper(context.getDataDirectory(), configuration.getClusterId());
+    gate = new StartGate(configuration, ensemble, engine, bucket, settings.startWithoutWitnesses());
     metrics = new LoopMetrics(context.getMetricsRegistry());
   }
 
@@ -94,7 +94,7 @@ final class RoleRunner implements RoleSource {
   @Override
   public Optional<CoordinatorAddress> findOtherLeader() {
     return Optional.ofNullable(member)
-        .flatMap(EnsembleMember::findLeader)
+        .flatMap(ConsensusEngine.Member::findLeader)
         .filter(leader -> !leader.equals(ensemble.self()));
   }
 
@@ -106,9 +106,9 @@ final class RoleRunner implements RoleSource {
   void runRoles(boolean listensOnAllAddresses) throws IOException, InterruptedException {
     while (true) {
       gate.waitUntilPassed();
-      try (EnsembleMember running =
-              new EnsembleMember(
-                  ensemble, disk, configuration.findTls().orElse(null), listensOnAllAddresses);
+      try (ConsensusEngine.Member running =
+              engine.startMember(
+                  ensemble, configuration.findTls().orElse(null), listensOnAllAddresses);
           ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
         member = running;
         long intervalSeconds = FILE_CLEANUP_INTERVAL.toSeconds();
@@ -127,7 +127,8 @@ final class RoleRunner implements RoleSource {
    * gate skipped epochs for a missing member, which then came back and formed a quorum first. Also
    * returns if its database has become unreadable.
    */
-  private void runUntilExcluded(EnsembleMember running) throws IOException, InterruptedException {
+  private void runUntilExcluded(ConsensusEngine.Member running)
+      throws IOException, InterruptedException {
     long lastCheckNanos = System.nanoTime();
     Optional<CoordinatorAddress> loggedLeader = Optional.empty();
     while (!gate.isDiskDamaged()) {
@@ -153,7 +154,7 @@ final class RoleRunner implements RoleSource {
     LOG.warn("This member's database is unreadable; passing the start gate again");
   }
 
-  private void runTerm(EnsembleMember running) throws InterruptedException {
+  private void runTerm(ConsensusEngine.Member running) throws InterruptedException {
     try (StateStore store = running.startTerm()) {
       LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, store, metrics);
       DropRecorder drops = new DropRecorder(loop, bucket);
@@ -182,7 +183,7 @@ final class RoleRunner implements RoleSource {
 
   private void deleteOldFiles() {
     try {
-      disk.deleteOldFiles();
+      engine.deleteOldFiles();
     } catch (IOException e) {
       LOG.warn("Cannot delete old ZooKeeper snapshots and logs: {}", Errors.describe(e));
     }

@@ -296,6 +296,11 @@ public final class Reconciler {
     return status.getServerStatus(cluster.fleet.getServer(id));
   }
 
+  /** Adds a warning to the events that the status shows. */
+  public void addWarning(String message) {
+    cluster.events.addWarning("%s", message);
+  }
+
   /** Returns the events whose sequence number is above {@code sequence}, oldest first. */
   public List<ClusterEvent> getEventsSince(long sequence) {
     return cluster.events.getEventsSince(sequence);

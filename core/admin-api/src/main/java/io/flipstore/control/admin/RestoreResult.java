@@ -6,6 +6,11 @@ import java.util.List;
  * What a restore recovered.
  *
  * @param witnessCount the number of servers that reported their routing
+ * @param unreadableObjects the error of each bucket object that the restore did without
  */
 public record RestoreResult(
-    String coordinatorId, int witnessCount, int serverCount, List<String> tables) {}
+    String coordinatorId,
+    int witnessCount,
+    int serverCount,
+    List<String> tables,
+    List<String> unreadableObjects) {}

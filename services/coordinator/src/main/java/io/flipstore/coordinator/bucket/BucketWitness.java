@@ -5,6 +5,9 @@ import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.PublishRecord;
+import io.flipstore.blobstore.UnreadableRecordException;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.coordinator.leader.RecordedTable;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
@@ -12,16 +15,24 @@ import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.service.Json;
+import io.flipstore.service.RepeatedErrorLog;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.UnsupportedFormatException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the bucket records of the coordinators' state: a publish record for each version, and a
@@ -31,12 +42,23 @@ import org.jspecify.annotations.Nullable;
 public final class BucketWitness {
   static final String MARKER_KEY = "cluster.json";
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_CONCURRENT_READS = 16;
   private static final String ZXID_ATTRIBUTE = "zxid";
 
   private record Marker(int formatVersion, String clusterId, long zxid) {}
 
   private record DropRecord(int formatVersion, long highestVersion, @Nullable Long zxid) {}
 
+  /** {@code lastRecord} is null if the table has none or it is unreadable. */
+  private record TableRecords(RecordedTable table, @Nullable PublishRecord lastRecord, long zxid) {}
+
+  @FunctionalInterface
+  private interface ObjectReader<T> {
+    Optional<T> readObject() throws IOException;
+  }
+
+  private final RepeatedErrorLog errorLog =
+      new RepeatedErrorLog(LoggerFactory.getLogger(BucketWitness.class));
   private final BlobStore store;
   private final BuildRepository repository;
   private final String clusterId;
@@ -53,13 +75,8 @@ public final class BucketWitness {
    */
   public long readHighestZxid() throws IOException {
     long zxid = readMarkerZxid();
-    for (String table : repository.listTables()) {
-      zxid = Math.max(zxid, readDropRecord(table).map(DropRecord::zxid).orElse(0L));
-      Optional<PublishRecord> record = readLastRecord(table);
-      if (record.isPresent()) {
-        String attribute = record.get().attributes().getOrDefault(ZXID_ATTRIBUTE, "0");
-        zxid = Math.max(zxid, Long.parseLong(attribute));
-      }
+    for (TableRecords records : readAllRecords(repository.listTables())) {
+      zxid = Math.max(zxid, records.zxid());
     }
     return zxid;
   }
@@ -78,44 +95,47 @@ public final class BucketWitness {
         routing.revision(),
         routing.servers(),
         routing.transferGroups(),
-        tables);
+        tables,
+        routing.fields());
   }
 
   /** Reads, for a restore, each table's last version and the builds that {@code routing} names. */
-  public List<TableWitness> readTables(Routing routing) throws IOException {
+  public List<TableWitness> readTables(Routing routing, Consumer<String> unreadableObjects)
+      throws IOException {
     Set<String> tables = new TreeSet<>(repository.listTables());
     tables.addAll(routing.tables().keySet());
     List<TableWitness> witnesses = new ArrayList<>();
-    for (String table : tables) {
+    for (TableRecords records : readAllRecords(tables)) {
+      String table = records.table().name();
+      records.table().unreadableObjects().forEach(unreadableObjects);
       TreeMap<Long, BuildId> buildIds = new TreeMap<>();
-      readLastRecord(table).ifPresent(record -> buildIds.put(record.version(), record.buildId()));
+      if (records.lastRecord() != null) {
+        buildIds.put(records.lastRecord().version(), records.lastRecord().buildId());
+      }
       TableRouting served = routing.tables().get(table);
       if (served != null) {
         served.versions().forEach(version -> buildIds.put(version.version(), version.buildId()));
       }
       Map<Long, BuildDescription> builds = new TreeMap<>();
       for (Map.Entry<Long, BuildId> entry : buildIds.entrySet()) {
-        repository
-            .readManifest(table, entry.getValue())
+        readIfIntact(() -> repository.readManifest(table, entry.getValue()), unreadableObjects)
             .map(BuildChecker::describeBuild)
             .ifPresent(build -> builds.put(entry.getKey(), build));
       }
-      if (!buildIds.isEmpty()) {
-        boolean isDropped = readDroppedVersion(table) >= buildIds.lastKey();
-        witnesses.add(new TableWitness(table, buildIds.lastKey(), isDropped ? Map.of() : builds));
+      long highestVersion =
+          Math.max(records.table().highestVersion(), buildIds.isEmpty() ? 0 : buildIds.lastKey());
+      if (highestVersion > 0) {
+        boolean isDropped = records.table().droppedVersion() >= highestVersion;
+        witnesses.add(new TableWitness(table, highestVersion, isDropped ? Map.of() : builds));
       }
     }
     return witnesses;
   }
 
-  /** Returns the number of each table's last publish record. */
-  Map<String, Long> readHighestVersions() throws IOException {
+  /** Returns each table's highest published and dropped version numbers. */
+  List<RecordedTable> readHighestVersions() throws IOException {
     readMarkerZxid(); // Refuses the bucket of another cluster.
-    Map<String, Long> versionsByTable = new TreeMap<>();
-    for (String table : repository.listTables()) {
-      readLastRecord(table).ifPresent(record -> versionsByTable.put(table, record.version()));
-    }
-    return versionsByTable;
+    return readAllRecords(repository.listTables()).stream().map(TableRecords::table).toList();
   }
 
   /** Creates the record unless the version has one, and returns the build that the record names. */
@@ -133,7 +153,7 @@ public final class BucketWitness {
   /**
    * Writes the marker, and returns the current time by the blob store's clock.
    *
-   * @throws IOException also if the bucket belongs to another cluster
+   * @throws AdminException if the bucket belongs to another cluster
    */
   Instant writeMarker(long zxid) throws IOException {
     long highestZxid = Math.max(zxid, readMarkerZxid());
@@ -151,7 +171,9 @@ public final class BucketWitness {
   }
 
   private long readDroppedVersion(String table) throws IOException {
-    return readDropRecord(table).map(DropRecord::highestVersion).orElse(0L);
+    return readIfIntact(() -> readDropRecord(table), _ -> {})
+        .map(DropRecord::highestVersion)
+        .orElse(0L);
   }
 
   private Optional<DropRecord> readDropRecord(String table) throws IOException {
@@ -159,20 +181,76 @@ public final class BucketWitness {
     if (json.isEmpty()) {
       return Optional.empty();
     }
-    DropRecord record = Json.parse(json.get(), DropRecord.class);
-    checkFormat(getDropKey(table), record.formatVersion());
-    return Optional.of(record);
+    try {
+      DropRecord record = Json.parse(json.get(), DropRecord.class);
+      checkFormat(getDropKey(table), record.formatVersion());
+      return Optional.of(record);
+    } catch (IOException e) {
+      throw new UnreadableRecordException(
+          "Drop record " + getDropKey(table) + " is unreadable: " + e.getMessage(), e);
+    }
   }
 
   private static String getDropKey(String table) {
     return BucketLayout.getVersionsPrefix(table) + "dropped.json";
   }
 
-  private Optional<PublishRecord> readLastRecord(String table) throws IOException {
-    List<Long> versions = repository.listVersions(table);
-    return versions.isEmpty()
-        ? Optional.empty()
-        : repository.readPublishRecord(table, versions.getLast());
+  private List<TableRecords> readAllRecords(Collection<String> tables) throws IOException {
+    try {
+      return tables.stream()
+          .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, this::readRecords))
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private TableRecords readRecords(String table) {
+    try {
+      List<String> errors = new ArrayList<>();
+      long version = repository.listVersions(table).stream().reduce(0L, Math::max);
+      Optional<PublishRecord> last =
+          version == 0
+              ? Optional.empty()
+              : readIfIntact(() -> repository.readPublishRecord(table, version), errors::add);
+      Optional<DropRecord> drop = readIfIntact(() -> readDropRecord(table), errors::add);
+      long publishZxid =
+          last.isEmpty() ? 0 : readIfIntact(() -> parseZxid(last.get()), errors::add).orElse(0L);
+      return new TableRecords(
+          new RecordedTable(
+              table, version, drop.map(DropRecord::highestVersion).orElse(0L), errors),
+          last.orElse(null),
+          Math.max(publishZxid, drop.map(DropRecord::zxid).orElse(0L)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private static Optional<Long> parseZxid(PublishRecord record) throws IOException {
+    try {
+      return Optional.ofNullable(record.attributes().get(ZXID_ATTRIBUTE)).map(Long::valueOf);
+    } catch (NumberFormatException e) {
+      throw new UnreadableRecordException(
+          "Publish record "
+              + BucketLayout.getPublishRecordKey(record.table(), record.version())
+              + " has an invalid zxid",
+          e);
+    }
+  }
+
+  /**
+   * Reports an object whose content is invalid, and returns empty. Blob store failures propagate.
+   */
+  private <T> Optional<T> readIfIntact(ObjectReader<T> reader, Consumer<String> unreadableObjects)
+      throws IOException {
+    try {
+      return reader.readObject();
+    } catch (UnreadableRecordException | CorruptFileException | UnsupportedFormatException e) {
+      String error = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      errorLog.warn(error);
+      unreadableObjects.accept(error);
+      return Optional.empty();
+    }
   }
 
   private static void checkFormat(String key, int formatVersion) throws IOException {
@@ -188,10 +266,22 @@ public final class BucketWitness {
     if (json.isEmpty()) {
       return 0;
     }
-    Marker marker = Json.parse(json.get(), Marker.class);
+    Marker marker;
+    try {
+      marker = Json.parse(json.get(), Marker.class);
+    } catch (IOException e) {
+      throw new IOException(
+          "Object "
+              + MARKER_KEY
+              + " is corrupt; delete it if this is the bucket of cluster '"
+              + clusterId
+              + "'",
+          e);
+    }
     checkFormat(MARKER_KEY, marker.formatVersion());
     if (!clusterId.equals(marker.clusterId())) {
-      throw new IOException(
+      throw new AdminException(
+          AdminException.Code.REJECTED,
           "The bucket belongs to cluster '%s', but cluster_id is '%s'. Give each cluster its own blob_store.prefix"
               .formatted(marker.clusterId(), clusterId));
     }

@@ -45,7 +45,16 @@ public final class PublishService {
   public PublishResult publishBuild(PublishRequest request) {
     CheckKey key = new CheckKey(request.table(), request.buildId(), request.idempotencyKey());
     return findDecision(request.table(), request.idempotencyKey())
-        .or(() -> decideAfterCheck(key, (reconciler, build) -> reconciler.publish(request, build)))
+        .or(() ->
+            decideAfterCheck(
+                key,
+                (reconciler, build) ->
+                    loop.isBucketChecked()
+                        ? reconciler.publish(request, build)
+                        : createResult(
+                            key,
+                            PublishResult.State.WAITING,
+                            "the leader has not yet compared its state with the bucket's records")))
         .orElseGet(() -> createWaitingResult(key));
   }
 

@@ -8,9 +8,9 @@ import java.util.List;
 
 /** The configured coordinators. A member's ZooKeeper id is its index in the list plus one. */
 public record Ensemble(List<CoordinatorAddress> members, CoordinatorAddress self) {
-  static final int CLIENT_PORT_OFFSET = 1;
-  static final int QUORUM_PORT_OFFSET = 2;
-  static final int ELECTION_PORT_OFFSET = 3;
+  public static final int CLIENT_PORT_OFFSET = 1;
+  public static final int QUORUM_PORT_OFFSET = 2;
+  public static final int ELECTION_PORT_OFFSET = 3;
 
   /** Validates the {@code coordinators} setting, which must list {@code selfId}. */
   public static Ensemble create(List<CoordinatorAddress> members, String selfId) {
@@ -31,11 +31,11 @@ public record Ensemble(List<CoordinatorAddress> members, CoordinatorAddress self
     return new Ensemble(List.copyOf(members), members.get(ids.indexOf(selfId)));
   }
 
-  long getZooKeeperId(CoordinatorAddress member) {
+  public long getZooKeeperId(CoordinatorAddress member) {
     return members.indexOf(member) + 1L;
   }
 
-  static InetSocketAddress resolveAddress(CoordinatorAddress member, int portOffset) {
+  public static InetSocketAddress resolveAddress(CoordinatorAddress member, int portOffset) {
     InetSocketAddress address = Addresses.parseAddress(member.address());
     return new InetSocketAddress(address.getHostString(), address.getPort() + portOffset);
   }

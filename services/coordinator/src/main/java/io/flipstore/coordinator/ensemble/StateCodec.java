@@ -20,21 +20,21 @@ import java.util.zip.GZIPOutputStream;
  * Splits a {@link ClusterState} into named documents, so that a commit writes only those that
  * changed. Each is stored as gzip-compressed JSON in one child znode of {@link #ROOT_PATH}.
  */
-final class StateCodec {
+public final class StateCodec {
   /** The znode that holds the {@link StateHeader}. Its version guards every commit. */
-  static final String ROOT_PATH = "/flipstore";
+  public static final String ROOT_PATH = "/flipstore";
 
-  static final String SERVERS_NAME = "servers";
+  public static final String SERVERS_NAME = "servers";
   private static final String TABLE_PREFIX = "table-";
   private static final String PLACEMENT_PREFIX = "placement-";
 
   private StateCodec() {}
 
-  static String getPath(String documentName) {
+  public static String getPath(String documentName) {
     return ROOT_PATH + "/" + documentName;
   }
 
-  static Map<String, Object> splitState(ClusterState state) {
+  public static Map<String, Object> splitState(ClusterState state) {
     Map<String, Object> documents = new HashMap<>();
     documents.put(SERVERS_NAME, state.servers());
     state.tables().forEach(table -> documents.put(TABLE_PREFIX + table.name(), table));
@@ -44,7 +44,7 @@ final class StateCodec {
     return documents;
   }
 
-  static byte[] encodeDocument(Object document) throws IOException {
+  public static byte[] encodeDocument(Object document) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
       output.write(Json.toBytes(document));
@@ -52,7 +52,7 @@ final class StateCodec {
     return bytes.toByteArray();
   }
 
-  static ClusterState decodeState(Map<String, byte[]> documents) throws IOException {
+  public static ClusterState decodeState(Map<String, byte[]> documents) throws IOException {
     List<ServerRecord> servers = List.of();
     List<TableRecord> tables = new ArrayList<>();
     List<PlacementRecord> placements = new ArrayList<>();

@@ -9,15 +9,15 @@ import java.io.IOException;
  *
  * @param revision no routing with a higher revision has left a leader
  */
-record StateHeader(int formatVersion, String clusterId, long revision) {
-  static final int FORMAT_VERSION = 1;
+public record StateHeader(int formatVersion, String clusterId, long revision) {
+  public static final int FORMAT_VERSION = 1;
 
-  static byte[] encode(String clusterId, long revision) {
+  public static byte[] encode(String clusterId, long revision) {
     return Json.toBytes(new StateHeader(FORMAT_VERSION, clusterId, revision));
   }
 
   /** Throws {@link ConfigurationException} for another format version or another cluster. */
-  static StateHeader decode(byte[] json, String expectedClusterId) throws IOException {
+  public static StateHeader decode(byte[] json, String expectedClusterId) throws IOException {
     StateHeader header = Json.parse(json, StateHeader.class);
     if (header.formatVersion != FORMAT_VERSION) {
       throw new ConfigurationException(

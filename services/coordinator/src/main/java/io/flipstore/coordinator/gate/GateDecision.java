@@ -17,7 +17,7 @@ sealed interface GateDecision {
   long EPOCH_SKIP = 1000;
 
   /** Copy the disk of {@code source}, accept no epoch below {@code acceptedEpoch}, and vote. */
-  record Join(MemberReport source, long acceptedEpoch, String proof) implements GateDecision {}
+  record Join(MemberReport source, long acceptedEpoch, String reason) implements GateDecision {}
 
   /** Do not vote yet. */
   record Wait(String reason) implements GateDecision {}
@@ -26,7 +26,7 @@ sealed interface GateDecision {
    * Decides from {@code reports}, which include the caller's own. All of them, and the witnesses,
    * must have been asked after the caller's process started.
    */
-  static GateDecision decide(
+  static GateDecision evaluateReports(
       int memberCount, List<MemberReport> reports, Function<DiskSummary, WitnessReport> witnesses) {
     for (MemberReport report : reports) {
       if (report.isLeader()) {
@@ -46,9 +46,12 @@ sealed interface GateDecision {
                   : "Run")
               + " 'flipstore coordinator restore'");
     }
-    if (witness.gap() != null) {
-      // Disks that agree prove nothing: all of them may be copies from the same time.
-      return new Wait("the coordinators' disks may be old, and " + witness.gap());
+    // Equal disk summaries do not replace the witnesses: all disks may be restored from one backup.
+    if (witness.waitReason() != null) {
+      return new Wait("the coordinators' disks may be old, and " + witness.waitReason());
+    }
+    if (witness.bucketFailure() != null && witness.revision() == 0) {
+      return new Wait("no server has routing, and " + witness.bucketFailure());
     }
     long acceptedEpoch = getHighestEpoch(reports);
     long emptyCount = reports.stream().filter(report -> report.disk().isEmpty()).count();
@@ -63,7 +66,7 @@ sealed interface GateDecision {
         : new Join(
             newest,
             Math.max(acceptedEpoch, newest.disk().currentEpoch() + EPOCH_SKIP),
-            "the bucket and most servers have seen nothing newer");
+            "no witness has seen newer state");
   }
 
   static MemberReport findNewest(List<MemberReport> reports) {

@@ -3,6 +3,7 @@ package io.flipstore.coordinator.gate;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.RestoreRequest;
 import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
@@ -10,29 +11,33 @@ import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * A cluster state rebuilt from the witnesses.
  *
  * @param highestEpoch the highest leader or ZooKeeper epoch that any witness has seen
  */
-record RestoredState(ClusterState state, long highestEpoch) {
-  static RestoredState rebuild(
-      RestoreRequest request, BucketWitness bucket, ServerWitnesses.Survey survey)
+record RestoredState(ClusterState state, long highestEpoch, List<String> unreadableObjects) {
+  static RestoredState rebuildState(
+      RestoreRequest request,
+      BucketWitness bucket,
+      ServerWitnesses.Responses responses,
+      ConsensusEngine engine)
       throws IOException {
-    Routing routing = survey.routing();
+    Routing routing = responses.routing();
     boolean hasRouting = routing.revision() > 0;
-    if (!request.isForced() && !(hasRouting && survey.hasMajority())) {
+    if (!request.isForced() && !(hasRouting && responses.hasMajority())) {
       throw new AdminException(
           AdminException.Code.REJECTED,
           "A restore needs the routing of most servers, but "
-              + (hasRouting ? survey.describeAnswers() : "no bootstrap server has any")
+              + (hasRouting ? responses.describeAnswers() : "no bootstrap server has any")
               + ". Start the servers, or pass --force to restore without them");
     }
-    List<TableWitness> tables = bucket.readTables(routing);
-    long bucketEpoch = ZxidUtils.getEpochFromZxid(bucket.readHighestZxid());
+    List<String> unreadableObjects = new ArrayList<>();
+    List<TableWitness> tables = bucket.readTables(routing, unreadableObjects::add);
+    long bucketEpoch = engine.getEpoch(bucket.readHighestZxid());
     ClusterState state =
         StateRestorer.restoreState(
             hasRouting ? bucket.removeDroppedTables(routing) : null,
@@ -42,13 +47,14 @@ record RestoredState(ClusterState state, long highestEpoch) {
     List<ServerRecord> servers =
         state.servers().stream()
             .map(server ->
-                survey.answeredAddresses().contains(server.httpAddress())
+                responses.answeredAddresses().contains(server.httpAddress())
                     ? server
                     : markUnavailable(server))
             .toList();
     return new RestoredState(
         new ClusterState(servers, state.tables(), state.placements()),
-        Math.max(Routing.getEpoch(routing.revision()), bucketEpoch));
+        Math.max(Routing.getEpoch(routing.revision()), bucketEpoch),
+        unreadableObjects);
   }
 
   private static ServerRecord markUnavailable(ServerRecord server) {

@@ -30,7 +30,7 @@ final class ServerWitnesses {
    * @param routing the newest routing that any server reported
    * @param answeredAddresses those of the {@code serverCount} available servers that answered
    */
-  record Survey(Routing routing, Set<String> answeredAddresses, int serverCount) {
+  record Responses(Routing routing, Set<String> answeredAddresses, int serverCount) {
     boolean hasMajority() {
       return serverCount == 0 || answeredAddresses.size() * 2 > serverCount;
     }
@@ -54,7 +54,7 @@ final class ServerWitnesses {
   }
 
   /** Asks the bootstrap servers, those in {@code disk}, and those in the routing that they hold. */
-  Survey surveyServers(DiskSummary disk) {
+  Responses queryServers(DiskSummary disk) {
     RoutingLog log = new RoutingLog(0);
     Set<String> asked = new HashSet<>();
     Set<String> answered = new HashSet<>();
@@ -80,7 +80,7 @@ final class ServerWitnesses {
                 .map(ServerInfo::httpAddress)
                 .toList();
     answered.retainAll(Set.copyOf(expected));
-    return new Survey(routing, answered, expected.size());
+    return new Responses(routing, answered, expected.size());
   }
 
   private boolean fetchRouting(String address, RoutingLog log) {

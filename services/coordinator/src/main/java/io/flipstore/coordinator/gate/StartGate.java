@@ -6,10 +6,10 @@ import io.flipstore.control.admin.RestoreRequest;
 import io.flipstore.control.admin.RestoreResult;
 import io.flipstore.coordinator.bucket.BackgroundCalls;
 import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.DiskImage;
 import io.flipstore.coordinator.ensemble.DiskSummary;
 import io.flipstore.coordinator.ensemble.Ensemble;
-import io.flipstore.coordinator.ensemble.MemberDisk;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.CoordinatorAddress;
@@ -39,10 +39,11 @@ public final class StartGate {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_ROUND_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration BUCKET_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_READ_ATTEMPTS = 3;
 
   private final Ensemble ensemble;
-  private final MemberDisk disk;
+  private final ConsensusEngine engine;
   private final ServiceClient client;
   private final BucketWitness bucket;
   private final ServerWitnesses servers;
@@ -50,18 +51,23 @@ public final class StartGate {
   private final BackgroundCalls<String, Long> bucketReads = new BackgroundCalls<>(Duration.ZERO);
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private volatile String waitReason = "it is starting";
+
+  /** The last answer of the bucket, which still counts while a later read is slow or fails. */
+  private volatile long bucketZxid;
+
+  private volatile long startNanos = System.nanoTime();
   private volatile boolean isPassed;
   private volatile boolean isDiskDamaged;
 
   public StartGate(
       Configuration configuration,
       Ensemble ensemble,
-      MemberDisk disk,
+      ConsensusEngine engine,
       BucketWitness bucket,
       boolean ignoresMissingWitnesses) {
     this.ignoresMissingWitnesses = ignoresMissingWitnesses;
     this.ensemble = ensemble;
-    this.disk = disk;
+    this.engine = engine;
     this.bucket = bucket;
     client = new ServiceClient(configuration);
     servers = new ServerWitnesses(configuration);
@@ -70,6 +76,7 @@ public final class StartGate {
   /** Blocks until the disk of the stopped member holds every committed write. */
   public void waitUntilPassed() throws InterruptedException {
     isPassed = false;
+    startNanos = System.nanoTime();
     for (int round = 0; !runRound(); round++) {
       Thread.sleep(
           Math.min(ROUND_INTERVAL.toMillis() * (1 + round / 10), MAX_ROUND_INTERVAL.toMillis()));
@@ -105,7 +112,9 @@ public final class StartGate {
   }
 
   public DiskImage readImage() throws IOException {
-    return disk.readImage().orElseThrow(() -> new IOException("This coordinator has no database"));
+    return engine
+        .readImage()
+        .orElseThrow(() -> new IOException("This coordinator has no database"));
   }
 
   /** Returns whether the other members have a leader whose epoch is below {@code epoch}. */
@@ -117,7 +126,7 @@ public final class StartGate {
   /** Replaces this member's disk with a state rebuilt from the bucket and the servers. */
   public synchronized RestoreResult restoreCluster(RestoreRequest request) throws IOException {
     List<MemberReport> reports = collectReports();
-    if (isPassed || decide(reports) instanceof GateDecision.Join) {
+    if (isPassed || evaluateReports(reports) instanceof GateDecision.Join) {
       throw new AdminException(
           AdminException.Code.REJECTED, "The coordinators' state is intact, and needs no restore");
     }
@@ -127,23 +136,25 @@ public final class StartGate {
           "A restore needs a majority of the coordinators running, but only %d of %d answer"
               .formatted(reports.size(), ensemble.members().size()));
     }
-    ServerWitnesses.Survey survey = servers.surveyServers(GateDecision.findNewest(reports).disk());
-    RestoredState restored = RestoredState.rebuild(request, bucket, survey);
+    ServerWitnesses.Responses responses =
+        servers.queryServers(GateDecision.findNewest(reports).disk());
+    RestoredState restored = RestoredState.rebuildState(request, bucket, responses, engine);
     long epoch = Math.max(restored.highestEpoch(), GateDecision.getHighestEpoch(reports));
-    disk.installImage(disk.createImage(restored.state(), epoch + GateDecision.EPOCH_SKIP));
+    engine.installImage(engine.createImage(restored.state(), epoch + GateDecision.EPOCH_SKIP));
     LOG.warn("Restored tables {} from the bucket and the servers", restored.getTableNames());
     return new RestoreResult(
         ensemble.self().id(),
-        survey.answeredAddresses().size(),
-        survey.serverCount(),
-        restored.getTableNames());
+        responses.answeredAddresses().size(),
+        responses.serverCount(),
+        restored.getTableNames(),
+        restored.unreadableObjects());
   }
 
   /** Retries, because a running member may delete a file during the read. */
   private DiskSummary readSummary() throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return disk.readImage().map(DiskImage::summary).orElse(DiskSummary.EMPTY);
+        return engine.readImage().map(DiskImage::summary).orElse(DiskSummary.EMPTY);
       } catch (IOException e) {
         if (attempt == MAX_READ_ATTEMPTS) {
           throw e;
@@ -155,12 +166,12 @@ public final class StartGate {
   private synchronized boolean runRound() {
     try {
       List<MemberReport> reports = collectReports();
-      switch (decide(reports)) {
+      switch (evaluateReports(reports)) {
         case GateDecision.Wait wait -> setWaitReason(wait.reason());
         case GateDecision.Join join -> {
           DiskSummary summary = catchUp(reports.getFirst().disk(), join.source());
-          disk.setEpochs(summary.currentEpoch(), join.acceptedEpoch());
-          LOG.info("Passed the start gate: {}", join.proof());
+          engine.setEpochs(summary.currentEpoch(), join.acceptedEpoch());
+          LOG.info("Passed the start gate: {}", join.reason());
           isPassed = true;
         }
       }
@@ -170,8 +181,8 @@ public final class StartGate {
     return isPassed;
   }
 
-  private GateDecision decide(List<MemberReport> reports) {
-    return GateDecision.decide(ensemble.members().size(), reports, this::collectWitnesses);
+  private GateDecision evaluateReports(List<MemberReport> reports) {
+    return GateDecision.evaluateReports(ensemble.members().size(), reports, this::collectWitnesses);
   }
 
   private DiskSummary catchUp(DiskSummary local, MemberReport source) throws IOException {
@@ -180,36 +191,48 @@ public final class StartGate {
     }
     DiskImage image =
         source.disk().isEmpty()
-            ? disk.createImage(ClusterState.EMPTY, 0)
+            ? engine.createImage(ClusterState.EMPTY, 0)
             : fetchFromPeer(source.member(), IMAGE_PATH, DiskImage.class);
     if (DiskSummary.HISTORY_ORDER.compare(image.summary(), source.disk()) < 0) {
       throw new IOException("The disk of " + source.member().id() + " is older than its report");
     }
-    disk.installImage(image);
+    engine.installImage(image);
     return image.summary();
   }
 
   private WitnessReport collectWitnesses(DiskSummary newest) {
     WitnessReport report = readWitnesses(newest);
-    if (report.gap() == null || !ignoresMissingWitnesses || newest.isEmpty()) {
+    if (report.bucketFailure() != null) {
+      errorLog.warn("Publishes will wait, because " + report.bucketFailure());
+    }
+    if (!ignoresMissingWitnesses || newest.isEmpty()) {
       return report;
     }
-    errorLog.warn("coordinator.start_without_witnesses is set; ignoring that " + report.gap());
-    return new WitnessReport(report.zxid(), report.revision(), null);
+    errorLog.warn("coordinator.start_without_witnesses is set, so missing witnesses are ignored");
+    return new WitnessReport(report.zxid(), report.revision(), null, null);
   }
 
   private WitnessReport readWitnesses(DiskSummary newest) {
-    ServerWitnesses.Survey survey = servers.surveyServers(newest);
-    long revision = survey.routing().revision();
-    String serverGap = survey.hasMajority() ? null : survey.describeAnswers();
+    ServerWitnesses.Responses responses = servers.queryServers(newest);
+    long revision = responses.routing().revision();
+    String waitReason = responses.hasMajority() ? null : responses.describeAnswers();
+    String bucketFailure = "the blob store has not answered";
     try {
-      return bucketReads
-          .pollResult("zxid", bucket::readHighestZxid)
-          .map(zxid -> new WitnessReport(zxid, revision, serverGap))
-          .orElseGet(() -> new WitnessReport(0, revision, "the blob store has not answered yet"));
+      Optional<Long> zxid = bucketReads.pollResult("zxid", bucket::readHighestZxid);
+      if (zxid.isPresent()) {
+        bucketZxid = zxid.get();
+        return new WitnessReport(zxid.get(), revision, waitReason, null);
+      }
     } catch (AdminException e) {
-      return new WitnessReport(0, revision, "the bucket cannot be checked. " + e.getMessage());
+      bucketFailure = "the bucket cannot be checked. " + e.getMessage();
+      if (e.getCode() == AdminException.Code.REJECTED) {
+        waitReason = bucketFailure;
+      }
     }
+    if (waitReason == null && System.nanoTime() - startNanos < BUCKET_TIMEOUT.toNanos()) {
+      waitReason = bucketFailure;
+    }
+    return new WitnessReport(bucketZxid, revision, waitReason, bucketFailure);
   }
 
   /** Returns this member's report, followed by those of the peers that answer. */

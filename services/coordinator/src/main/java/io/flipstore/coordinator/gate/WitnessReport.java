@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zxid the highest transaction id that the bucket has recorded
  * @param revision the highest routing revision that an answering server has seen
- * @param gap why the report may miss something; null if the bucket and most servers answered
+ * @param waitReason set while most servers have not answered, the bucket may still answer, or the
+ *     bucket belongs to another cluster
+ * @param bucketFailure why {@code zxid} is unknown; null if the bucket answered
  */
-record WitnessReport(long zxid, long revision, @Nullable String gap) {}
+record WitnessReport(
+    long zxid, long revision, @Nullable String waitReason, @Nullable String bucketFailure) {}

@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -69,6 +68,7 @@ public final class LeaderLoop {
   private long loggedEventSequence;
   private volatile ClusterState committedState;
   private volatile long committedZxid;
+  private volatile boolean isBucketChecked;
   private volatile boolean isEnded;
 
   public LeaderLoop(
@@ -134,13 +134,23 @@ public final class LeaderLoop {
   }
 
   /**
-   * Fails, and so does every later call, if the state lacks one of the bucket's {@code
-   * versionsByTable}.
+   * Fails, and so does every later call, if the state lacks a version or a drop of the bucket's
+   * {@code tables}.
    */
-  public void checkRecordedVersions(Map<String, Long> versionsByTable) {
-    runCommand(_ ->
-        versionsByTable.forEach(
-            (table, version) -> staleStateDetector.checkVersion("the bucket", table, version)));
+  public void checkRecordedVersions(List<RecordedTable> tables) {
+    runCommand(target -> {
+      for (RecordedTable table : tables) {
+        staleStateDetector.checkVersion("the bucket", table.name(), table.highestVersion());
+        staleStateDetector.checkDrop(table.name(), table.droppedVersion());
+        table.unreadableObjects().forEach(target::addWarning);
+      }
+    });
+    isBucketChecked = true;
+  }
+
+  /** Returns whether {@link #checkRecordedVersions} has passed in this term. */
+  public boolean isBucketChecked() {
+    return isBucketChecked;
   }
 
   /** Returns whether enough servers have stored the version for the start gate to learn of it. */

@@ -11,21 +11,41 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class StaleStateDetector {
-  private Map<String, Long> highestVersionsByTable = Map.of();
+  private Map<String, TableRecord> tables = Map.of();
   private @Nullable String conflict;
 
   void recordState(ClusterState committed) {
-    highestVersionsByTable =
-        committed.tables().stream()
-            .collect(Collectors.toMap(TableRecord::name, TableRecord::highestVersion));
+    tables =
+        committed.tables().stream().collect(Collectors.toMap(TableRecord::name, table -> table));
   }
 
   void checkVersion(String witness, String table, long version) {
-    long highestVersion = highestVersionsByTable.getOrDefault(table, 0L);
-    if (version > highestVersion && conflict == null) {
+    TableRecord known = tables.get(table);
+    long highestVersion = known == null ? 0 : known.highestVersion();
+    if (version > highestVersion) {
+      recordConflict(
+          "%s has version %d of table '%s', expected at most %d"
+              .formatted(witness, version, table, highestVersion));
+    }
+  }
+
+  void checkDrop(String table, long droppedVersion) {
+    TableRecord known = tables.get(table);
+    if (droppedVersion > 0
+        && known != null
+        && !known.isDropped()
+        && droppedVersion >= known.highestVersion()) {
+      recordConflict(
+          "the bucket records a drop of table '%s' at version %d".formatted(table, droppedVersion));
+    }
+  }
+
+  private void recordConflict(String evidence) {
+    if (conflict == null) {
       conflict =
-          "the coordinators' state is out of date: %s has version %d of table '%s', expected at most %d. Stop the coordinators, empty their data directories, start them and run 'flipstore coordinator restore'"
-              .formatted(witness, version, table, highestVersion);
+          "the coordinators' state is out of date: "
+              + evidence
+              + ". Stop the coordinators, empty their data directories, start them and run 'flipstore coordinator restore'";
     }
   }
 

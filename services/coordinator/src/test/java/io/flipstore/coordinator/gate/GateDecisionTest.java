@@ -12,8 +12,9 @@ class GateDecisionTest {
   private static final DiskSummary OLD = new DiskSummary(1, 1, 100, 10, List.of());
   private static final DiskSummary LAGGING = new DiskSummary(1, 3, 200, 20, List.of());
   private static final DiskSummary NEWEST = new DiskSummary(2, 2, 150, 30, List.of());
-  private static final WitnessReport SAW_NEWEST = new WitnessReport(150, 30, null);
-  private static final WitnessReport INCOMPLETE = new WitnessReport(0, 0, "no server answers");
+  private static final WitnessReport SAW_NEWEST = new WitnessReport(150, 30, null, null);
+  private static final WitnessReport INCOMPLETE =
+      new WitnessReport(0, 0, "no server answers", null);
 
   @Test
   void joinsLeaderWithoutAskingWitnessesAndAdoptsItsEpoch() {
@@ -21,7 +22,7 @@ class GateDecisionTest {
     MemberReport leader = createReport(NEWEST, true);
 
     GateDecision decision =
-        GateDecision.decide(
+        GateDecision.evaluateReports(
             3,
             List.of(self, leader),
             _ -> {
@@ -33,51 +34,67 @@ class GateDecisionTest {
 
   @Test
   void fullComparisonOrdersByEpochFirst() {
-    assertJoins(decide(SAW_NEWEST, OLD, LAGGING, NEWEST), NEWEST, 3);
-    assertJoins(decide(SAW_NEWEST, DiskSummary.EMPTY, LAGGING, NEWEST), NEWEST, 3);
+    assertJoins(evaluateDisks(SAW_NEWEST, OLD, LAGGING, NEWEST), NEWEST, 3);
+    assertJoins(evaluateDisks(SAW_NEWEST, DiskSummary.EMPTY, LAGGING, NEWEST), NEWEST, 3);
   }
 
   @Test
   void disksThatAgreeStillNeedCompleteWitnesses() {
-    assertWaits(decide(INCOMPLETE, OLD, OLD, OLD), "no server answers");
-    assertWaits(decide(INCOMPLETE, DiskSummary.EMPTY, OLD, LAGGING), "no server answers");
+    assertWaits(evaluateDisks(INCOMPLETE, OLD, OLD, OLD), "no server answers");
+    assertWaits(evaluateDisks(INCOMPLETE, DiskSummary.EMPTY, OLD, LAGGING), "no server answers");
+  }
+
+  @Test
+  void serversAloneAdmitIntactDisksAndExposeOldOnes() {
+    WitnessReport serversOnly = new WitnessReport(0, 30, null, "the bucket is down");
+    assertJoins(evaluateDisks(serversOnly, OLD, LAGGING, NEWEST), NEWEST, 3);
+    assertWaits(evaluateDisks(serversOnly, OLD, OLD, OLD), "has seen newer state");
+    assertWaits(
+        evaluateDisks(
+            new WitnessReport(0, 0, null, "the bucket is down"),
+            DiskSummary.EMPTY,
+            DiskSummary.EMPTY),
+        "the bucket is down");
   }
 
   @Test
   void minorityWaits() {
-    assertWaits(decide(SAW_NEWEST, NEWEST), "only 1 of 3");
+    assertWaits(evaluateDisks(SAW_NEWEST, NEWEST), "only 1 of 3");
   }
 
   @Test
   void twoMembersThatCoverTheWitnessesSkipTheMissingMembersEpochs() {
-    assertJoins(decide(SAW_NEWEST, OLD, NEWEST), NEWEST, 2 + GateDecision.EPOCH_SKIP);
+    assertJoins(evaluateDisks(SAW_NEWEST, OLD, NEWEST), NEWEST, 2 + GateDecision.EPOCH_SKIP);
   }
 
   @Test
   void eitherWitnessExposesOldDisks() {
-    assertWaits(decide(new WitnessReport(201, 0, null), OLD, LAGGING), "missing coordinator");
-    assertWaits(decide(new WitnessReport(0, 21, null), OLD, LAGGING), "missing coordinator");
-    assertWaits(decide(SAW_NEWEST, OLD, OLD, OLD), "coordinator restore");
+    assertWaits(
+        evaluateDisks(new WitnessReport(201, 0, null, null), OLD, LAGGING), "missing coordinator");
+    assertWaits(
+        evaluateDisks(new WitnessReport(0, 21, null, null), OLD, LAGGING), "missing coordinator");
+    assertWaits(evaluateDisks(SAW_NEWEST, OLD, OLD, OLD), "coordinator restore");
   }
 
   @Test
   void missingMemberOrTwoEmptyDisksNeedCompleteWitnesses() {
-    assertWaits(decide(INCOMPLETE, NEWEST, NEWEST), "no server answers");
+    assertWaits(evaluateDisks(INCOMPLETE, NEWEST, NEWEST), "no server answers");
     assertWaits(
-        decide(INCOMPLETE, DiskSummary.EMPTY, DiskSummary.EMPTY, NEWEST), "no server answers");
+        evaluateDisks(INCOMPLETE, DiskSummary.EMPTY, DiskSummary.EMPTY, NEWEST),
+        "no server answers");
   }
 
   @Test
   void emptyDisksStartNewClusterOnlyIfNoWitnessKnowsOne() {
     DiskSummary[] disks = {DiskSummary.EMPTY, DiskSummary.EMPTY, DiskSummary.EMPTY};
 
-    assertJoins(decide(new WitnessReport(0, 0, null), disks), DiskSummary.EMPTY, 0);
-    assertWaits(decide(SAW_NEWEST, disks), "coordinator restore");
-    assertWaits(decide(INCOMPLETE, disks), "no server answers");
+    assertJoins(evaluateDisks(new WitnessReport(0, 0, null, null), disks), DiskSummary.EMPTY, 0);
+    assertWaits(evaluateDisks(SAW_NEWEST, disks), "coordinator restore");
+    assertWaits(evaluateDisks(INCOMPLETE, disks), "no server answers");
   }
 
-  private static GateDecision decide(WitnessReport witness, DiskSummary... disks) {
-    return GateDecision.decide(
+  private static GateDecision evaluateDisks(WitnessReport witness, DiskSummary... disks) {
+    return GateDecision.evaluateReports(
         3, Stream.of(disks).map(disk -> createReport(disk, false)).toList(), _ -> witness);
   }
 

@@ -15,7 +15,6 @@ import io.flipstore.reconciler.Reconciler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -81,7 +80,8 @@ class LeaderLoopTest {
 
   @Test
   void versionThatOnlyTheBucketKnowsStopsAllChanges() {
-    assertThatThrownBy(() -> loop.checkRecordedVersions(Map.of("t", 3L)))
+    assertThatThrownBy(
+            () -> loop.checkRecordedVersions(List.of(new RecordedTable("t", 3, 0, List.of()))))
         .hasMessageContaining("the bucket has version 3 of table 't'");
     assertThatThrownBy(
             () -> loop.runCommand(reconciler -> reconciler.setPolicy("t", TablePolicy.DEFAULTS)))

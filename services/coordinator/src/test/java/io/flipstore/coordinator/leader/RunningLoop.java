@@ -5,6 +5,7 @@ import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.state.ClusterState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A leader loop on its own thread, over an in-memory store whose commits a test controls. */
@@ -24,7 +25,7 @@ public final class RunningLoop implements StateStore {
 
   public RunningLoop() {
     thread = Thread.startVirtualThread(this::runLoop);
-    loop.runCommand(_ -> {});
+    loop.checkRecordedVersions(List.of());
   }
 
   @Override

@@ -4,13 +4,19 @@ import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWai
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.PublishRecord;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.local.LocalCluster;
+import io.flipstore.protocol.BuildId;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
@@ -71,9 +77,7 @@ class WitnessTest {
     waitForGateReason("has seen newer state");
 
     prepareWait().until(() -> CLUSTER.runCommand("coordinator", "restore").exitCode() == 0);
-    prepareWait()
-        .untilAsserted(() ->
-            assertThat(CLUSTER.runCommand("get", "reverted", "key").stdout()).contains("first"));
+    waitForValue("reverted", "first");
   }
 
   @Test
@@ -88,8 +92,78 @@ class WitnessTest {
   }
 
   @Test
-  void startDuringBlobOutageNeedsExplicitSetting() throws Exception {
-    nodes.killNode(BLOB_SERVICE_ID);
+  void fullRestartDuringBlobOutageServesAndPublishesOnceTheBucketReturns() throws Exception {
+    CLUSTER.pushTable("restarted", Map.of("key", "first"));
+    nodes.killAllNodes();
+
+    nodes.launchNode(COORDINATOR_ID);
+    for (String id : SERVER_IDS) {
+      nodes.launchNode(id);
+    }
+    waitForValue("restarted", "first");
+
+    nodes.restartNode(BLOB_SERVICE_ID);
+    CLUSTER.pushTable("restarted", Map.of("key", "second"));
+    waitForValue("restarted", "second");
+  }
+
+  @Test
+  void oldDiskThatStartedWithoutTheBucketIsDetectedWhenItReturns() throws Exception {
+    CLUSTER.pushTable("unseen", Map.of("key", "first"));
+    nodes.killAllNodes();
+    nodes.launchNode(COORDINATOR_ID);
+    for (String id : SERVER_IDS) {
+      nodes.launchNode(id);
+    }
+    waitForValue("unseen", "first");
+
+    // The record of a publish that neither the coordinator's disk nor a server has.
+    nodes.pauseNode(COORDINATOR_ID);
+    nodes.restartNode(BLOB_SERVICE_ID);
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      BuildRepository repository = new BuildRepository(store);
+      BuildId buildId = repository.readPublishRecord("unseen", 1).orElseThrow().buildId();
+      repository.createPublishRecord(
+          new PublishRecord("unseen", 2, buildId, Instant.EPOCH, Map.of()));
+    }
+    nodes.resumeNode(COORDINATOR_ID);
+
+    prepareWait()
+        .untilAsserted(() ->
+            assertThatThrownBy(client::getStatus)
+                .hasMessageContaining("the bucket has version 2 of table 'unseen'"));
+    restoreCoordinator();
+    CLUSTER.pushTable("unseen", Map.of("key", "second"));
+  }
+
+  @Test
+  void damagedPublishRecordIsNamedAndStopsNeitherRestartNorRestore() throws Exception {
+    CLUSTER.pushTable("damaged", Map.of("key", "first"));
+    CLUSTER.pushTable("intact", Map.of("key", "first"));
+    String key = BucketLayout.getPublishRecordKey("damaged", 1);
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      store.put(key, new byte[] {'{'});
+    }
+
+    nodes.restartNode(COORDINATOR_ID);
+    prepareWait()
+        .ignoreExceptions()
+        .untilAsserted(() ->
+            assertThat(client.getStatus().events())
+                .anyMatch(event -> event.isWarning() && event.message().contains(key)));
+    CLUSTER.pushTable("intact", Map.of("key", "second"));
+
+    assertThat(restoreCoordinator()).contains(key);
+    CLUSTER.pushTable("intact", Map.of("key", "third"));
+    waitForValue("damaged", "first");
+  }
+
+  @Test
+  void startWithoutServersNeedsExplicitSetting() throws Exception {
+    nodes.killNode(COORDINATOR_ID);
+    for (String id : SERVER_IDS) {
+      nodes.killNode(id);
+    }
     nodes.restartNode(COORDINATOR_ID);
     waitForGateReason("disks may be old");
 
@@ -102,5 +176,20 @@ class WitnessTest {
     prepareWait()
         .untilAsserted(
             () -> assertThat(client.getCoordinators().getFirst().reason()).contains(reason));
+  }
+
+  private static void waitForValue(String table, String expected) {
+    prepareWait()
+        .untilAsserted(
+            () -> assertThat(CLUSTER.runCommand("get", table, "key").stdout()).contains(expected));
+  }
+
+  /** Returns the output of the restore. */
+  private String restoreCoordinator() throws Exception {
+    nodes.killNode(COORDINATOR_ID);
+    PathUtils.deleteDirectory(nodes.getDataDirectory(COORDINATOR_ID));
+    nodes.restartNode(COORDINATOR_ID);
+    waitForGateReason("has seen newer state");
+    return CLUSTER.runCommand("coordinator", "restore").assertSuccess().stdout();
   }
 }

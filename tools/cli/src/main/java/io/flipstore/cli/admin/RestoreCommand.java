@@ -6,6 +6,7 @@ import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.admin.RestoreRequest;
 import io.flipstore.control.admin.RestoreResult;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,6 +34,9 @@ final class RestoreCommand extends AdminCommand {
         result,
         () ->
             "Restored tables %s from the bucket and %d of %d servers. Apply policies, freezes and drains again"
-                .formatted(result.tables(), result.witnessCount(), result.serverCount()));
+                    .formatted(result.tables(), result.witnessCount(), result.serverCount())
+                + result.unreadableObjects().stream()
+                    .map(error -> "\nSkipped: " + error)
+                    .collect(Collectors.joining()));
   }
 }

@@ -1,9 +1,14 @@
-package io.flipstore.coordinator.ensemble;
+package io.flipstore.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.coordinator.ensemble.DiskImage;
+import io.flipstore.coordinator.ensemble.Ensemble;
+import io.flipstore.coordinator.ensemble.StateCodec;
+import io.flipstore.coordinator.ensemble.StateHeader;
+import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
@@ -35,14 +40,14 @@ class ZooKeeperStateStoreTest {
   private static final String CLUSTER_ID = "test";
 
   @TempDir private Path directory;
-  private MemberDisk disk;
-  private EnsembleMember member;
+  private EmbeddedZooKeeper disk;
+  private ZooKeeperMember member;
   @AutoClose private PortReservation ports;
 
   @BeforeEach
   void createMember() throws IOException {
     ports = PortReservation.reservePorts(Ensemble.ELECTION_PORT_OFFSET + 1);
-    disk = new MemberDisk(directory, CLUSTER_ID);
+    disk = new EmbeddedZooKeeper(directory, CLUSTER_ID);
     disk.installImage(disk.createImage(ClusterState.EMPTY, 0));
     startMember();
   }
@@ -85,7 +90,7 @@ class ZooKeeperStateStoreTest {
     DiskImage image = disk.readImage().orElseThrow();
     member.close();
 
-    disk = new MemberDisk(otherDirectory, CLUSTER_ID);
+    disk = new EmbeddedZooKeeper(otherDirectory, CLUSTER_ID);
     assertThat(disk.readImage()).isEmpty();
     disk.installImage(image);
     disk.setEpochs(image.summary().currentEpoch(), 1000);
@@ -138,7 +143,7 @@ class ZooKeeperStateStoreTest {
 
   @Test
   void stateOfAnotherClusterOrFormatIsAnError() {
-    assertThatThrownBy(new MemberDisk(directory, "other")::readImage)
+    assertThatThrownBy(new EmbeddedZooKeeper(directory, "other")::readImage)
         .hasMessageContaining("belongs to cluster 'test', but cluster_id is 'other'");
     byte[] newerHeader = Json.toBytes(new StateHeader(2, CLUSTER_ID, 0));
     assertThatThrownBy(() -> StateHeader.decode(newerHeader, CLUSTER_ID))
@@ -163,7 +168,7 @@ class ZooKeeperStateStoreTest {
     Ensemble ensemble =
         Ensemble.create(
             List.of(new CoordinatorAddress("only", "127.0.0.1:" + ports.getFirstPort())), "only");
-    member = new EnsembleMember(ensemble, disk, null, false);
+    member = new ZooKeeperMember(ensemble, disk, null, false);
     await().atMost(Duration.ofMinutes(1)).until(member::isLeader);
   }
 

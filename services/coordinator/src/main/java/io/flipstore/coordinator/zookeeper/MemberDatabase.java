@@ -1,5 +1,9 @@
-package io.flipstore.coordinator.ensemble;
+package io.flipstore.coordinator.zookeeper;
 
+import io.flipstore.coordinator.ensemble.DiskImage;
+import io.flipstore.coordinator.ensemble.DiskSummary;
+import io.flipstore.coordinator.ensemble.StateCodec;
+import io.flipstore.coordinator.ensemble.StateHeader;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ServerRecord;

@@ -1,8 +1,11 @@
-package io.flipstore.coordinator.ensemble;
+package io.flipstore.coordinator.zookeeper;
 
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
+import io.flipstore.coordinator.ensemble.DiskImage;
+import io.flipstore.coordinator.ensemble.Ensemble;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.ConfigurationException;
+import io.flipstore.service.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +16,14 @@ import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
-/** The ZooKeeper directory of this coordinator. Thread-safe. */
-public final class MemberDisk {
+/**
+ * The ZooKeeper directory of this coordinator. A replaced database stays in {@code
+ * zookeeper.previous} until the next replacement. Thread-safe.
+ */
+public final class EmbeddedZooKeeper implements ConsensusEngine {
   private static final String FILES_DIRECTORY = "version-2";
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
@@ -28,18 +35,13 @@ public final class MemberDisk {
   private final Path directory;
   private final String clusterId;
 
-  public MemberDisk(Path dataDirectory, String clusterId) {
+  public EmbeddedZooKeeper(Path dataDirectory, String clusterId) {
     this.dataDirectory = dataDirectory;
     this.clusterId = clusterId;
     directory = dataDirectory.resolve("zookeeper");
   }
 
-  /**
-   * Reads the database, or returns empty if there is none. The member may be running: the result
-   * then holds at least what it had acknowledged when the call began.
-   *
-   * @throws ConfigurationException if the state has another format version or cluster id
-   */
+  @Override
   public synchronized Optional<DiskImage> readImage() throws IOException {
     if (!Files.isDirectory(directory.resolve(FILES_DIRECTORY))) {
       return Optional.empty();
@@ -55,16 +57,13 @@ public final class MemberDisk {
     return Optional.of(database.encodeImage(clusterId, currentEpoch, acceptedEpoch));
   }
 
-  /** Creates, in memory, a database that holds {@code state} at the start of {@code epoch}. */
+  @Override
   public DiskImage createImage(ClusterState state, long epoch) throws IOException {
     return MemberDatabase.createFromState(clusterId, epoch, state)
         .encodeImage(clusterId, epoch, epoch);
   }
 
-  /**
-   * Replaces the database of a stopped member. The replaced one stays in {@code zookeeper.previous}
-   * until the next replacement. A crash leaves the old database, the new one or none.
-   */
+  @Override
   public synchronized void installImage(DiskImage image) throws IOException {
     Path newDirectory = dataDirectory.resolve("zookeeper.new");
     FileUtils.deleteDirectory(newDirectory.toFile());
@@ -80,14 +79,26 @@ public final class MemberDisk {
     AtomicFiles.syncPath(dataDirectory);
   }
 
-  /** Makes a stopped member refuse leaders below {@code acceptedEpoch}, and propose above it. */
+  @Override
   public synchronized void setEpochs(long currentEpoch, long acceptedEpoch) throws IOException {
     writeEpochs(directory, currentEpoch, Math.max(currentEpoch, acceptedEpoch));
   }
 
-  /** Deletes old snapshots and the logs that only they need. */
+  @Override
   public synchronized void deleteOldFiles() throws IOException {
     PurgeTxnLog.purge(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT);
+  }
+
+  @Override
+  public Member startMember(
+      Ensemble ensemble, @Nullable TlsSettings tls, boolean listensOnAllAddresses)
+      throws IOException {
+    return new ZooKeeperMember(ensemble, this, tls, listensOnAllAddresses);
+  }
+
+  @Override
+  public long getEpoch(long zxid) {
+    return ZxidUtils.getEpochFromZxid(zxid);
   }
 
   Path getDataDirectory() {

@@ -1,4 +1,4 @@
-package io.flipstore.coordinator.ensemble;
+package io.flipstore.coordinator.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

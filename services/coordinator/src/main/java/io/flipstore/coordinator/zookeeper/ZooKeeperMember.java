@@ -1,7 +1,10 @@
-package io.flipstore.coordinator.ensemble;
+package io.flipstore.coordinator.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
+import io.flipstore.coordinator.ensemble.Ensemble;
+import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.service.CoordinatorAddress;
 import io.flipstore.service.TlsSettings;
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The coordinator whose member leads the ensemble is the cluster's leader, so there is no second
  * election and no session to expire.
  */
-public final class EnsembleMember implements AutoCloseable {
+final class ZooKeeperMember implements ConsensusEngine.Member {
   private static final int TICK_MILLIS = 200;
   private static final int SYNC_LIMIT_TICKS = 10;
   // Also the time lost when a member that can send but not receive wins an election.
@@ -49,8 +52,11 @@ public final class EnsembleMember implements AutoCloseable {
   private final QuorumPeer peer;
 
   /** Starts a member on {@code disk}, which must have passed the start gate. */
-  public EnsembleMember(
-      Ensemble ensemble, MemberDisk disk, @Nullable TlsSettings tls, boolean listensOnAllAddresses)
+  ZooKeeperMember(
+      Ensemble ensemble,
+      EmbeddedZooKeeper disk,
+      @Nullable TlsSettings tls,
+      boolean listensOnAllAddresses)
       throws IOException {
     this.ensemble = ensemble;
     clusterId = disk.getClusterId();
@@ -87,7 +93,7 @@ public final class EnsembleMember implements AutoCloseable {
     peer.start();
   }
 
-  /** Returns the leader, or empty unless this member is synchronized with a quorum. */
+  @Override
   public Optional<CoordinatorAddress> findLeader() {
     if (peer.getZabState() != QuorumPeer.ZabState.BROADCAST) {
       return Optional.empty();
@@ -95,15 +101,17 @@ public final class EnsembleMember implements AutoCloseable {
     return Optional.of(ensemble.members().get((int) peer.getCurrentVote().getId() - 1));
   }
 
+  @Override
   public boolean isLeader() {
     return findLeader().filter(ensemble.self()::equals).isPresent();
   }
 
+  @Override
   public long getAcceptedEpoch() throws IOException {
     return peer.getAcceptedEpoch();
   }
 
-  /** Starts a leadership term, and so ends every earlier one. */
+  @Override
   public StateStore startTerm() throws IOException, InterruptedException {
     ZooKeeper session = openSession();
     boolean isStarted = false;

@@ -1,5 +1,8 @@
-package io.flipstore.coordinator.ensemble;
+package io.flipstore.coordinator.zookeeper;
 
+import io.flipstore.coordinator.ensemble.StateCodec;
+import io.flipstore.coordinator.ensemble.StateHeader;
+import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
 import java.io.IOException;

@@ -7,6 +7,7 @@ import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.server.canary.CanarySampler;
 import io.flipstore.server.cluster.RoutingStore;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.config.ServerSettings;
@@ -50,6 +51,7 @@ public final class Server implements AutoCloseable {
   private final LookupServer lookupServer;
   private final ServingState state;
   private final FileReconciler reconciler;
+  private final CanarySampler canary;
   private final HeartbeatLoop heartbeats;
 
   /** Starts a server. It answers lookups once the coordinators have granted it leases. */
@@ -100,11 +102,14 @@ public final class Server implements AutoCloseable {
           new FileReconciler(transfers, state, resources, sources, lookupServer::openPartition);
       closeActions.push(reconciler::close);
 
+      canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration));
+      closeActions.push(canary::close);
+
       ServerIdentity identity = createIdentity(node, zone, addresses, directory, ioSupport);
       heartbeats =
           new HeartbeatLoop(
               sender,
-              new HeartbeatFactory(identity, state, routingStore, lookupServer, resources),
+              new HeartbeatFactory(identity, state, routingStore, lookupServer, resources, canary),
               state,
               reconciler::requestPass);
       closeActions.push(heartbeats::close);
@@ -159,6 +164,7 @@ public final class Server implements AutoCloseable {
     closeActions.push(service::close);
     new PeerUploads(transfers).addRoutes(service);
     new RecoveryRoutes(routingStore, state).addRoutes(service);
+    canary.addRoutes(service);
     service.start();
   }
 

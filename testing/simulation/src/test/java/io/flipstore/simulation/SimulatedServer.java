@@ -1,5 +1,6 @@
 package io.flipstore.simulation;
 
+import io.flipstore.control.heartbeat.CanaryReport;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.heartbeat.ServerIdentity;
@@ -26,21 +27,15 @@ final class SimulatedServer {
   private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
   private static final long MAX_ROUTING_AGE_MILLIS = 15_000;
 
-  /** The lookups that a test attributes to one version. */
-  record LookupCounts(long hitCount, long missCount, long errorCount) {
-    static final LookupCounts ZERO = new LookupCounts(0, 0, 0);
-
-    LookupCounts addCounts(LookupCounts other) {
-      return new LookupCounts(
-          hitCount + other.hitCount, missCount + other.missCount, errorCount + other.errorCount);
-    }
-  }
-
   final String id;
   final String zone;
   final String address;
   final SimulatedDisk disk;
-  final Map<Long, LookupCounts> lookupCounts = new HashMap<>();
+
+  /** The traffic that a test attributes to each version number. */
+  final Map<Long, Double> lookupRates = new HashMap<>();
+
+  final Map<Long, CanaryReport> canaryReports = new HashMap<>();
 
   boolean isUp;
   boolean isStopping;
@@ -117,7 +112,8 @@ final class SimulatedServer {
     routing = Routing.EMPTY;
     acceptingLeader = null;
     missingFiles.clear();
-    lookupCounts.clear();
+    lookupRates.clear();
+    canaryReports.clear();
   }
 
   void replaceDisk() {
@@ -222,16 +218,15 @@ final class SimulatedServer {
         long remainingMillis =
             leases.getLeaseRemainingMillis(table.name(), version.version(), nowNanos);
         if (remainingMillis > 0) {
-          LookupCounts counts = lookupCounts.getOrDefault(version.version(), LookupCounts.ZERO);
+
           versions.add(
               new VersionReport(
                   table.name(),
                   version.version(),
                   remainingMillis,
                   leases.getDeadlineRemainingMillis(table.name(), version.version(), nowNanos),
-                  counts.hitCount(),
-                  counts.missCount(),
-                  counts.errorCount()));
+                  lookupRates.getOrDefault(version.version(), 0.0),
+                  canaryReports.get(version.version())));
         }
       }
     }

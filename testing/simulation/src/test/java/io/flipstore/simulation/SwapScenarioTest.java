@@ -3,6 +3,7 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.heartbeat.CanaryReport;
 import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.SwapOutcome;
@@ -13,6 +14,7 @@ import io.flipstore.control.status.VersionStatus;
 import io.flipstore.control.status.ZoneCoverage;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -153,11 +155,11 @@ class SwapScenarioTest extends ScenarioFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 95, 0, hit rate fell", "60, 30, 10, error rate rose"})
+  @CsvSource({"5, 0, hit rate fell", "60, 10, error rate rose"})
   void badCanaryIsRolledBackBeforeTheSecondZoneFlips(
-      int hitCount, int missCount, int errorCount, String expectedReason) {
+      int hitCount, int errorCount, String expectedReason) {
     swapTo(createSmallBuild());
-    startTraffic(new SimulatedServer.LookupCounts(hitCount, missCount, errorCount));
+    startTraffic(hitCount, errorCount, 0);
 
     VersionStatus version =
         assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.ROLLED_BACK);
@@ -171,23 +173,62 @@ class SwapScenarioTest extends ScenarioFixture {
   @Test
   void healthyCanarySoaksOnce() {
     swapTo(createSmallBuild());
-    startTraffic(new SimulatedServer.LookupCounts(60, 40, 0));
+    startTraffic(60, 0, 0);
 
     assertThat(swapTo(createSmallBuild()))
         .isBetween(TablePolicy.DEFAULTS.soakMillis(), 2 * TablePolicy.DEFAULTS.soakMillis());
   }
 
-  /** Version 2 gets {@code canaryCounts} per server every 100 ms, and the others hit 70%. */
-  private void startTraffic(SimulatedServer.LookupCounts canaryCounts) {
+  @Test
+  void swapWaitsForCanaryResultsThatOutlastTheSoakTime() {
+    swapTo(createSmallBuild());
+    startTraffic(5, 0, 2 * TablePolicy.DEFAULTS.soakMillis());
+
+    assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.ROLLED_BACK);
+  }
+
+  @Test
+  void leaderElectedAtTheFirstFlipRollsBackABadBuild() {
+    swapTo(createSmallBuild());
+    startTraffic(5, 0, 1_000);
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    while (cluster.servers.stream().noneMatch(server -> getActiveVersion(server) == version)) {
+      cluster.scheduler.runFor(10);
+    }
+
+    cluster.leader.isUp = false;
+    cluster.electLeader();
+
+    assertThat(assertOutcome(version, SwapOutcome.ROLLED_BACK).timings().activatedAtMillis())
+        .containsOnlyKeys("a");
+  }
+
+  private static long getActiveVersion(SimulatedServer server) {
+    return server.routing.tables().get(TABLE).activeVersions().get(server.zone);
+  }
+
+  /**
+   * Sends each server 100 lookups every 100 ms, of which version 1 holds 70 and version 2 {@code
+   * hitCount}. A server reports results from {@code resultDelayMillis} after its flip.
+   */
+  private void startTraffic(int hitCount, int errorCount, long resultDelayMillis) {
+    Map<String, Long> flipMillis = new HashMap<>();
     cluster.scheduler.scheduleRepeatedly(
         () -> 100,
         () -> {
+          long nowMillis = cluster.getNowMillis();
           for (SimulatedServer server : cluster.servers) {
-            long version = server.routing.tables().get(TABLE).activeVersions().get(server.zone);
-            server.lookupCounts.merge(
-                version,
-                version == 2 ? canaryCounts : new SimulatedServer.LookupCounts(70, 30, 0),
-                SimulatedServer.LookupCounts::addCounts);
+            long version = getActiveVersion(server);
+            server.lookupRates.clear();
+            server.lookupRates.put(version, 1000.0);
+            if (version == 2
+                && nowMillis - flipMillis.computeIfAbsent(server.id, _ -> nowMillis)
+                    >= resultDelayMillis) {
+              server.canaryReports.merge(
+                  version,
+                  new CanaryReport(1, 100, 100, 70, hitCount, errorCount),
+                  CanaryReport::addCounts);
+            }
           }
         });
     cluster.scheduler.runFor(5_000);

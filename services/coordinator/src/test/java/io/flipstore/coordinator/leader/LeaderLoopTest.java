@@ -91,7 +91,7 @@ class LeaderLoopTest {
 
   @Test
   void versionThatOnlyOneServerKnowsStopsAllLeases() {
-    List<VersionReport> unknownVersions = List.of(new VersionReport("t", 3, 1000, null, 0, 0, 0));
+    List<VersionReport> unknownVersions = List.of(new VersionReport("t", 3, 1000, null, 0, null));
     assertThat(loop.processHeartbeat(createHeartbeat("other", unknownVersions)).rejection())
         .contains("cluster_id");
     assertThatThrownBy(() -> loop.processHeartbeat(createHeartbeat("test", unknownVersions)))

@@ -147,11 +147,7 @@ public final class HeartbeatProcessor {
       }
       reports.put(version, report);
       version.expiry.addWitness(server.sentAfterMillis + report.leaseRemainingMillis());
-      if (!isFirstReport) {
-        version
-            .getTraffic(server.zone.name)
-            .addDifference(server.versionReports.get(version), report, cluster.nowMillis);
-      } else {
+      if (isFirstReport) {
         addExpiryEstimate(version, heartbeat, report);
       }
     }

@@ -1,95 +1,110 @@
 package io.flipstore.reconciler.rollout;
 
+import io.flipstore.control.heartbeat.CanaryReport;
+import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.reconciler.Cluster;
-import java.util.Comparator;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.membership.Zone;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the traffic of a newly activated version with that of the version it replaces. */
+/**
+ * Compares a newly activated version with the one that it replaces, by the results of the same keys
+ * in both. It reads only each server's latest heartbeat, so a new leader decides as its predecessor
+ * would have.
+ */
 final class CanaryCheck {
-  /** Fewer errors, or fewer expected hits, than this can be chance or one damaged file. */
+  /** Fewer errors, or fewer hits in the previous version, than this can be chance. */
   private static final int MIN_EVENT_COUNT = 50;
 
-  private final Cluster cluster;
   private final Version previous;
   private final Version version;
   private final TablePolicy policy;
+  private final List<Zone> flippedZones;
 
   CanaryCheck(Cluster cluster, Version previous, Version version) {
-    this.cluster = cluster;
     this.previous = previous;
     this.version = version;
     policy = version.table.getPolicy();
+    flippedZones =
+        cluster.fleet.getZones().stream()
+            .filter(zone -> version.table.isActiveIn(version, zone))
+            .toList();
   }
 
   /** Returns whether a flipped zone will see enough lookups within the soak time to judge them. */
   boolean hasEnoughTraffic() {
-    return getFlippedZones().stream()
-        .anyMatch(zone -> {
-          double lookupsPerMilli =
-              previous.getTraffic(zone).getLookupsPerMilli(cluster.nowMillis)
-                  + version.getTraffic(zone).getLookupsPerMilli(cluster.nowMillis);
-          return lookupsPerMilli * policy.soakMillis() >= policy.minLookupCount();
-        });
+    return flippedZones.stream().anyMatch(this::hasEnoughTraffic);
+  }
+
+  private boolean hasEnoughTraffic(Zone zone) {
+    double lookupsPerSecond =
+        Stream.concat(getReports(zone, previous), getReports(zone, version))
+            .mapToDouble(VersionReport::lookupsPerSecond)
+            .sum();
+    return lookupsPerSecond * policy.soakMillis() / 1000 >= policy.minLookupCount();
+  }
+
+  /**
+   * Returns whether a flipped zone has a server that has yet to report to this leader, or enough
+   * traffic and too few results.
+   */
+  boolean isAwaitingResults() {
+    return flippedZones.stream()
+        .anyMatch(zone ->
+            zone.getServers().stream().anyMatch(Server::isAwaited)
+                || (hasEnoughTraffic(zone) && sumResults(zone).keyCount() < MIN_EVENT_COUNT));
   }
 
   /** Returns why the version must be rolled back, or null if nothing shows that. */
   @Nullable String findFailure() {
-    for (String zone : getFlippedZones()) {
-      Traffic traffic = version.getTraffic(zone);
-      if (traffic.getLookupCount() < policy.minLookupCount()) {
+    for (Zone zone : flippedZones) {
+      CanaryReport sum = sumResults(zone);
+      if (sum.lookupCount() < policy.minLookupCount()) {
         continue;
       }
-      Traffic baseline = getBaseline(zone);
-      if (traffic.getErrorCount() >= MIN_EVENT_COUNT
-          && traffic.getErrorRate() > baseline.getErrorRate() + policy.maxErrorRateIncrease()) {
-        return describeChange(
-            "error rate rose", zone, baseline.getErrorRate(), traffic.getErrorRate());
+      if (sum.errorCount() >= MIN_EVENT_COUNT
+          && sum.errorCount() > sum.keyCount() * policy.maxErrorRateIncrease()) {
+        return describeChange("error rate rose", zone, 0, sum.errorCount(), sum.keyCount());
       }
       // A forced publish is known to differ in size or columns, so its hit rate may differ too.
-      if (!version.publication.isForced() && hasHitRateCollapsed(baseline, traffic)) {
-        return describeChange("hit rate fell", zone, baseline.getHitRate(), traffic.getHitRate());
+      if (!version.publication.isForced()
+          && sum.baselineHitCount() >= MIN_EVENT_COUNT
+          && sum.hitCount() < sum.baselineHitCount() * policy.minHitRateRatio()) {
+        return describeChange(
+            "hit rate fell", zone, sum.baselineHitCount(), sum.hitCount(), sum.keyCount());
       }
     }
     return null;
   }
 
-  private boolean hasHitRateCollapsed(Traffic baseline, Traffic traffic) {
-    long sampleCount =
-        Math.min(baseline.getLookupCount(), traffic.getLookupCount() - traffic.getErrorCount());
-    return sampleCount >= policy.minLookupCount()
-        && sampleCount * baseline.getHitRate() >= MIN_EVENT_COUNT
-        && traffic.getHitRate() < baseline.getHitRate() * policy.minHitRateRatio();
+  private CanaryReport sumResults(Zone zone) {
+    return getReports(zone, version)
+        .map(VersionReport::canary)
+        .filter(Objects::nonNull)
+        .filter(report -> report.baselineVersion() == previous.number)
+        .reduce(CanaryReport.createEmpty(previous.number), CanaryReport::addCounts);
   }
 
-  /** Prefers the same zone; a leader elected after the flip has seen only the other zones. */
-  private Traffic getBaseline(String zone) {
-    Traffic baseline = previous.getTraffic(zone);
-    return baseline.getLookupCount() >= policy.minLookupCount()
-        ? baseline
-        : cluster.fleet.getZoneNames().stream()
-            .map(previous::getTraffic)
-            .max(Comparator.comparingLong(Traffic::getLookupCount))
-            .orElse(baseline);
+  private static Stream<VersionReport> getReports(Zone zone, Version reported) {
+    return zone.getServers().stream()
+        .map(server -> server.versionReports.get(reported))
+        .filter(Objects::nonNull);
   }
 
-  private List<String> getFlippedZones() {
-    return cluster.fleet.getZones().stream()
-        .filter(zone -> version.table.isActiveIn(version, zone))
-        .map(zone -> zone.name)
-        .toList();
-  }
-
-  private String describeChange(String change, String zone, double before, double after) {
+  private static String describeChange(
+      String change, Zone zone, long countBefore, long countAfter, long keyCount) {
     return String.format(
         Locale.ROOT,
-        "the %s from %.1f%% to %.1f%% over %d lookups in zone %s",
+        "the %s from %.1f%% to %.1f%% for the same %d keys requested in zone %s",
         change,
-        100 * before,
-        100 * after,
-        version.getTraffic(zone).getLookupCount(),
-        zone);
+        100.0 * countBefore / keyCount,
+        100.0 * countAfter / keyCount,
+        keyCount,
+        zone.name);
   }
 }

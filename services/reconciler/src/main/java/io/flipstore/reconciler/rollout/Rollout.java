@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Brings every zone, one at a time, to the highest version that any zone has activated. */
 public final class Rollout {
+  /** How long past the soak time a swap waits for canary results that are due. */
+  private static final long MAX_RESULT_DELAY_MILLIS = 10_000;
+
   private final Cluster cluster;
   private final Rollbacks rollbacks;
 
@@ -47,8 +50,14 @@ public final class Rollout {
     if (cluster.nowMillis - version.table.lastFlipMillis < cluster.getRoundTripMillis()) {
       return !version.isRollback();
     }
-    return version.soakStartMillis != null
-        && cluster.nowMillis - version.soakStartMillis < version.table.getPolicy().soakMillis()
+    long soakMillis = version.table.getPolicy().soakMillis();
+    boolean isSoaking =
+        version.soakStartMillis != null && cluster.nowMillis - version.soakStartMillis < soakMillis;
+    boolean isAwaitingResults =
+        version.isAwaitingCanaryResults
+            && cluster.nowMillis - version.table.lastFlipMillis
+                < soakMillis + MAX_RESULT_DELAY_MILLIS;
+    return (isSoaking || isAwaitingResults)
         && cluster.nowMillis
             < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.rollbackMarginMillis;
   }
@@ -67,6 +76,7 @@ public final class Rollout {
   }
 
   private void checkCanary(Version version) {
+    version.isAwaitingCanaryResults = false;
     if (!version.isPending()
         || version.isRollback()
         || version.table.findNewest(VersionStage.STAGING) != null) {
@@ -81,6 +91,7 @@ public final class Rollout {
     if (version.soakStartMillis == null && check.hasEnoughTraffic()) {
       version.soakStartMillis = cluster.nowMillis;
     }
+    version.isAwaitingCanaryResults = check.isAwaitingResults();
     String failure = check.findFailure();
     if (failure != null) {
       rollbacks.rollBackAutomatically(previous, failure);

@@ -30,7 +30,9 @@ public final class Version {
   /** When the version was first seen active in a zone with enough traffic to judge it. */
   @Nullable Long soakStartMillis;
 
-  private final Map<String, Traffic> trafficByZone = new TreeMap<>();
+  /** The latest result of {@link CanaryCheck#isAwaitingResults}. */
+  boolean isAwaitingCanaryResults;
+
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
   private final Map<String, Long> activatedAtMillis;
   private VersionStage stage;
@@ -81,10 +83,6 @@ public final class Version {
 
   public boolean hasFlag(Flag flag) {
     return flags.contains(flag);
-  }
-
-  public Traffic getTraffic(String zone) {
-    return trafficByZone.computeIfAbsent(zone, _ -> new Traffic());
   }
 
   void addFlag(Flag flag) {

@@ -4,13 +4,14 @@ import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.server.canary.CanarySampler;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.LeaseTable;
 import io.flipstore.server.cluster.RoutingStore;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.LookupServer;
-import io.flipstore.server.lookup.VersionCounters;
+import io.flipstore.server.lookup.VersionTraffic;
 import io.flipstore.server.storage.Inventory;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,6 +24,7 @@ public final class HeartbeatFactory {
   private final RoutingStore routingStore;
   private final LookupServer lookupServer;
   private final ResourceMonitor resources;
+  private final CanarySampler canary;
   private long sequence;
 
   public HeartbeatFactory(
@@ -30,7 +32,9 @@ public final class HeartbeatFactory {
       ServingState state,
       RoutingStore routingStore,
       LookupServer lookupServer,
-      ResourceMonitor resources) {
+      ResourceMonitor resources,
+      CanarySampler canary) {
+    this.canary = canary;
     this.identity = identity;
     this.state = state;
     this.routingStore = routingStore;
@@ -80,17 +84,16 @@ public final class HeartbeatFactory {
       String table = assigned.build().table();
       long version = assigned.routing().version();
       if (!assigned.isRetained() && leases.isValid(table, version, nowNanos)) {
-        VersionCounters counters =
-            lookupServer.getVersionCounters(table, version, assigned.build().buildId());
+        VersionTraffic traffic =
+            lookupServer.getTraffic(table, version, assigned.build().buildId());
         reports.add(
             new VersionReport(
                 table,
                 version,
                 leases.getLeaseRemainingMillis(table, version, nowNanos),
                 leases.getDeadlineRemainingMillis(table, version, nowNanos),
-                counters.getHitCount(),
-                counters.getMissCount(),
-                counters.getErrorCount()));
+                Math.rint(traffic.measureLookupsPerSecond() * 100) / 100,
+                canary.findReport(traffic)));
       }
     }
     return reports;

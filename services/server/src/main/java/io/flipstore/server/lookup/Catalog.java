@@ -15,7 +15,7 @@ final class Catalog {
   /** The build id under which each slot's entry is found. */
   private final long[] slotBuildIds;
 
-  /** Creates a catalog whose versions keep their counters from {@code previous}. */
+  /** Creates a catalog whose versions keep their traffic from {@code previous}. */
   Catalog(List<ServedVersion> versions, @Nullable Catalog previous) {
     slots = new CatalogEntry[Integer.highestOneBit(versions.size() + 1) * 8];
     slotBuildIds = new long[slots.length];
@@ -26,7 +26,7 @@ final class Catalog {
           previous == null ? null : previous.findEntry(served.version(), buildId);
       entries.add(
           new CatalogEntry(
-              served, buildId, earlier == null ? new VersionCounters() : earlier.counters));
+              served, buildId, earlier == null ? new VersionTraffic() : earlier.traffic));
     }
     // During a rolling upgrade, clients of release 0.1.0 send unqualified ids. Such an id is
     // answered only if one table has it, and a qualified id of the same value replaces it.

@@ -14,12 +14,12 @@ final class CatalogEntry {
   final long buildId;
 
   final KeyHasher hasher;
-  final VersionCounters counters;
+  final VersionTraffic traffic;
   private final @Nullable OpenPartition[] partitions;
 
-  CatalogEntry(ServedVersion served, long buildId, VersionCounters counters) {
+  CatalogEntry(ServedVersion served, long buildId, VersionTraffic traffic) {
     this.served = served;
-    this.counters = counters;
+    this.traffic = traffic;
     version = served.version();
     this.buildId = buildId;
     hasher = new KeyHasher(served.hashSeed());

@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -23,6 +24,7 @@ public final class Libc {
 
   private static final int SYS_OPENAT = IS_ARM ? 56 : 257;
   private static final int SYS_CLOSE = IS_ARM ? 57 : 3;
+  private static final int SYS_PREAD = IS_ARM ? 67 : 17;
   private static final int SYS_FALLOCATE = IS_ARM ? 47 : 285;
   private static final int SYS_FADVISE = IS_ARM ? 223 : 221;
   private static final int SYS_MADVISE = IS_ARM ? 233 : 28;
@@ -98,6 +100,19 @@ public final class Libc {
     int descriptor = openFile(path, isDirect ? O_DIRECT : 0);
     callSystem(SYS_FADVISE, descriptor, 0, 0, POSIX_FADV_RANDOM);
     return descriptor;
+  }
+
+  /** Fills {@code destination}, a direct buffer, from {@code offset} of an open file. */
+  static void readFully(int descriptor, long offset, ByteBuffer destination) throws IOException {
+    for (long position = offset; destination.hasRemaining(); ) {
+      long address = MemorySegment.ofBuffer(destination).address();
+      int result = callSystem(SYS_PREAD, descriptor, address, destination.remaining(), position);
+      if (result <= 0) {
+        throw new IOException("pread at offset " + position + " returned " + result);
+      }
+      position += result;
+      destination.position(destination.position() + result);
+    }
   }
 
   /** Asks for huge pages behind {@code memory}. A refusal costs only speed. */

@@ -141,10 +141,14 @@ public final class LookupServer implements AutoCloseable {
     shared.relay.confirmRouting(heartbeatSentAtNanos);
   }
 
-  /** Returns the counters of a version, which are all zero if it is not in the catalog. */
-  public VersionCounters getVersionCounters(String table, long version, BuildId buildId) {
+  /** Returns the traffic of a version, which is empty if it is not in the catalog. */
+  public VersionTraffic getTraffic(String table, long version, BuildId buildId) {
     CatalogEntry entry = shared.catalog.findEntry(version, buildId.getQualifiedId(table));
-    return entry != null ? entry.counters : new VersionCounters();
+    return entry != null ? entry.traffic : new VersionTraffic();
+  }
+
+  public KeyProber createProber() {
+    return new KeyProber(shared);
   }
 
   public LookupStatistics getStatistics() {

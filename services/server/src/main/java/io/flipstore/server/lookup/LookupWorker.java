@@ -93,9 +93,11 @@ final class LookupWorker implements ReadScheduler.Listener {
             keyLength,
             cachedReplies.array(),
             valueOffset);
-    if (valueLength != RecordCache.NOT_CACHED) {
+    boolean isCached = valueLength != RecordCache.NOT_CACHED;
+    entry.traffic.recordLookup(isCached, batch.frames.array(), keyOffset, keyLength);
+    if (isCached) {
       shared.statistics.cacheHits.increment();
-      writeAnswerHeader(cachedReplies, requestId, entry, valueLength);
+      writeAnswerHeader(cachedReplies, requestId, valueLength);
       cachedReplies.writerIndex(valueOffset + Math.max(valueLength, 0));
       return;
     }
@@ -172,7 +174,7 @@ final class LookupWorker implements ReadScheduler.Listener {
   }
 
   private void failRead(DiskRead read, IOException failure) {
-    read.entry.counters.errors.increment();
+
     refuseRead(read, ErrorCode.READ_FAILED);
     if (read.partition.markDamaged()) {
       shared.damageListener.accept(read.partition, failure);
@@ -195,7 +197,7 @@ final class LookupWorker implements ReadScheduler.Listener {
         valueOffset,
         valueLength);
     ByteBuf out = connection.replies.getBuffer();
-    writeAnswerHeader(out, read.requestId, read.entry, valueLength);
+    writeAnswerHeader(out, read.requestId, valueLength);
     if (isFound && read.largeBuffer != null && value == read.data) {
       connection.replies.writePayload(
           read.largeBuffer.retainedSlice(
@@ -211,13 +213,12 @@ final class LookupWorker implements ReadScheduler.Listener {
     }
   }
 
-  private static void writeAnswerHeader(
-      ByteBuf out, int requestId, CatalogEntry entry, int valueLength) {
+  private static void writeAnswerHeader(ByteBuf out, int requestId, int valueLength) {
     if (valueLength == RecordCache.ABSENT) {
-      entry.counters.misses.increment();
+
       Frames.writeHeader(out, FrameType.ABSENT, requestId, 0);
     } else {
-      entry.counters.hits.increment();
+
       Frames.writeHeader(out, FrameType.VALUE, requestId, valueLength);
     }
   }

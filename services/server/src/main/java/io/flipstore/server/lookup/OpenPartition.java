@@ -123,7 +123,11 @@ public final class OpenPartition implements Closeable {
   }
 
   void readBlocking(long offset, ByteBuffer destination) throws IOException {
-    readFully(channel, offset, destination);
+    if (descriptor == null) {
+      readFully(channel, offset, destination);
+    } else {
+      Libc.readFully(descriptor.intValue(), offset, destination);
+    }
   }
 
   /** Keeps the file open until {@link #endRead()}, or returns false if it is closing. */

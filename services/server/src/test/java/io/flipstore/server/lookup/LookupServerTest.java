@@ -109,8 +109,31 @@ class LookupServerTest {
     assertAnswer("key-5", lookUpKey("key-5"));
     assertAnswer("absent", lookUpKey("absent"));
     assertThat(statistics.getDiskReadCount()).isEqualTo(4);
-    assertThat(server.getVersionCounters("table", 1, BUILD_ID).getHitCount()).isEqualTo(3);
-    assertThat(server.getVersionCounters("table", 1, BUILD_ID).getMissCount()).isEqualTo(2);
+    assertThat(server.getTraffic("table", 1, BUILD_ID).getLookupCount()).isEqualTo(5);
+  }
+
+  @Test
+  void samplesOnlyTheRequestedNumberOfKeys() throws IOException {
+    VersionTraffic traffic = server.getTraffic("table", 1, BUILD_ID);
+    lookUpKey("key-1");
+    assertThat(traffic.takeSample(2)).isEmpty();
+    for (String key : List.of("key-1", "absent", "key-3")) {
+      lookUpKey(key);
+    }
+    assertThat(traffic.takeSample(0))
+        .map(key -> new String(key, UTF_8))
+        .containsExactly("key-1", "absent");
+  }
+
+  @Test
+  void proberNeedsNoLeaseAndNeverTakesDamageForAbsence() throws IOException {
+    serveVersion("table", Map.of(0, partition), Long.MIN_VALUE, false);
+    assertThat(probeKey(1, "key-5")).isEqualTo(ProbeResult.PRESENT);
+    assertThat(probeKey(1, "largest")).isEqualTo(ProbeResult.PRESENT);
+    assertThat(probeKey(1, "absent")).isEqualTo(ProbeResult.ABSENT);
+    assertThat(probeKey(2, "key-5")).isEqualTo(ProbeResult.NOT_HELD);
+    Files.write(partition.getPath(), new byte[0]);
+    assertThat(probeKey(1, "key-6")).isEqualTo(ProbeResult.FAILED);
   }
 
   @Test
@@ -384,6 +407,10 @@ class LookupServerTest {
   private ByteBuf lookUpKey(long buildId, String key) throws IOException {
     connection.sendFrames(out -> Frames.writeLookup(out, 1, 1, buildId, key.getBytes(UTF_8)));
     return connection.receiveFrame();
+  }
+
+  private ProbeResult probeKey(long version, String key) {
+    return server.createProber().probeKey(version, QUALIFIED_BUILD_ID, key.getBytes(UTF_8));
   }
 
   private RoutingPush receiveRouting() throws IOException {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import java.io.IOException;
@@ -59,7 +60,12 @@ class CanaryTest {
   void buildWithoutTheQueriedKeysIsRolledBackWhenTheLeaderDiesAtTheFirstFlip() throws Exception {
     CoordinatorClient coordinator =
         CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
-    String leaderId = coordinator.getStatus().leaderId();
+    String leaderId =
+        coordinator.getCoordinators().stream()
+            .filter(status -> status.role() == CoordinatorRole.LEADER)
+            .findAny()
+            .orElseThrow()
+            .id();
     startTraffic(800);
     // The server of the one new partition must ask its peer for half of the old version's keys.
     RunningCommand push = startPush(20, 1);

@@ -196,7 +196,7 @@ class SwapScenarioTest extends ScenarioFixture {
       cluster.scheduler.runFor(10);
     }
 
-    cluster.leader.isUp = false;
+    cluster.leader.isStopped = true;
     cluster.electLeader();
 
     assertThat(assertOutcome(version, SwapOutcome.ROLLED_BACK).timings().activatedAtMillis())

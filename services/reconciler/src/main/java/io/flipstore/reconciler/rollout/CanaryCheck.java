@@ -4,7 +4,6 @@ import io.flipstore.control.heartbeat.CanaryReport;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.reconciler.Cluster;
-import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import java.util.List;
 import java.util.Locale;
@@ -56,7 +55,8 @@ final class CanaryCheck {
   boolean isAwaitingResults() {
     return flippedZones.stream()
         .anyMatch(zone ->
-            zone.getServers().stream().anyMatch(Server::isAwaited)
+            zone.getServers().stream()
+                    .anyMatch(server -> server.heartbeat == null && server.isAwaited())
                 || (hasEnoughTraffic(zone) && sumResults(zone).keyCount() < MIN_EVENT_COUNT));
   }
 

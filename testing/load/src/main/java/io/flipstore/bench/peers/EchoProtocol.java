@@ -13,9 +13,9 @@ public record EchoProtocol(GeneratedTable table) implements PeerProtocol {
   }
 
   @Override
-  public boolean readReply(ByteBuf in, long[] keyIndexes, int replyIndex) {
+  public int readReply(ByteBuf in, long[] keyIndexes, int replyIndex) {
     ByteBuf expected = Unpooled.buffer();
     writeRequest(expected, replyIndex, keyIndexes[replyIndex]);
-    return PeerProtocol.readExpectedBytes(in, expected);
+    return PeerProtocol.readExpectedBytes(in, expected) ? replyIndex : INCOMPLETE;
   }
 }

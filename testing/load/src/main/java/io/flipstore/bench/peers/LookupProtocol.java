@@ -21,10 +21,10 @@ public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implem
   }
 
   @Override
-  public boolean readReply(ByteBuf in, long[] keyIndexes, int replyIndex) {
+  public int readReply(ByteBuf in, long[] keyIndexes, int replyIndex) {
     int frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REPLY_BYTES);
     if (frameSize == 0) {
-      return false;
+      return INCOMPLETE;
     }
     ByteBuf frame = in.readSlice(frameSize);
     FrameType type = Frames.getType(frame, 0);
@@ -35,11 +35,12 @@ public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implem
     if (type == FrameType.ERROR) {
       throw new IllegalStateException("A lookup failed: " + ErrorReply.readPayload(payload));
     }
-    long keyIndex = keyIndexes[Frames.getRequestId(frame, 0) - 1];
+    int requestIndex = Frames.getRequestId(frame, 0) - 1;
+    long keyIndex = keyIndexes[requestIndex];
     if (!table.matchesAnswer(
         keyIndex, GENERATION, type == FrameType.ABSENT ? null : ByteBufUtil.getBytes(payload))) {
       throw new IllegalStateException("Wrong answer for key index " + keyIndex);
     }
-    return true;
+    return requestIndex;
   }
 }

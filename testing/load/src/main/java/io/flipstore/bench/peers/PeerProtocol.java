@@ -7,19 +7,22 @@ public interface PeerProtocol {
   /** The generation of the generated table that every server holds. */
   int GENERATION = 1;
 
+  int INCOMPLETE = -1;
+
   /** Writes what must precede the first request of a connection. */
   default void writeHandshake(ByteBuf out) {}
 
   void writeRequest(ByteBuf out, int requestIndex, long keyIndex);
 
   /**
-   * Consumes one reply, or returns false if it has not fully arrived.
+   * Consumes one reply and returns its request index, or {@link #INCOMPLETE} if it has not fully
+   * arrived.
    *
-   * @param keyIndexes the keys of the current batch, by request index
-   * @param replyIndex the count of replies to this batch so far
+   * @param keyIndexes the keys of the pending requests, by request index
+   * @param replyIndex the request index that a server which replies in order answers next
    * @throws IllegalStateException if the reply is wrong
    */
-  boolean readReply(ByteBuf in, long[] keyIndexes, int replyIndex);
+  int readReply(ByteBuf in, long[] keyIndexes, int replyIndex);
 
   /** Implements {@link #readReply} for a protocol in which the right reply is known in advance. */
   static boolean readExpectedBytes(ByteBuf in, ByteBuf expected) {

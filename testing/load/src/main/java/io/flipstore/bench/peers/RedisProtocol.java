@@ -34,14 +34,14 @@ public record RedisProtocol(GeneratedTable table) implements PeerProtocol {
   }
 
   @Override
-  public boolean readReply(ByteBuf in, long[] keyIndexes, int replyIndex) {
+  public int readReply(ByteBuf in, long[] keyIndexes, int replyIndex) {
     ByteBuf expected = Unpooled.buffer();
     if (table.isPresent(keyIndexes[replyIndex], GENERATION)) {
       writeBulkString(expected, table.getValue(keyIndexes[replyIndex], GENERATION));
     } else {
       ByteBufUtil.writeAscii(expected, "$-1\r\n");
     }
-    return PeerProtocol.readExpectedBytes(in, expected);
+    return PeerProtocol.readExpectedBytes(in, expected) ? replyIndex : INCOMPLETE;
   }
 
   private static void writeBulkString(ByteBuf out, byte[] bytes) {

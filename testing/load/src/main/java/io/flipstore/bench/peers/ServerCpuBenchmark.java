@@ -1,25 +1,33 @@
 package io.flipstore.bench.peers;
 
+import io.flipstore.bench.history.Histograms;
 import io.flipstore.protocol.net.Transport;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
 
 /**
- * Saturates one server on this machine and divides its checked answers by its CPU time. Each
- * connection sends {@code pipelineDepth} requests and waits for all their replies.
+ * Loads one server on this machine and divides its checked answers by its CPU time.
+ *
+ * @param lookupsPerSecond the rate of an open loop with Poisson arrivals; or 0 to saturate the
+ *     server, with one batch of {@code pipelineDepth} requests in flight on each connection
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures reach exceptionCaught.
 public record ServerCpuBenchmark(
@@ -27,51 +35,85 @@ public record ServerCpuBenchmark(
     Supplier<LongSupplier> keySamplers,
     int connectionCount,
     int pipelineDepth,
+    int lookupsPerSecond,
     Duration warmUp,
     Duration duration) {
 
   /** The measured rates. CPU time includes user and system time of all the server's threads. */
-  public record Result(long lookupsPerSecond, long lookupsPerCpuSecond) {}
+  public record Result(
+      long lookupsPerSecond, long lookupsPerCpuSecond, long p50Micros, long p99Micros) {}
+
+  boolean isClosedLoop() {
+    return lookupsPerSecond == 0;
+  }
 
   public Result measureServer(InetSocketAddress address, ProcessHandle server)
       throws IOException, InterruptedException {
     Transport transport = Transport.EPOLL.selectAvailable();
-    EventLoopGroup group =
-        transport.createEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8), "load");
-    LongAdder answers = new LongAdder();
+    int threadCount =
+        isClosedLoop() ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8) : 1;
+    EventLoopGroup group = transport.createEventLoopGroup(threadCount, "load");
+    Map<EventExecutor, SingleWriterRecorder> recorders = new HashMap<>();
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     try {
-      group.forEach(ServerCpuBenchmark::pollContinuously);
+      List<LongPredicate> batchSenders = new ArrayList<>();
       for (int i = 0; i < connectionCount; i++) {
-        new Bootstrap()
-            .group(group)
-            .channel(transport.getSocketChannelClass())
-            .handler(new BatchSender(answers, failure))
-            .connect(address)
-            .sync();
+        EventLoop eventLoop = group.next();
+        PeerConnection connection =
+            new PeerConnection(
+                this,
+                recorders.computeIfAbsent(
+                    eventLoop, _ -> new SingleWriterRecorder(Histograms.SIGNIFICANT_DIGITS)),
+                failure);
+        Channel channel =
+            new Bootstrap()
+                .group(eventLoop)
+                .channel(transport.getSocketChannelClass())
+                .handler(connection)
+                .connect(address)
+                .sync()
+                .channel();
+        batchSenders.add(dueNanos -> connection.trySendBatch(channel, dueNanos));
       }
+      Runnable step = isClosedLoop() ? () -> {} : new OpenLoop(batchSenders);
+      group.forEach(eventLoop -> pollContinuously(eventLoop, step));
       Thread.sleep(warmUp);
-      answers.reset();
+      recorders.values().forEach(SingleWriterRecorder::reset);
       long startNanos = System.nanoTime();
       long startCpuNanos = readCpuNanos(server);
       Thread.sleep(duration);
+      long elapsedNanos = System.nanoTime() - startNanos;
+      List<Histogram> intervals = new ArrayList<>();
+      for (SingleWriterRecorder recorder : recorders.values()) {
+        intervals.add(recorder.getIntervalHistogram());
+      }
+      long cpuNanos = readCpuNanos(server) - startCpuNanos;
       if (failure.isDone()) {
         throw new IOException(failure.join().getMessage(), failure.join());
       }
-      double scaledCount = answers.sum() * 1e9;
+      Histogram latencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+      intervals.forEach(latencies::add);
+      double scaledCount = latencies.getTotalCount() * 1e9;
       return new Result(
-          (long) (scaledCount / (System.nanoTime() - startNanos)),
-          (long) (scaledCount / (readCpuNanos(server) - startCpuNanos)));
+          (long) (scaledCount / elapsedNanos),
+          (long) (scaledCount / cpuNanos),
+          latencies.getValueAtPercentile(50),
+          latencies.getValueAtPercentile(99));
     } finally {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
     }
   }
 
   // On loopback the sender pays for waking the receiver, unlike with remote clients.
-  private static void pollContinuously(EventExecutor eventLoop) {
+  private static void pollContinuously(EventExecutor eventLoop, Runnable step) {
     if (!eventLoop.isShuttingDown()) {
-      eventLoop.schedule(() -> pollContinuously(eventLoop), 1, TimeUnit.NANOSECONDS);
+      eventLoop.schedule(
+          () -> {
+            step.run();
+            pollContinuously(eventLoop, step);
+          },
+          1,
+          TimeUnit.NANOSECONDS);
     }
   }
 
@@ -83,54 +125,23 @@ public record ServerCpuBenchmark(
         .toNanos();
   }
 
-  private final class BatchSender extends ByteToMessageDecoder {
-    private final LongSupplier keySampler = keySamplers.get();
-    private final long[] keyIndexes = new long[pipelineDepth];
-    private final LongAdder answers;
-    private final CompletableFuture<Throwable> failure;
-    private int replyCount;
+  /** Sends the batches that are due, each on a random connection. */
+  private final class OpenLoop implements Runnable {
+    private final SplittableRandom random = new SplittableRandom();
+    private final List<LongPredicate> batchSenders;
+    private long dueNanos = System.nanoTime();
 
-    BatchSender(LongAdder answers, CompletableFuture<Throwable> failure) {
-      this.answers = answers;
-      this.failure = failure;
+    OpenLoop(List<LongPredicate> batchSenders) {
+      this.batchSenders = batchSenders;
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-      ByteBuf out = context.alloc().buffer();
-      protocol.writeHandshake(out);
-      sendBatch(context, out);
-    }
-
-    @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-      while (replyCount < pipelineDepth && protocol.readReply(in, keyIndexes, replyCount)) {
-        replyCount++;
+    public void run() {
+      long nowNanos = System.nanoTime();
+      while (dueNanos <= nowNanos
+          && batchSenders.get(random.nextInt(batchSenders.size())).test(dueNanos)) {
+        dueNanos += (long) (random.nextExponential() * 1e9 * pipelineDepth / lookupsPerSecond);
       }
-      if (replyCount == pipelineDepth) {
-        answers.add(pipelineDepth);
-        sendBatch(context, context.alloc().buffer(64 * pipelineDepth));
-      }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      failure.complete(new IOException("The server closed a connection"));
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      failure.complete(cause);
-      context.close();
-    }
-
-    private void sendBatch(ChannelHandlerContext context, ByteBuf out) {
-      replyCount = 0;
-      for (int i = 0; i < pipelineDepth; i++) {
-        keyIndexes[i] = keySampler.getAsLong();
-        protocol.writeRequest(out, i, keyIndexes[i]);
-      }
-      context.writeAndFlush(out, context.voidPromise());
     }
   }
 }

@@ -61,6 +61,12 @@ final class ServerCpuCommand implements Callable<Integer> {
   private int pipelineDepth = 1;
 
   @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Lookups per second, sent open loop. Default: 0, which saturates the server.")
+  private int lookupsPerSecond;
+
+  @Option(
       names = "--distribution",
       paramLabel = "NAME",
       description = "uniform (the default), zipf or hot.")
@@ -96,6 +102,9 @@ final class ServerCpuCommand implements Callable<Integer> {
     if (port < 1 || pid < 1 || connectionCount < 1 || pipelineDepth < 1) {
       throw new UsageException("--port, --pid, --connections and --pipeline must be at least 1");
     }
+    if (lookupsPerSecond < 0) {
+      throw new UsageException("--rate must not be negative");
+    }
     ProcessHandle server =
         ProcessHandle.of(pid).orElseThrow(() -> new UsageException("No process has --pid " + pid));
     ServerCpuBenchmark.Result result =
@@ -104,14 +113,19 @@ final class ServerCpuCommand implements Callable<Integer> {
                 () -> createSampler(table),
                 connectionCount,
                 pipelineDepth,
+                lookupsPerSecond,
                 warmUp,
                 duration)
             .measureServer(Addresses.resolveAddress("127.0.0.1:" + port), server);
     output.printResult(
         result,
         () ->
-            "%d lookups/s, %d per CPU-second"
-                .formatted(result.lookupsPerSecond(), result.lookupsPerCpuSecond()));
+            "%d lookups/s, %d per CPU-second, p50 %d us, p99 %d us"
+                .formatted(
+                    result.lookupsPerSecond(),
+                    result.lookupsPerCpuSecond(),
+                    result.p50Micros(),
+                    result.p99Micros()));
     return 0;
   }
 

@@ -55,7 +55,7 @@ class SafetyRuleRemovalTest {
             P1_ONE_PUBLISHED_BUILD),
         new Removal(
             "client.internal.VersionRule", "tryDeliver", Body.RETURN_TRUE, P2_MONOTONIC_VERSIONS),
-        new Removal("server.LeaseTable", "isValid", Body.RETURN_TRUE, P3_DEADLINE),
+        new Removal("server.cluster.LeaseTable", "isValid", Body.RETURN_TRUE, P3_DEADLINE),
         new Removal(
             "reconciler.rollout.LeaseIssuer",
             "getDurationMillis",

@@ -15,6 +15,7 @@ import io.flipstore.server.heartbeat.HeartbeatFactory;
 import io.flipstore.server.heartbeat.HeartbeatLoop;
 import io.flipstore.server.heartbeat.ResourceMonitor;
 import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.Disk;
 import io.flipstore.server.lookup.LookupEndpoint;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.LookupStatistics;
@@ -98,8 +99,16 @@ public final class Server implements AutoCloseable {
       ResourceMonitor resources = new ResourceMonitor(transfers, lookupServer.getStatistics());
       FileSources sources =
           new FileSources(blobStore, new ServiceClient(configuration), transfers, state::getView);
+      Disk disk = new Disk(0);
       reconciler =
-          new FileReconciler(transfers, state, resources, sources, lookupServer::openPartition);
+          new FileReconciler(
+              transfers,
+              state,
+              resources,
+              sources,
+              (path, buildId, partition) ->
+                  lookupServer.openPartition(
+                      path, buildId, partition, disk, ioSupport.supportsDirectIo()));
       closeActions.push(reconciler::close);
 
       canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration));

@@ -17,11 +17,17 @@ final class IoUringDiskReader implements DiskReader, IoUringIoHandle {
 
   private final DiskRead[] readsBySlot = new DiskRead[ReadScheduler.SLOT_COUNT];
   private final Listener listener;
+  private final DiskReader blockingReader;
   private final IoRegistration registration;
 
-  /** Registers with {@code eventLoop}, which must outlive every read. */
-  IoUringDiskReader(IoEventLoop eventLoop, Listener listener) {
+  /**
+   * Registers with {@code eventLoop}, which must outlive every read.
+   *
+   * @param blockingReader reads the files that must be opened first
+   */
+  IoUringDiskReader(IoEventLoop eventLoop, Listener listener, DiskReader blockingReader) {
     this.listener = listener;
+    this.blockingReader = blockingReader;
     registration = eventLoop.register(this).syncUninterruptibly().getNow();
   }
 
@@ -33,13 +39,18 @@ final class IoUringDiskReader implements DiskReader, IoUringIoHandle {
   }
 
   private void submitRemainder(DiskRead read) {
+    int descriptor = read.partition.getDescriptor();
+    if (descriptor == FileHandle.NO_DESCRIPTOR) {
+      blockingReader.submitRead(read);
+      return;
+    }
     int done = read.completedBytes;
     IoUringIoOps operation =
         new IoUringIoOps(
             IORING_OP_READ,
             (byte) 0,
             (short) 0,
-            read.partition.getDescriptor(),
+            descriptor,
             read.fileOffset + done,
             read.dataAddress + done,
             read.length - done,

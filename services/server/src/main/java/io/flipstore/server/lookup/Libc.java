@@ -12,6 +12,8 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -39,6 +41,7 @@ public final class Libc {
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_COLLAPSE = 25;
   private static final int CLOCK_BOOTTIME = 7;
+  private static final int ENOENT = 2;
 
   public static final int SCHED_OTHER = 0;
   public static final int SCHED_BATCH = 3;
@@ -142,8 +145,11 @@ public final class Libc {
               AT_FDCWD,
               arena.allocateFrom(path.toString()).address(),
               O_CLOEXEC | flags);
+      if (result == -ENOENT) {
+        throw new NoSuchFileException(path.toString());
+      }
       if (result < 0) {
-        throw new IOException("Cannot open " + path + ": errno " + -result);
+        throw new FileSystemException(path.toString(), null, "open failed with errno " + -result);
       }
       return result;
     }

@@ -123,9 +123,18 @@ public final class LookupServer implements AutoCloseable {
   }
 
   /** Opens a partition file and verifies its index. It blocks, and the caller closes the result. */
-  public OpenPartition openPartition(Path path, BuildId buildId, int partition) throws IOException {
+  public OpenPartition openPartition(
+      Path path, BuildId buildId, int partition, Disk disk, boolean supportsDirectIo)
+      throws IOException {
     return OpenPartition.open(
-        path, buildId, partition, settings.directIo(), transport == Transport.IO_URING);
+        path,
+        buildId,
+        partition,
+        new OpenPartition.Access(
+            disk,
+            settings.directIo() && supportsDirectIo,
+            transport == Transport.IO_URING,
+            DescriptorCache.PROCESS_CACHE));
   }
 
   /** Replaces all versions that lookups may name. */
@@ -188,9 +197,10 @@ public final class LookupServer implements AutoCloseable {
   }
 
   private DiskReader createDiskReader(EventExecutor eventLoop, DiskReader.Listener completions) {
+    DiskReader blockingReader = new ThreadPoolDiskReader(readPool, eventLoop, completions);
     return transport == Transport.IO_URING
-        ? new IoUringDiskReader((IoEventLoop) eventLoop, completions)
-        : new ThreadPoolDiskReader(readPool, eventLoop, completions);
+        ? new IoUringDiskReader((IoEventLoop) eventLoop, completions, blockingReader)
+        : blockingReader;
   }
 
   private void acceptConnection(Channel channel) {

@@ -127,6 +127,7 @@ final class LookupWorker implements ReadScheduler.Listener {
     shared.statistics.diskReads.increment();
     if (read.extent == null) {
       shared.statistics.recordReadLatency(nowNanos - read.arrivalNanos);
+      read.partition.getDisk().getReadLatencies().recordLatency(nowNanos - read.arrivalNanos);
     }
     if (failure != null) {
       failRead(read, failure);
@@ -176,7 +177,7 @@ final class LookupWorker implements ReadScheduler.Listener {
   private void failRead(DiskRead read, IOException failure) {
 
     refuseRead(read, ErrorCode.READ_FAILED);
-    if (read.partition.markDamaged()) {
+    if (OpenPartition.isDamage(failure) && read.partition.markDamaged()) {
       shared.damageListener.accept(read.partition, failure);
     }
   }

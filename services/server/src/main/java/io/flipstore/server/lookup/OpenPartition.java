@@ -1,102 +1,98 @@
 package io.flipstore.server.lookup;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.service.RepeatedErrorLog;
 import io.flipstore.storage.PartitionIndex;
-import io.netty.channel.unix.FileDescriptor;
-import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
- * A partition file with its verified index, from {@link LookupServer#openPartition}. Thread-safe.
+ * A partition file with its verified index, from {@link LookupServer#openPartition}. It holds a
+ * descriptor while the {@link DescriptorCache} lets it. Thread-safe.
  */
-public final class OpenPartition implements Closeable {
+public final class OpenPartition implements AutoCloseable {
   private static final int CLOSED_BIT = Integer.MIN_VALUE;
 
   private static final AtomicLong LAST_FILE_ID = new AtomicLong();
+  private static final RepeatedErrorLog ERRORS =
+      new RepeatedErrorLog(LoggerFactory.getLogger(OpenPartition.class));
+
+  /** Where and how a file is opened. */
+  record Access(Disk disk, boolean isDirect, boolean needsDescriptor, DescriptorCache cache) {}
 
   private final long fileId = LAST_FILE_ID.incrementAndGet();
   private final Path path;
   private final PartitionIndex index;
-  private final boolean isDirect;
-  // io_uring needs a raw descriptor, which a FileChannel hides. Only one of the two stays open.
-  private final FileChannel channel;
-  private final @Nullable FileDescriptor descriptor;
+  private final Access access;
 
   /** The count of running reads, plus {@link #CLOSED_BIT}. */
   private final AtomicInteger state = new AtomicInteger();
 
-  private final CompletableFuture<@Nullable Void> drained = new CompletableFuture<>();
   private final AtomicBoolean isDamaged = new AtomicBoolean();
+  private volatile @Nullable FileHandle handle;
 
-  private OpenPartition(
-      Path path,
-      PartitionIndex index,
-      boolean isDirect,
-      FileChannel channel,
-      @Nullable FileDescriptor descriptor) {
+  /** A hint for eviction, so a lost update is harmless. */
+  private boolean wasRead;
+
+  private OpenPartition(Path path, PartitionIndex index, Access access, FileHandle handle) {
     this.path = path;
     this.index = index;
-    this.isDirect = isDirect;
-    this.channel = channel;
-    this.descriptor = descriptor;
+    this.access = access;
+    this.handle = handle;
   }
 
-  static OpenPartition open(
-      Path path, BuildId buildId, int partition, boolean prefersDirect, boolean needsDescriptor)
+  static OpenPartition open(Path path, BuildId buildId, int partition, Access access)
       throws IOException {
-    FileChannel directChannel = prefersDirect ? DirectFiles.openIfSupported(path) : null;
-    boolean isDirect = directChannel != null;
-    FileChannel channel = directChannel != null ? directChannel : FileChannel.open(path);
+    FileHandle handle = FileHandle.open(path, access.isDirect(), access.needsDescriptor());
     try {
       PartitionIndex index =
           PartitionIndex.load(
-              (offset, destination) -> readIntoHeap(channel, offset, destination),
-              channel.size(),
+              (offset, destination) -> readIntoHeap(handle, offset, destination),
+              Files.size(path),
               path.toString(),
               buildId,
               partition);
-      if (!needsDescriptor) {
-        return new OpenPartition(path, index, isDirect, channel, null);
-      }
-      channel.close();
-      return new OpenPartition(
-          path, index, isDirect, channel, new FileDescriptor(Libc.openForReading(path, isDirect)));
+      OpenPartition file = new OpenPartition(path, index, access, handle);
+      access.cache().addFile(file);
+      return file;
     } catch (IOException | RuntimeException e) {
-      channel.close();
+      handle.close();
       throw e;
     }
   }
 
+  /**
+   * Returns whether {@code failure} shows that a file is damaged or missing. A lack of descriptors,
+   * memory or permissions says nothing about its content.
+   */
+  public static boolean isDamage(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException _ -> true;
+      case FileSystemException _, ClosedChannelException _, InterruptedIOException _ -> false;
+      default -> failure instanceof IOException;
+    };
+  }
+
   // Given a heap buffer, a direct FileChannel of JDK 25 leaks the thread's cached native buffer.
-  private static void readIntoHeap(FileChannel channel, long offset, ByteBuffer destination)
+  private static void readIntoHeap(FileHandle handle, long offset, ByteBuffer destination)
       throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer aligned =
           arena.allocate(destination.remaining(), PartitionIndex.ALIGNMENT_BYTES).asByteBuffer();
-      readFully(channel, offset, aligned);
+      handle.readFully(offset, aligned);
       destination.put(aligned.flip());
-    }
-  }
-
-  private static void readFully(FileChannel channel, long offset, ByteBuffer destination)
-      throws IOException {
-    for (long position = offset; destination.hasRemaining(); ) {
-      int byteCount = channel.read(destination, position);
-      if (byteCount < 0) {
-        throw new EOFException("File ends at offset " + position);
-      }
-      position += byteCount;
     }
   }
 
@@ -113,31 +109,34 @@ public final class OpenPartition implements Closeable {
     return index;
   }
 
-  /** Returns whether reads bypass the page cache. */
-  public boolean isDirect() {
-    return isDirect;
+  public Disk getDisk() {
+    return access.disk();
   }
 
+  /**
+   * Returns a descriptor that is valid until {@link #endRead()}, or {@link
+   * FileHandle#NO_DESCRIPTOR} if the read must use {@link #readBlocking}.
+   */
   int getDescriptor() {
-    return Objects.requireNonNull(descriptor).intValue();
+    FileHandle current = handle;
+    return current == null ? FileHandle.NO_DESCRIPTOR : current.getDescriptor();
   }
 
+  /** Reads between {@link #beginRead()} and {@link #endRead()}, and opens the file if needed. */
   void readBlocking(long offset, ByteBuffer destination) throws IOException {
-    if (descriptor == null) {
-      readFully(channel, offset, destination);
-    } else {
-      Libc.readFully(descriptor.intValue(), offset, destination);
-    }
+    FileHandle current = handle;
+    (current == null ? reopenHandle() : current).readFully(offset, destination);
   }
 
   /** Keeps the file open until {@link #endRead()}, or returns false if it is closing. */
   boolean beginRead() {
+    wasRead = true;
     return state.getAndUpdate(count -> count < 0 ? count : count + 1) >= 0;
   }
 
   void endRead() {
     if (state.decrementAndGet() == CLOSED_BIT) {
-      drained.complete(null);
+      releaseResources();
     }
   }
 
@@ -146,15 +145,61 @@ public final class OpenPartition implements Closeable {
     return !isDamaged.getAndSet(true);
   }
 
-  /** Refuses new reads, waits for the running ones and closes the file. */
-  @Override
-  public void close() throws IOException {
-    if (state.updateAndGet(count -> count | CLOSED_BIT) != CLOSED_BIT) {
-      drained.join();
+  /** Closes the descriptor, unless a read is running or began since the last call. */
+  synchronized boolean releaseHandleIfUnused() {
+    if (wasRead) {
+      wasRead = false;
+      return false;
     }
-    channel.close();
-    if (descriptor != null) {
-      descriptor.close();
+    // A reader increments state and then loads handle, so it either is counted here or finds null.
+    FileHandle current = handle;
+    handle = null;
+    if ((state.get() & ~CLOSED_BIT) != 0) {
+      handle = current;
+      return false;
+    }
+    closeHandle(current);
+    return true;
+  }
+
+  /** Refuses new reads. The descriptor closes when the last running read ends. Does not block. */
+  @Override
+  public void close() {
+    if (state.getAndUpdate(count -> count | CLOSED_BIT) == 0) {
+      releaseResources();
+    }
+  }
+
+  /** Holds no lock during the open, which blocks on a hung disk. */
+  private FileHandle reopenHandle() throws IOException {
+    FileHandle opened = FileHandle.open(path, access.isDirect(), access.needsDescriptor());
+    synchronized (this) {
+      FileHandle current = handle;
+      if (current != null) {
+        closeHandle(opened);
+        return current;
+      }
+      handle = opened;
+    }
+    access.cache().addFile(this);
+    return opened;
+  }
+
+  private void releaseResources() {
+    synchronized (this) {
+      closeHandle(handle);
+      handle = null;
+    }
+    access.cache().removeFile(this);
+  }
+
+  private static void closeHandle(@Nullable FileHandle handle) {
+    try {
+      if (handle != null) {
+        handle.close();
+      }
+    } catch (IOException e) {
+      ERRORS.warn("Cannot close a partition file", e);
     }
   }
 }

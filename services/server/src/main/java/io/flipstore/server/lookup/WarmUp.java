@@ -77,7 +77,8 @@ final class WarmUp {
     Path file = directory.resolve("partition");
     try {
       PartitionFiles.write(file, SPEC, records.subList(0, RECORD_COUNT * 2 / 3));
-      try (OpenPartition partition = server.openPartition(file, SPEC.buildId(), 0);
+      try (OpenPartition partition =
+              server.openPartition(file, SPEC.buildId(), 0, new Disk(0), false);
           BlockingConnection connection = new BlockingConnection(address)) {
         server.setCatalog(
             List.of(

@@ -219,15 +219,8 @@ final class LocalFiles {
     }
   }
 
-  /** Waits for the running reads of each file. */
   private void closeRemovedFiles() {
-    for (OpenPartition file : filesToClose) {
-      try {
-        file.close();
-      } catch (IOException e) {
-        errorLog.warn("Cannot close a partition file", e);
-      }
-    }
+    filesToClose.forEach(OpenPartition::close);
     filesToClose.clear();
   }
 }

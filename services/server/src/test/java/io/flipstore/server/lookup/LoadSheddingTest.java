@@ -62,7 +62,12 @@ class LoadSheddingTest {
         List.of(
             Map.entry(INLINE_KEY.getBytes(UTF_8), new byte[10]),
             Map.entry(OUT_OF_LINE_KEY.getBytes(UTF_8), largeValue)));
-    partition = OpenPartition.open(file, BUILD_ID, 0, false, false);
+    partition =
+        OpenPartition.open(
+            file,
+            BUILD_ID,
+            0,
+            new OpenPartition.Access(new Disk(0), false, false, DescriptorCache.PROCESS_CACHE));
     shared =
         new SharedState(
             () -> MILLISECONDS.toNanos(nowMillis),

@@ -17,6 +17,7 @@ import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.server.storage.PacedDisk;
 import io.flipstore.service.ByteSize;
 import io.flipstore.storage.PartitionFiles;
 import io.flipstore.storage.PartitionSpec;
@@ -85,7 +86,8 @@ class LookupServerTest {
             routingLog,
             (damaged, failure) -> damagedPartitions.add(damaged));
     address = server.listen();
-    partition = server.openPartition(file, BUILD_ID, 0);
+    partition =
+        server.openPartition(file, BUILD_ID, 0, new Disk(0), PacedDisk.probeDirectIo(file) == null);
     serveVersion("table", Map.of(0, partition), Long.MAX_VALUE, false);
     connection = openConnection();
   }
@@ -374,7 +376,8 @@ class LookupServerTest {
         file,
         new PartitionSpec(BUILD_ID, 7, 0, 1),
         List.of(Map.entry("other-key".getBytes(UTF_8), new byte[1])));
-    return server.openPartition(file, BUILD_ID, 0);
+    return server.openPartition(
+        file, BUILD_ID, 0, new Disk(0), PacedDisk.probeDirectIo(file) == null);
   }
 
   private BlockingConnection openConnection() throws IOException {

@@ -1,0 +1,24 @@
+package io.flipstore.server.lookup;
+
+import java.util.Objects;
+
+/** One disk as the read path sees it: a read queue and a latency distribution. Thread-safe. */
+public final class Disk {
+  public static final int MAX_COUNT = 32;
+
+  private final LatencyHistogram readLatencies = new LatencyHistogram();
+  private final int index;
+
+  public Disk(int index) {
+    this.index = Objects.checkIndex(index, MAX_COUNT);
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  /** Returns the times from a lookup's arrival to the end of its block read on this disk. */
+  public LatencyHistogram getReadLatencies() {
+    return readLatencies;
+  }
+}

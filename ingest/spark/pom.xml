@@ -125,6 +125,7 @@
                   <includes>
                     <include>io/flipstore/input/InputException.class</include>
                     <include>io/flipstore/input/RecordSink.class</include>
+                    <include>io/flipstore/input/directory/**</include>
                     <include>io/flipstore/input/row/**</include>
                   </includes>
                 </filter>
@@ -153,6 +154,21 @@
                   <mainClass>io.flipstore.spark.SparkBuildMain</mainClass>
                 </transformer>
               </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The integration tests run ExportJob as a process. -->
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/test-class-path</outputFile>
             </configuration>
           </execution>
         </executions>

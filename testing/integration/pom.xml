@@ -25,6 +25,19 @@
       <type>pom</type>
     </dependency>
     <dependency>
+      <!-- Orders the build: a test starts Spark as a process. -->
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-spark</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.4.1</version>

@@ -14,6 +14,7 @@ import java.util.Locale;
  * tables/TABLE/builds/BUILD_ID/manifest.json      written last
  * tables/TABLE/versions/N.json                    publish record
  * build-ids/BUILD_ID.json                         the one manifest that the id may name
+ * tables/TABLE/versions/dropped.json              drop record
  * </pre>
  */
 public final class BucketLayout {
@@ -60,6 +61,10 @@ public final class BucketLayout {
 
   public static String getPublishRecordKey(String table, long version) {
     return getVersionsPrefix(table) + version + ".json";
+  }
+
+  public static String getDropKey(String table) {
+    return getVersionsPrefix(table) + "dropped.json";
   }
 
   private static String getTablePrefix(String table) {

@@ -2,6 +2,7 @@ package io.flipstore.blobstore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.storage.Manifest;
@@ -148,15 +149,22 @@ public final class BuildRepository {
 
   /**
    * Returns the manifest of the build that the table's highest version names, which is live or
-   * about to be. Empty if the table has no version, or that build has been deleted.
+   * about to be. Empty if the table has no version or is dropped, or if that build has been
+   * deleted.
    */
   public Optional<Manifest> readPublishedManifest(String table) throws IOException {
     List<Long> versions = listVersions(table);
-    if (versions.isEmpty()) {
+    if (versions.isEmpty() || isDropped(table, versions.get(versions.size() - 1))) {
       return Optional.empty();
     }
     Optional<PublishRecord> record = readPublishRecord(table, versions.get(versions.size() - 1));
     return record.isEmpty() ? Optional.empty() : readManifest(table, record.get().buildId());
+  }
+
+  private boolean isDropped(String table, long version) throws IOException {
+    Optional<byte[]> json = store.get(BucketLayout.getDropKey(table));
+    return json.isPresent()
+        && new ObjectMapper().readTree(json.get()).path("highest_version").longValue() >= version;
   }
 
   /** Returns the tables that have a build or a publish record. */

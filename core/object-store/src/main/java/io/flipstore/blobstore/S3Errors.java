@@ -11,6 +11,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Errors {
   static final int PRECONDITION_FAILED = 412;
   static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int FORBIDDEN = 403;
   private static final int CONFLICT = 409;
 
   private S3Errors() {}
@@ -31,6 +32,9 @@ final class S3Errors {
     String context = "Cannot " + operation + " " + location + ": ";
     if (error instanceof AbortedException) {
       return new InterruptedIOException(context + "interrupted");
+    }
+    if (hasStatus(error, FORBIDDEN)) {
+      return new BlobAccessDeniedException(context + error.getMessage(), error);
     }
     return new IOException(context + error.getMessage(), error);
   }

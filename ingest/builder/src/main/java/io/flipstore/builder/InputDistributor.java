@@ -3,6 +3,7 @@ package io.flipstore.builder;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
+import io.flipstore.storage.ColumnStatistics;
 import io.flipstore.storage.RecordLimits;
 import io.flipstore.storage.RecordSample;
 import java.io.IOException;
@@ -12,7 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The first phase of a build: each thread distributes input records to the buckets by hash. */
 final class InputDistributor implements RecordSink {
   /** What the first phase has learned of the records. */
-  record Summary(List<RecordSample> samples, int maxRecordBytes) {}
+  record Summary(
+      List<RecordSample> samples, int maxRecordBytes, List<ColumnStatistics> valueStatistics) {}
 
   // Larger buffers cost more in page faults and garbage collection than they save in writes.
   private static final long USEFUL_TOTAL_BUFFER_BYTES = 512 << 20;
@@ -44,7 +46,7 @@ final class InputDistributor implements RecordSink {
                       .readSplits(reader, context.settings(), nextWorkerIndex.getAndIncrement()),
               reader::getProgress);
       reader.checkComplete();
-      return new Summary(samples, maxRecordBytes.get());
+      return new Summary(samples, maxRecordBytes.get(), reader.getValueStatistics());
     }
   }
 

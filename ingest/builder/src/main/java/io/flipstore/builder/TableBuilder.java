@@ -7,11 +7,9 @@ import io.flipstore.input.RecordSource;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.storage.DuplicateReport;
 import io.flipstore.storage.Manifest;
-import io.flipstore.storage.PartitionInfo;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.Objects;
 
 /** Builds a table on one machine, in bounded memory, and stores it in the blob store. */
@@ -50,20 +48,6 @@ public final class TableBuilder {
 
   private Manifest runBuild(BuildContext context, RecordSource source) throws IOException {
     Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    List<PartitionInfo> partitions = uploadPartitions(context, source);
-    return new Manifest(
-        Manifest.FORMAT_VERSION,
-        context.table(),
-        context.buildId(),
-        context.hashSeed(),
-        startTime,
-        source.getKeyColumn(),
-        source.getValueColumns(),
-        partitions);
-  }
-
-  private List<PartitionInfo> uploadPartitions(BuildContext context, RecordSource source)
-      throws IOException {
     try (BucketSet buckets = new BucketSet(HashRange.ALL, BUCKET_INDEX_BITS, context.directory());
         PartitionUploader uploader =
             new PartitionUploader(store, Math.max(MIN_UPLOAD_COUNT, settings.getWorkerCount()))) {
@@ -79,7 +63,16 @@ public final class TableBuilder {
                 + source.getKeyColumn()
                 + "'; --key selects another.");
       }
-      return producer.getPartitions();
+      return new Manifest(
+              Manifest.FORMAT_VERSION,
+              context.table(),
+              context.buildId(),
+              context.hashSeed(),
+              startTime,
+              source.getKeyColumn(),
+              source.getValueColumns(),
+              producer.getPartitions())
+          .withValueStatistics(input.valueStatistics());
     }
   }
 }

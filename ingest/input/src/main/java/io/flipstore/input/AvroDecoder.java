@@ -1,7 +1,9 @@
 package io.flipstore.input;
 
+import static org.apache.avro.file.DataFileConstants.SYNC_SIZE;
+
 import io.flipstore.input.row.ColumnMapping;
-import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.Arrays;
+import java.util.Optional;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
@@ -28,6 +31,8 @@ final class AvroDecoder implements FileDecoder {
   private final int splitBytes;
   private final byte[] fileHeader;
   private final Header header;
+  private final Schema schema;
+  private final AvroValues values;
   private final byte[] copyBuffer = new byte[DataFileConstants.DEFAULT_SYNC_INTERVAL];
   private long nextRow = 1;
 
@@ -38,7 +43,8 @@ final class AvroDecoder implements FileDecoder {
     this.splitBytes = splitBytes;
     fileHeader = readFileHeader(content.getStream());
     try (DataFileStream<GenericRecord> container = openContainer(InputStream.nullInputStream())) {
-      Schema schema = container.getSchema();
+      schema = container.getSchema();
+      values = new AvroValues(FileCalendar.fromMetadata(container::getMetaString));
       if (schema.getType() != Schema.Type.RECORD || schema.getFields().isEmpty()) {
         throw new IOException(
             "expected Avro records with fields, found type " + schema.getType().getName());
@@ -57,8 +63,11 @@ final class AvroDecoder implements FileDecoder {
   }
 
   @Override
-  public ColumnMapping selectColumns(ColumnSelection selection) throws InputException {
-    return selection.mapColumns(header);
+  public void selectColumns(ColumnMapping mapping) {}
+
+  @Override
+  public Optional<ColumnType> findColumnType(int column) {
+    return Optional.of(AvroTypes.getType(schema.getFields().get(column).schema()));
   }
 
   @Override
@@ -68,7 +77,7 @@ final class AvroDecoder implements FileDecoder {
       return false;
     }
     int[] columns =
-        output.encoder().getMapping().getSelectedIndexes().stream()
+        output.encoder().getMapping().getSelectedIndexes(header).stream()
             .mapToInt(Integer::intValue)
             .toArray();
     try (DataFileStream<GenericRecord> container = openContainer(blocks.stream())) {
@@ -76,7 +85,7 @@ final class AvroDecoder implements FileDecoder {
       for (long index = 0; index < blocks.rowCount(); index++) {
         record = container.next(record);
         for (int column : columns) {
-          AvroValues.copyValue(record.get(column), output.encoder().getField(column));
+          values.copyValue(record.get(column), output.encoder().getField(column));
         }
         output.emitRow(blocks.firstRow() + index);
       }
@@ -113,11 +122,22 @@ final class AvroDecoder implements FileDecoder {
             "invalid Avro block: " + rowCount + " rows in " + blockBytes + " bytes");
       }
       nextRow += rowCount;
-      IOUtils.skipFully(input, blockBytes + DataFileConstants.SYNC_SIZE, () -> copyBuffer);
+      IOUtils.skipFully(input, blockBytes, () -> copyBuffer);
+      checkSyncMarker(decoder);
     }
     return blocks.size() == 0
         ? null
         : new Blocks(blocks.toInputStream(), firstRow, nextRow - firstRow);
+  }
+
+  /** Zero bytes parse as blocks without rows, which the container would never read or check. */
+  private void checkSyncMarker(BinaryDecoder decoder) throws IOException {
+    decoder.readFixed(copyBuffer, 0, SYNC_SIZE);
+    if (!Arrays.equals(
+        copyBuffer, 0, SYNC_SIZE, fileHeader, fileHeader.length - SYNC_SIZE, fileHeader.length)) {
+      throw new IOException(
+          "Invalid sync marker after a block; the file is damaged or filled with zero bytes");
+    }
   }
 
   private DataFileStream<GenericRecord> openContainer(InputStream blocks) throws IOException {
@@ -139,7 +159,7 @@ final class AvroDecoder implements FileDecoder {
         decoder.readBytes(null);
       }
     }
-    decoder.readFixed(new byte[DataFileConstants.SYNC_SIZE]);
+    decoder.readFixed(new byte[SYNC_SIZE]);
     return bytes.toByteArray();
   }
 

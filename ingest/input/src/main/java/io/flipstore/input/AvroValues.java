@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes Avro's generic values and copies them to fields. */
 final class AvroValues {
-  private AvroValues() {}
+  private final FileCalendar calendar;
+
+  AvroValues(FileCalendar calendar) {
+    this.calendar = calendar;
+  }
 
   static GenericDatumReader<GenericRecord> createDatumReader() {
     GenericData model = new GenericData();
@@ -41,7 +45,7 @@ final class AvroValues {
   }
 
   /** Sets {@code target} to {@code value}, whose arrays it may then reference. */
-  static void copyValue(@Nullable Object value, Field target) {
+  void copyValue(@Nullable Object value, Field target) {
     if (value instanceof Utf8 text) {
       target.setText(text.getBytes(), 0, text.getByteLength());
     } else if (value instanceof Number) {
@@ -66,16 +70,16 @@ final class AvroValues {
       entries.forEach((name, entry) -> appendMember(name, entry, target));
       target.endObject();
     } else {
-      target.setObject(convertScalar(value));
+      target.setObject(value == null ? null : convertScalar(value));
     }
   }
 
-  private static void appendMember(String name, @Nullable Object value, Field target) {
+  private void appendMember(String name, @Nullable Object value, Field target) {
     copyValue(value, target.getChild());
     target.appendChildAsMember(name.getBytes(UTF_8));
   }
 
-  private static @Nullable Object convertScalar(@Nullable Object value) {
+  private Object convertScalar(Object value) {
     if (value instanceof ByteBuffer buffer) {
       byte[] bytes = new byte[buffer.remaining()];
       buffer.get(buffer.position(), bytes);
@@ -88,6 +92,6 @@ final class AvroValues {
               .fromFixed(fixed, fixed.getSchema(), fixed.getSchema().getLogicalType())
           : fixed.bytes();
     }
-    return value instanceof GenericEnumSymbol<?> ? value.toString() : value;
+    return value instanceof GenericEnumSymbol<?> ? value.toString() : calendar.convertValue(value);
   }
 }

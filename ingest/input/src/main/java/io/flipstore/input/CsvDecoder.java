@@ -1,11 +1,11 @@
 package io.flipstore.input;
 
 import io.flipstore.input.row.ColumnMapping;
-import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
-import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads CSV and TSV. Every field is text. */
 final class CsvDecoder extends TextDecoder {
@@ -14,6 +14,7 @@ final class CsvDecoder extends TextDecoder {
   private final boolean hasHeaderRow;
   private final Header header;
   private boolean hasTrailingDelimiter;
+  private volatile ColumnType columnType = ColumnType.UNKNOWN;
 
   CsvDecoder(FileContent content, InputSettings settings, CsvSyntax syntax, BufferPool buffers)
       throws IOException {
@@ -31,52 +32,42 @@ final class CsvDecoder extends TextDecoder {
   }
 
   @Override
-  public ColumnMapping selectColumns(ColumnSelection selection) throws InputException {
-    ColumnMapping mapping = selection.mapColumns(header);
+  public void selectColumns(ColumnMapping mapping) throws InputException {
     if (hasHeaderRow) {
       CsvHeaderChecks.checkDefaultColumns(header, mapping, settings);
     }
-    return mapping;
+    // Only a JSON value distinguishes a string from a number with the same text.
+    if (mapping.valueIndexes().size() > 1) {
+      columnType = ColumnType.ofInferred(ColumnType.Kind.STRING);
+    }
   }
 
   @Override
-  void parseSplit(TextSplit split, RowOutput output) {
+  public Optional<ColumnType> findColumnType(int column) {
+    return Optional.of(columnType);
+  }
+
+  @Override
+  void parseSplit(TextSplit split, RowOutput output) throws InputException {
     CsvTokenizer tokenizer = new CsvTokenizer(syntax, split);
-    RowEncoder encoder = output.encoder();
-    int columnCount = header.columnNames().size();
-    int keyIndex = encoder.getMapping().keyIndex();
+
+    int columnCount = header.getColumnNames().size();
+    CsvRowParser parser =
+        new CsvRowParser(settings.csv(), syntax, tokenizer, output.encoder(), columnCount);
     while (tokenizer.readRecord()) {
       if (hasTrailingDelimiter && tokenizer.getFieldCount() > columnCount) {
         tokenizer.removeEmptyLastField();
       }
-      String problem = tokenizer.getProblem();
-      if (problem != null) {
-        output.rejectRow(tokenizer.getLine(), problem);
-      } else if (tokenizer.getFieldCount() != columnCount) {
-        output.rejectRow(
-            tokenizer.getLine(), describeFieldCount(columnCount, tokenizer.getFieldCount()));
-      } else if (tokenizer.isFieldEmpty(keyIndex)) {
-        output.rejectRow(tokenizer.getLine(), "the key is empty, which means null in CSV");
-      } else {
-        for (int column = 0; column < columnCount; column++) {
-          if (encoder.isSelected(column)) {
-            tokenizer.copyField(column, encoder.getField(column));
-          }
-        }
+      if (!hasHeaderRow && tokenizer.getLine() == settings.skippedLineCount() + 1L) {
+        CsvHeaderChecks.checkNotHeader(header, tokenizer.getFieldStrings());
+      }
+      String problem = parser.parseRow();
+      if (problem == null) {
         output.emitRow(tokenizer.getLine());
+      } else {
+        output.rejectRow(tokenizer.getLine(), problem);
       }
     }
-  }
-
-  private static String describeFieldCount(int expected, int actual) {
-    return "expected "
-        + expected
-        + (expected == 1 ? " field" : " fields")
-        + ", found "
-        + actual
-        + (actual > expected
-            ? "; quote fields that contain the delimiter, or pass --skip-lines if a title precedes the header"
-            : "");
   }
 
   private Header readHeader() throws IOException {

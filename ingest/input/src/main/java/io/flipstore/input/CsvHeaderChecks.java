@@ -19,7 +19,7 @@ final class CsvHeaderChecks {
 
   static void checkDialect(Header header, CsvSettings settings, CsvSyntax syntax)
       throws InputException {
-    List<String> names = header.columnNames();
+    List<String> names = header.getColumnNames();
     String joinedNames = String.join("", names);
     if (joinedNames.indexOf('\0') >= 0) {
       throw header.createError(
@@ -47,6 +47,14 @@ final class CsvHeaderChecks {
     }
   }
 
+  /** Checks the first row of a file whose columns the user named. */
+  static void checkNotHeader(Header header, List<String> firstRow) throws InputException {
+    if (String.join("\n", firstRow).equalsIgnoreCase(String.join("\n", header.getColumnNames()))) {
+      throw header.createError(
+          "the first row repeats the names given with --columns, so it is a header. Omit --columns");
+    }
+  }
+
   /** Checks the selected columns that the user did not name. */
   static void checkDefaultColumns(Header header, ColumnMapping mapping, InputSettings settings)
       throws InputException {
@@ -55,8 +63,8 @@ final class CsvHeaderChecks {
         settings.keyColumn() != null
             || !settings.valueColumns().isEmpty()
             || header.hasColumn("key");
-    for (int index : mapping.getSelectedIndexes()) {
-      String name = header.columnNames().get(index);
+    for (int index : mapping.getSelectedIndexes(header)) {
+      String name = header.getColumnNames().get(index);
       if (name.isEmpty()
           && !name.equals(settings.keyColumn())
           && !settings.valueColumns().contains(name)) {

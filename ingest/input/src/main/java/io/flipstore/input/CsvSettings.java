@@ -10,15 +10,34 @@ import org.jspecify.annotations.Nullable;
  * @param hasQuoting whether a double quote at the start of a field opens a quoted field
  * @param isTrimming whether spaces around fields are removed
  * @param columnNames if not empty, the files have no header row
+ * @param escape null reads RFC 4180, but refuses a field that another dialect would read
+ *     differently
+ * @param nullTexts the unquoted fields that mean null. If the list is null none does, and {@code
+ *     \N} is refused as ambiguous
  */
 public record CsvSettings(
     @Nullable Character delimiter,
     boolean hasQuoting,
     boolean isTrimming,
-    List<String> columnNames) {
+    List<String> columnNames,
+    @Nullable CsvEscape escape,
+    @Nullable List<String> nullTexts) {
   public static final CsvSettings DEFAULTS = new CsvSettings(null, true, false, List.of());
 
+  /** A dialect whose escapes and nulls are not specified. */
+  public CsvSettings(
+      @Nullable Character delimiter,
+      boolean hasQuoting,
+      boolean isTrimming,
+      List<String> columnNames) {
+    this(delimiter, hasQuoting, isTrimming, columnNames, null, null);
+  }
+
   public CsvSettings {
+    if (!hasQuoting && (escape == CsvEscape.QUOTE || escape == CsvEscape.BACKSLASH)) {
+      throw new IllegalArgumentException(
+          "--escape quote and --escape backslash apply to quoted fields, so they cannot be combined with --no-quotes");
+    }
     columnNames = List.copyOf(columnNames);
     if (delimiter != null && (delimiter > Byte.MAX_VALUE || "\"\r\n".indexOf(delimiter) >= 0)) {
       throw new IllegalArgumentException(

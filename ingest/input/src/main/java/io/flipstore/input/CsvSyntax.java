@@ -2,19 +2,23 @@ package io.flipstore.input;
 
 import io.flipstore.input.row.ByteSearch;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The quoting rules that splitting and parsing share: RFC 4180, with literal quotes inside unquoted
- * fields.
+ * The quoting rules that splitting and parsing share: RFC 4180 or backslash escapes, with literal
+ * quotes inside unquoted fields.
  */
-record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming) implements RecordScanner {
+record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming, @Nullable CsvEscape escape)
+    implements RecordScanner {
   static final byte QUOTE = '"';
+  static final byte BACKSLASH = '\\';
 
   CsvSyntax(CsvSettings settings, char defaultDelimiter) {
     this(
         (byte) Objects.requireNonNullElse(settings.delimiter(), defaultDelimiter).charValue(),
-        settings.hasQuoting(),
-        settings.isTrimming());
+        settings.hasQuoting() && settings.escape() != CsvEscape.POSTGRES,
+        settings.isTrimming(),
+        settings.escape());
   }
 
   @Override
@@ -33,7 +37,7 @@ record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming) impleme
         quotedLineCount = 0;
       } else if (hasQuoting && isFieldStart(text, recordStart, index)) {
         int firstSpecial = ByteSearch.findLineBreakOr(QUOTE, text, next, end);
-        int closingQuote = findClosingQuote(text, firstSpecial, end);
+        int closingQuote = findClosingQuote(text, next, firstSpecial, end);
         if (closingQuote != firstSpecial) {
           quotedLineCount += Lines.countLineBreaks(text, firstSpecial, closingQuote);
         }
@@ -44,12 +48,17 @@ record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming) impleme
     return new Boundary(recordStart, lineCount);
   }
 
-  /** Returns the index of the first quote that is not doubled, or {@code end}. */
-  static int findClosingQuote(byte[] text, int start, int end) {
-    int index = start;
+  /** Returns the index of the first unescaped quote from {@code searchStart}, or {@code end}. */
+  int findClosingQuote(byte[] text, int contentStart, int searchStart, int end) {
+    int index = searchStart;
     while (index < end) {
       if (text[index] != QUOTE) {
         index = ByteSearch.findLineBreakOr(QUOTE, text, index + 1, end);
+      } else if (escape == CsvEscape.BACKSLASH) {
+        if (!isEscaped(text, contentStart, index)) {
+          return index;
+        }
+        index++;
       } else if (index + 1 < end && text[index + 1] == QUOTE) {
         index += 2;
       } else {
@@ -57,6 +66,15 @@ record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming) impleme
       }
     }
     return end;
+  }
+
+  /** Returns whether an odd number of backslashes precedes {@code index}. */
+  private static boolean isEscaped(byte[] text, int start, int index) {
+    int runStart = index;
+    while (runStart > start && text[runStart - 1] == BACKSLASH) {
+      runStart--;
+    }
+    return (index - runStart) % 2 == 1;
   }
 
   /** Returns the index of the first byte from {@code start} that is not trimmed. */

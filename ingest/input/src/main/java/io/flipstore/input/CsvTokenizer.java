@@ -1,6 +1,8 @@
 package io.flipstore.input;
 
+import static io.flipstore.input.CsvSyntax.BACKSLASH;
 import static io.flipstore.input.CsvSyntax.QUOTE;
+import static io.flipstore.input.row.Header.MAX_COLUMN_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.input.row.ByteSearch;
@@ -12,7 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the fields of each record of a split, and unescapes them in place. Not thread-safe. */
 final class CsvTokenizer {
-  static final int MAX_COLUMN_COUNT = 16_384;
+  /** How a field was written. */
+  enum FieldForm {
+    UNQUOTED,
+    QUOTED,
+    /** Quoted, and also valid with backslash escapes, as a different value. */
+    DOUBLED_BACKSLASHES,
+    /** Quoted, with a line break. */
+    MULTILINE
+  }
 
   private final CsvSyntax syntax;
   private final byte[] text;
@@ -22,7 +32,9 @@ final class CsvTokenizer {
   private long line;
   private int[] fieldStarts = new int[16];
   private int[] fieldLengths = new int[16];
+  private FieldForm[] fieldForms = new FieldForm[16];
   private int fieldCount;
+  private boolean hasBackslashQuote;
   private boolean isBlank;
   private @Nullable String problem;
 
@@ -40,6 +52,7 @@ final class CsvTokenizer {
       line = nextLine++;
       fieldCount = 0;
       isBlank = true;
+      hasBackslashQuote = false;
       problem = null;
       readField();
       while (position < end && text[position] == syntax.delimiter()) {
@@ -66,6 +79,43 @@ final class CsvTokenizer {
 
   int getFieldCount() {
     return fieldCount;
+  }
+
+  /** Returns whether a backslash precedes a quote in a quoted field of the record. */
+  boolean hasBackslashQuote() {
+    return hasBackslashQuote;
+  }
+
+  FieldForm getFieldForm(int index) {
+    return fieldForms[index];
+  }
+
+  boolean isUnquotedText(int index, byte[] expected) {
+    return fieldLengths[index] == expected.length
+        && fieldForms[index] == FieldForm.UNQUOTED
+        && Arrays.equals(
+            text,
+            fieldStarts[index],
+            fieldStarts[index] + expected.length,
+            expected,
+            0,
+            expected.length);
+  }
+
+  boolean containsDelimiter(int index) {
+    int fieldEnd = fieldStarts[index] + fieldLengths[index];
+    return ByteSearch.findByte(syntax.delimiter(), text, fieldStarts[index], fieldEnd) < fieldEnd;
+  }
+
+  /**
+   * Decodes the field's {@link CsvEscape#POSTGRES} sequences, and returns whether all are valid.
+   */
+  boolean unescapePostgresField(int index) {
+    int fieldEnd =
+        CsvEscapes.unescapePostgres(
+            text, fieldStarts[index], fieldStarts[index] + fieldLengths[index]);
+    fieldLengths[index] = Math.max(0, fieldEnd - fieldStarts[index]);
+    return fieldEnd >= 0;
   }
 
   boolean isFieldEmpty(int index) {
@@ -105,23 +155,36 @@ final class CsvTokenizer {
     for (int index = start; isBlank && index < position; index++) {
       isBlank = text[index] == ' ' || text[index] == '\t';
     }
-    addField(start, syntax.skipTrailingSpaces(text, start, position));
+    addField(start, syntax.skipTrailingSpaces(text, start, position), FieldForm.UNQUOTED);
   }
 
   private void readQuotedField(int start) {
     isBlank = false;
-    int contentEnd = ByteSearch.findLineBreakOr(QUOTE, text, start, end);
-    int closingQuote = CsvSyntax.findClosingQuote(text, contentEnd, end);
+    int firstSpecial = ByteSearch.findLineBreakOr(QUOTE, text, start, end);
+    int closingQuote = syntax.findClosingQuote(text, start, firstSpecial, end);
+    int firstBackslash = ByteSearch.findByte(BACKSLASH, text, start, closingQuote);
+    boolean hasBackslash = firstBackslash < closingQuote;
+    hasBackslashQuote |=
+        hasBackslash
+            && CsvEscapes.hasBackslashQuote(text, firstBackslash, Math.min(end, closingQuote + 1));
     if (closingQuote == end) {
       problem = "a quote is not closed; if quotes are ordinary characters, pass --no-quotes";
       position = end;
       return;
     }
-    if (contentEnd != closingQuote) {
-      nextLine += Lines.countLineBreaks(text, contentEnd, closingQuote);
-      contentEnd = unescapeQuotes(contentEnd, closingQuote);
+    int lineBreakCount =
+        firstSpecial == closingQuote ? 0 : Lines.countLineBreaks(text, firstSpecial, closingQuote);
+    nextLine += lineBreakCount;
+    FieldForm form = lineBreakCount > 0 ? FieldForm.MULTILINE : FieldForm.QUOTED;
+    if (hasBackslash && CsvEscapes.hasOnlyDoubledBackslashes(text, start, closingQuote)) {
+      form = FieldForm.DOUBLED_BACKSLASHES;
     }
-    addField(start, contentEnd);
+    addField(
+        start,
+        syntax.escape() == CsvEscape.BACKSLASH
+            ? CsvEscapes.unescapeQuoted(BACKSLASH, text, firstBackslash, closingQuote)
+            : CsvEscapes.unescapeQuoted(QUOTE, text, firstSpecial, closingQuote),
+        form);
     int expectedEnd = syntax.skipLeadingSpaces(text, closingQuote + 1, end);
     position = ByteSearch.findLineBreakOr(syntax.delimiter(), text, expectedEnd, end);
     if (position != expectedEnd) {
@@ -130,18 +193,7 @@ final class CsvTokenizer {
     }
   }
 
-  private int unescapeQuotes(int start, int closingQuote) {
-    int target = start;
-    int source = start;
-    while (source < closingQuote) {
-      byte value = text[source];
-      text[target++] = value;
-      source += value == QUOTE ? 2 : 1;
-    }
-    return target;
-  }
-
-  private void addField(int start, int fieldEnd) {
+  private void addField(int start, int fieldEnd, FieldForm form) {
     if (fieldCount == fieldStarts.length) {
       if (fieldCount == MAX_COLUMN_COUNT) {
         problem = "the row exceeds the limit of " + MAX_COLUMN_COUNT + " fields";
@@ -149,6 +201,11 @@ final class CsvTokenizer {
       }
       fieldStarts = Arrays.copyOf(fieldStarts, fieldCount * 2);
       fieldLengths = Arrays.copyOf(fieldLengths, fieldCount * 2);
+      fieldForms = Arrays.copyOf(fieldForms, fieldCount * 2);
+    }
+    // A comparison is cheaper than the write barrier of a store.
+    if (fieldForms[fieldCount] != form) {
+      fieldForms[fieldCount] = form;
     }
     fieldStarts[fieldCount] = start;
     fieldLengths[fieldCount++] = fieldEnd - start;

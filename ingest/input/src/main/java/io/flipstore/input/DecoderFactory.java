@@ -1,6 +1,8 @@
 package io.flipstore.input;
 
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.hardwood.HardwoodContext;
+import io.flipstore.input.row.Field;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -24,11 +26,15 @@ final class DecoderFactory implements AutoCloseable {
     remoteBuffers = new BufferPool(splitBytes * REMOTE_SPLIT_FACTOR);
   }
 
+  int getSplitBytes() {
+    return localBuffers.getSplitBytes();
+  }
+
   FileDecoder openDecoder(InputFile file) throws IOException {
     FileContent content = new FileContent(file);
     try {
       return createDecoder(content);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | StackOverflowError e) {
       content.close();
       throw e;
     }
@@ -36,11 +42,11 @@ final class DecoderFactory implements AutoCloseable {
 
   private FileDecoder createDecoder(FileContent content) throws IOException {
     InputFile file = content.getFile();
-    InputFormat format = settings.format();
-    if (format == null) {
-      format =
-          InputFormat.selectFormat(file.name(), Decompression.peekSignature(content.getStream()));
-    }
+    byte[] signature = Decompression.peekSignature(content.getStream());
+    UnsupportedFormat.checkSignature(file.name(), signature);
+    InputFormat format =
+        Objects.requireNonNullElseGet(
+            settings.format(), () -> InputFormat.selectFormat(file.name(), signature));
     BufferPool buffers =
         file instanceof RemoteFile && !content.isCompressed() ? remoteBuffers : localBuffers;
     return switch (format) {
@@ -61,7 +67,7 @@ final class DecoderFactory implements AutoCloseable {
   }
 
   /** Converts a failure while reading {@code file} to an exception that names the file. */
-  static IOException describeFailure(InputFile file, Exception failure) {
+  static IOException describeFailure(InputFile file, Throwable failure) {
     if (failure instanceof RowOutput.SinkException sinkFailure) {
       return sinkFailure.unwrapCause();
     }
@@ -75,6 +81,11 @@ final class DecoderFactory implements AutoCloseable {
     String problem = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     if (cause instanceof EOFException) {
       problem = "it is truncated";
+    } else if (cause instanceof StackOverflowError) {
+      // The Avro and Parquet libraries recurse on nested data without a limit.
+      problem = Field.NESTING_PROBLEM;
+    } else if (cause instanceof StreamConstraintsException limit) {
+      problem = JsonLinesParser.describeLimit(limit);
     } else if (cause instanceof AccessDeniedException) {
       problem = "permission denied";
     } else if (cause instanceof CharacterCodingException) {

@@ -15,7 +15,7 @@ final class Decompression {
   private static final Pattern COMPRESSED_NAME =
       Pattern.compile(
           "(?i)(" + EXTENSIONS + "|\\.bz2|\\.xz|\\.zip|\\.lz4|\\.lzo|\\.snappy|\\.deflate)$");
-  private static final int SIGNATURE_BYTES = 4;
+  private static final int SIGNATURE_BYTES = 16;
   private static final int BUFFER_BYTES = 64 * 1024;
 
   private Decompression() {}

@@ -1,18 +1,30 @@
 package io.flipstore.input;
 
 import io.flipstore.input.row.ColumnMapping;
-import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Reads the rows of one file. Several threads may read splits at once. */
 interface FileDecoder extends Closeable {
   /** Returns the columns. A file without any has no rows. */
   Header getHeader();
 
-  /** Prepares to read the selected columns. Called once, before the first split. */
-  ColumnMapping selectColumns(ColumnSelection selection) throws IOException;
+  /** Returns false if rows can have columns that the header lacks. */
+  default boolean isHeaderComplete() {
+    return true;
+  }
+
+  /**
+   * Prepares to read the selected columns. Called once, before the first split. The header's
+   * columns come first in {@code mapping}; others may follow.
+   */
+  void selectColumns(ColumnMapping mapping) throws IOException;
+
+  /** Returns the type of a selected column, or empty if no row so far has that column. */
+  Optional<ColumnType> findColumnType(int column);
 
   /** Passes the rows of the next split to {@code output}, and returns false if none was left. */
   boolean readNextSplit(RowOutput output) throws IOException;

@@ -1,6 +1,5 @@
 package io.flipstore.input;
 
-import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnSelection;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,28 +16,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileScheduler implements Closeable {
   /** A file that threads are reading. The first of them opens the decoder. */
-  static final class Assignment {
+  static final class OpenFile {
     final InputFile file;
     volatile @Nullable FileDecoder decoder;
-    private @Nullable ColumnMapping mapping;
+    volatile @Nullable FileColumns columns;
     private int threadCount;
     private boolean isExhausted;
 
-    private Assignment(InputFile file) {
+    private OpenFile(InputFile file) {
       this.file = file;
     }
 
     /** Opens the decoder if needed, and returns its columns, or null for an empty file. */
-    synchronized @Nullable ColumnMapping prepareDecoder(
-        DecoderFactory decoders, ColumnSelection selection) throws IOException {
+    synchronized @Nullable FileColumns prepareDecoder(
+        DecoderFactory decoders,
+        ColumnSelection selection,
+        PartitionColumns partitionColumns,
+        StatisticsCollector statistics)
+        throws IOException {
       if (decoder == null) {
         FileDecoder opened = decoders.openDecoder(file);
         decoder = opened;
-        if (!opened.getHeader().columnNames().isEmpty()) {
-          mapping = opened.selectColumns(selection);
+        if (!opened.getHeader().getColumnNames().isEmpty()) {
+          FileColumns selected = new FileColumns(file, opened, selection, partitionColumns);
+          statistics.addTypes(file.name(), selected.getTypes());
+          columns = selected;
         }
       }
-      return mapping;
+      return columns;
     }
 
     private long getConsumedBytes() {
@@ -55,7 +60,7 @@ final class FileScheduler implements Closeable {
   }
 
   private final Queue<InputFile> unopenedFiles;
-  private final List<Assignment> assignments = new ArrayList<>();
+  private final List<OpenFile> openFiles = new ArrayList<>();
   private final int maxOpenFileCount;
   private final long totalBytes;
   private long finishedBytes;
@@ -72,18 +77,18 @@ final class FileScheduler implements Closeable {
   }
 
   /** Returns the file for the calling thread's next split, or null if all are exhausted. */
-  synchronized @Nullable Assignment acquireFile() {
-    List<Assignment> candidates =
-        assignments.stream().filter(assignment -> !assignment.isExhausted).toList();
-    Assignment selected =
+  synchronized @Nullable OpenFile acquireFile() {
+    List<OpenFile> candidates =
+        openFiles.stream().filter(openFile -> !openFile.isExhausted).toList();
+    OpenFile selected =
         candidates.stream()
-            .min(Comparator.comparingInt(assignment -> assignment.threadCount))
+            .min(Comparator.comparingInt(openFile -> openFile.threadCount))
             .orElse(null);
     if (!unopenedFiles.isEmpty()
         && (selected == null
             || (selected.threadCount > 0 && candidates.size() < maxOpenFileCount))) {
-      selected = new Assignment(unopenedFiles.remove());
-      assignments.add(selected);
+      selected = new OpenFile(unopenedFiles.remove());
+      openFiles.add(selected);
     }
     if (selected != null) {
       selected.threadCount++;
@@ -91,30 +96,32 @@ final class FileScheduler implements Closeable {
     return selected;
   }
 
-  void releaseFile(Assignment assignment, boolean isExhausted) throws IOException {
+  /** Returns whether the file is finished: exhausted, and released by its last thread. */
+  boolean releaseFile(OpenFile openFile, boolean isExhausted) throws IOException {
     synchronized (this) {
-      assignment.isExhausted |= isExhausted;
-      if (--assignment.threadCount > 0 || !assignment.isExhausted) {
-        return;
+      openFile.isExhausted |= isExhausted;
+      if (--openFile.threadCount > 0 || !openFile.isExhausted) {
+        return false;
       }
-      assignments.remove(assignment);
-      finishedBytes += assignment.file.sizeBytes();
+      openFiles.remove(openFile);
+      finishedBytes += openFile.file.sizeBytes();
     }
-    assignment.closeDecoder();
+    openFile.closeDecoder();
+    return true;
   }
 
   synchronized double getProgress() {
     long consumedBytes =
-        finishedBytes + assignments.stream().mapToLong(Assignment::getConsumedBytes).sum();
+        finishedBytes + openFiles.stream().mapToLong(OpenFile::getConsumedBytes).sum();
     return totalBytes == 0 ? 1 : (double) consumedBytes / (double) totalBytes;
   }
 
   @Override
   public synchronized void close() throws IOException {
     unopenedFiles.clear();
-    for (Assignment assignment : assignments) {
-      assignment.closeDecoder();
+    for (OpenFile openFile : openFiles) {
+      openFile.closeDecoder();
     }
-    assignments.clear();
+    openFiles.clear();
   }
 }

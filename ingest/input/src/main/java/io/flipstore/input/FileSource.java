@@ -3,8 +3,11 @@ package io.flipstore.input;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.Header;
+import io.flipstore.input.row.KeyColumnLookup;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** The records of files, directories and s3:// prefixes. */
 public final class FileSource implements RecordSource {
@@ -15,15 +18,26 @@ public final class FileSource implements RecordSource {
   private final InputSettings settings;
   private final int splitBytes;
   private final List<InputFile> files;
+  private final PartitionColumns partitionColumns;
   private final ColumnSelection selection;
   private int maxOpenFileCount = Integer.MAX_VALUE;
 
-  FileSource(InputLister lister, InputSettings settings, int splitBytes) throws IOException {
+  FileSource(InputLister lister, InputSettings settings, KeyColumnLookup liveKey, int splitBytes)
+      throws IOException {
     this.lister = lister;
     this.settings = settings;
     this.splitBytes = splitBytes;
-    files = lister.listFiles();
-    selection = selectColumnsOfFirstFile();
+    Map<InputFile, String> relativePaths = lister.listFiles();
+    files = List.copyOf(relativePaths.keySet());
+    partitionColumns = new PartitionColumns(relativePaths, settings);
+    selection = selectColumns(liveKey);
+  }
+
+  /** Opens the input of a table that has no live version. */
+  public static FileSource open(
+      List<String> inputs, InputSettings settings, BlobStoreSettings storeSettings)
+      throws IOException {
+    return open(inputs, settings, storeSettings, KeyColumnLookup.NONE);
   }
 
   /**
@@ -32,12 +46,15 @@ public final class FileSource implements RecordSource {
    * @param storeSettings the servers and credentials for s3:// inputs
    */
   public static FileSource open(
-      List<String> inputs, InputSettings settings, BlobStoreSettings storeSettings)
+      List<String> inputs,
+      InputSettings settings,
+      BlobStoreSettings storeSettings,
+      KeyColumnLookup liveKey)
       throws IOException {
     InputLister lister =
         new InputLister(inputs, bucket -> BlobStore.open(storeSettings.withBucketRoot(bucket)));
     try {
-      return new FileSource(lister, settings, SPLIT_BYTES);
+      return new FileSource(lister, settings, liveKey, SPLIT_BYTES);
     } catch (IOException | RuntimeException e) {
       lister.close();
       throw e;
@@ -60,6 +77,7 @@ public final class FileSource implements RecordSource {
         new FileScheduler(files, maxOpenFileCount),
         new DecoderFactory(settings, splitBytes),
         selection,
+        partitionColumns,
         () -> lister.checkUnchanged(files));
   }
 
@@ -68,21 +86,40 @@ public final class FileSource implements RecordSource {
     lister.close();
   }
 
-  private ColumnSelection selectColumnsOfFirstFile() throws IOException {
+  /** Selects by the first header, and reads further headers until each value column is found. */
+  private ColumnSelection selectColumns(KeyColumnLookup liveKey) throws IOException {
+    ColumnSelection selected = null;
+    Header allColumns = null;
     try (DecoderFactory decoders = new DecoderFactory(settings, splitBytes)) {
       for (InputFile file : files) {
+        Header header;
+        boolean isHeaderComplete;
         try (FileDecoder decoder = decoders.openDecoder(file)) {
           if (decoder instanceof ParquetDecoder parquet) {
             maxOpenFileCount = parquet.getMaxOpenFileCount();
           }
-          if (!decoder.getHeader().columnNames().isEmpty()) {
-            return ColumnSelection.selectColumns(
-                decoder.getHeader(), settings.keyColumn(), settings.valueColumns());
+          if (decoder.getHeader().getColumnNames().isEmpty()) {
+            continue;
           }
-        } catch (IOException | RuntimeException e) {
+          header = partitionColumns.extendHeader(file, decoder.getHeader());
+          isHeaderComplete = decoder.isHeaderComplete();
+        } catch (IOException | RuntimeException | StackOverflowError e) {
           throw DecoderFactory.describeFailure(file, e);
         }
+        if (selected == null) {
+          selected =
+              ColumnSelection.selectColumns(
+                  header, settings.keyColumn(), settings.valueColumns(), liveKey);
+        }
+        allColumns = allColumns == null ? header : allColumns.withColumns(header.getColumnNames());
+        if (!isHeaderComplete || selected.valueColumns().stream().allMatch(allColumns::hasColumn)) {
+          return selected;
+        }
       }
+    }
+    if (selected != null && allColumns != null) {
+      // Fails, and names the column that no file has.
+      selected.mapColumns(allColumns);
     }
     throw new InputException(
         files.get(0).name()

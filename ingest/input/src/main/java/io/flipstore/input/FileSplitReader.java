@@ -2,16 +2,13 @@ package io.flipstore.input;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnSelection;
-import io.flipstore.input.row.Header;
 import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.row.RowEncoder;
+import io.flipstore.storage.ColumnStatistics;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over input files. */
@@ -22,67 +19,89 @@ final class FileSplitReader implements SplitReader {
     void checkUnchanged() throws IOException;
   }
 
+  /** How much more is read after the first malformed row, to report others with it. */
+  private static final int MAX_BYTES_AFTER_MALFORMED_ROW = 32 * 1024 * 1024;
+
   private final FileScheduler scheduler;
   private final DecoderFactory decoders;
   private final ColumnSelection selection;
   private final ChangeCheck changeCheck;
   private final MalformedRows malformedRows = new MalformedRows();
-  private final Set<String> unseenColumns = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable String lastFileName;
+  private final PartitionColumns partitionColumns;
+  private final StatisticsCollector statistics;
+  private final AtomicLong bytesAfterMalformedRow = new AtomicLong();
   private volatile @Nullable IOException firstFailure;
 
   FileSplitReader(
       FileScheduler scheduler,
       DecoderFactory decoders,
       ColumnSelection selection,
+      PartitionColumns partitionColumns,
       ChangeCheck changeCheck) {
     this.scheduler = scheduler;
     this.decoders = decoders;
     this.selection = selection;
     this.changeCheck = changeCheck;
-    unseenColumns.addAll(selection.valueColumns());
+    this.partitionColumns = partitionColumns;
+    statistics = new StatisticsCollector(selection);
   }
 
   @Override
   public boolean readNextSplit(RecordSink sink) throws IOException {
     while (true) {
       checkNoFailure();
-      FileScheduler.Assignment assignment = scheduler.acquireFile();
-      if (assignment == null) {
+      FileScheduler.OpenFile openFile = scheduler.acquireFile();
+      if (openFile == null) {
         return false;
       }
-      boolean hasReadSplit = false;
       try {
-        hasReadSplit = readSplit(assignment, sink);
-      } catch (IOException | RuntimeException e) {
-        throw recordFailure(DecoderFactory.describeFailure(assignment.file, e));
-      } finally {
-        scheduler.releaseFile(assignment, !hasReadSplit);
-      }
-      if (hasReadSplit) {
-        return true;
+        if (readSplitAndRelease(openFile, sink)) {
+          return true;
+        }
+      } catch (IOException | RuntimeException | StackOverflowError e) {
+        throw recordFailure(DecoderFactory.describeFailure(openFile.file, e));
       }
     }
   }
 
-  private boolean readSplit(FileScheduler.Assignment assignment, RecordSink sink)
+  private boolean readSplitAndRelease(FileScheduler.OpenFile openFile, RecordSink sink)
       throws IOException {
-    ColumnMapping mapping = assignment.prepareDecoder(decoders, selection);
-    if (mapping == null) {
+    boolean hasReadSplit = false;
+    boolean isFileFinished;
+    try {
+      hasReadSplit = readSplit(openFile, sink);
+    } finally {
+      isFileFinished = scheduler.releaseFile(openFile, !hasReadSplit);
+    }
+    FileColumns columns = openFile.columns;
+    if (isFileFinished && columns != null) {
+      // A format without a schema has its types only after the last row.
+      statistics.addTypes(openFile.file.name(), columns.getTypes());
+    }
+    return hasReadSplit;
+  }
+
+  private boolean readSplit(FileScheduler.OpenFile openFile, RecordSink sink) throws IOException {
+    FileColumns columns =
+        openFile.prepareDecoder(decoders, selection, partitionColumns, statistics);
+    if (columns == null) {
       return false;
     }
-    FileDecoder decoder = requireNonNull(assignment.decoder);
-    String fileName = assignment.file.name();
+    FileDecoder decoder = requireNonNull(openFile.decoder);
+    String fileName = openFile.file.name();
     sink.startSplit(fileName);
     String locationPrefix = fileName + (decoder instanceof TextDecoder ? ":" : ": row ");
-    RowOutput output =
-        new RowOutput(
-            new RowEncoder(mapping), sink, malformedRows, locationPrefix, new HashSet<>());
-    if (!decoder.readNextSplit(output)) {
+    RowEncoder encoder = columns.createEncoder();
+    if (!decoder.readNextSplit(new RowOutput(encoder, sink, malformedRows, locationPrefix))) {
       return false;
     }
-    unseenColumns.retainAll(output.absentColumns());
-    lastFileName = fileName;
+    statistics.addCounts(encoder.getNullCounts());
+    if (!malformedRows.isEmpty()
+        && bytesAfterMalformedRow.addAndGet(decoders.getSplitBytes())
+            > MAX_BYTES_AFTER_MALFORMED_ROW) {
+      malformedRows.markCountPartial();
+      malformedRows.checkEmpty();
+    }
     return true;
   }
 
@@ -120,13 +139,12 @@ final class FileSplitReader implements SplitReader {
     checkNoFailure();
     changeCheck.checkUnchanged();
     malformedRows.checkEmpty();
-    if (lastFileName != null && !unseenColumns.isEmpty()) {
-      throw new InputException(
-          lastFileName
-              + ": column "
-              + Header.quoteName(Collections.min(unseenColumns))
-              + " is missing from every row of the input");
-    }
+    statistics.checkColumnsPresent();
+  }
+
+  @Override
+  public List<ColumnStatistics> getValueStatistics() {
+    return statistics.getValueStatistics();
   }
 
   @Override

@@ -1,16 +1,17 @@
 package io.flipstore.input;
 
+import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 
-/** The input is invalid. The message is complete and meant for the user. */
+/** The input is invalid. The message is complete, printable and meant for the user. */
 public final class InputException extends IOException {
   private static final long serialVersionUID = 1L;
 
   public InputException(String message) {
-    super(message);
+    super(PrintableText.escapeLines(message));
   }
 
   public InputException(String message, Throwable cause) {
-    super(message, cause);
+    super(PrintableText.escapeLines(message), cause);
   }
 }

@@ -6,6 +6,7 @@ import java.io.InputStream;
 
 /** A file as it was when the input was listed. Two listings of an unchanged file are equal. */
 interface InputFile {
+  /** Returns the path or URL, with control characters escaped. */
   String name();
 
   long sizeBytes();

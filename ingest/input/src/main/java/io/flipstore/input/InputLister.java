@@ -2,27 +2,32 @@ package io.flipstore.input;
 
 import io.flipstore.blobstore.BlobInfo;
 import io.flipstore.blobstore.BlobStore;
+import io.flipstore.input.directory.AncestorChecks;
+import io.flipstore.input.directory.DirectoryChecks;
+import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Expands files, directories and s3:// prefixes to the data files in them. */
 final class InputLister implements AutoCloseable {
   private static final Pattern S3_URL = Pattern.compile("s3a?://([^/]+)/?(.*)");
-  private static final Set<String> TABLE_LOG_DIRECTORIES = Set.of("_delta_log", ".hoodie");
 
   /** Opens the root of a bucket. */
   @FunctionalInterface
@@ -33,30 +38,36 @@ final class InputLister implements AutoCloseable {
   private final List<String> inputs;
   private final BucketOpener bucketOpener;
   private final Map<String, BlobStore> storesByBucket = new HashMap<>();
+  private final Map<String, AncestorChecks> ancestorChecksByBucket = new HashMap<>();
+  private final AncestorChecks localAncestorChecks =
+      new AncestorChecks("", (directory, includesFiles) -> listLocalNames(directory));
 
   InputLister(List<String> inputs, BucketOpener bucketOpener) {
     this.inputs = List.copyOf(inputs);
     this.bucketOpener = bucketOpener;
   }
 
-  /** Returns the distinct files in the order of the inputs, and by name within each input. */
-  synchronized List<InputFile> listFiles() throws IOException {
-    Set<InputFile> allFiles = new LinkedHashSet<>();
+  /**
+   * Returns the distinct files in the order of the inputs, and by name within each input, each with
+   * its path relative to its input.
+   */
+  synchronized Map<InputFile, String> listFiles() throws IOException {
+    Map<InputFile, String> allFiles = new LinkedHashMap<>();
     for (String input : inputs) {
       Matcher url = S3_URL.matcher(input);
-      List<InputFile> files =
+      Map<String, InputFile> files =
           url.matches() ? listObjects(input, url.group(1), url.group(2)) : listLocalFiles(input);
       if (files.isEmpty()) {
         throw new InputException(input + ": no input files found");
       }
-      files.stream().sorted(Comparator.comparing(InputFile::name)).forEach(allFiles::add);
+      files.forEach((relativePath, file) -> allFiles.putIfAbsent(file, relativePath));
     }
-    return List.copyOf(allFiles);
+    return allFiles;
   }
 
   /** Lists the inputs again and fails if a file was added, removed or modified. */
   void checkUnchanged(List<InputFile> expectedFiles) throws IOException {
-    Set<InputFile> currentFiles = new LinkedHashSet<>(listFiles());
+    Set<InputFile> currentFiles = new LinkedHashSet<>(listFiles().keySet());
     for (InputFile file : expectedFiles) {
       if (!currentFiles.remove(file)) {
         throw new InputException(
@@ -75,58 +86,89 @@ final class InputLister implements AutoCloseable {
     storesByBucket.values().forEach(BlobStore::close);
   }
 
-  private List<InputFile> listObjects(String input, String bucket, String key) throws IOException {
+  private Map<String, InputFile> listObjects(String input, String bucket, String key)
+      throws IOException {
+    BlobStore store = getStore(bucket);
+    ancestorChecksByBucket
+        .computeIfAbsent(bucket, unused -> createAncestorChecks(store, bucket))
+        .checkAncestors(input, "/" + key);
+    boolean isDirectory = key.isEmpty() || key.endsWith("/");
+    Optional<BlobInfo> exactMatch = isDirectory ? Optional.empty() : store.head(key);
+    if (exactMatch.isPresent() && exactMatch.get().sizeBytes() > 0) {
+      return Map.of("", createRemoteFile(store, bucket, exactMatch.get()));
+    }
+    String prefix = isDirectory ? key : key + "/";
+    Map<String, InputFile> files = new TreeMap<>();
+    DirectoryChecks checks = new DirectoryChecks(input);
+    for (BlobInfo object : store.list(prefix)) {
+      String relativePath = object.key().substring(prefix.length()).replace("_$folder$", "/");
+      if (checks.addEntry(relativePath, object.lastModified())
+          && !relativePath.isEmpty()
+          && !relativePath.endsWith("/")) {
+        files.put(relativePath, createRemoteFile(store, bucket, object));
+      }
+    }
+    checks.checkEntries();
+    return files;
+  }
+
+  private BlobStore getStore(String bucket) throws IOException {
     BlobStore store = storesByBucket.get(bucket);
     if (store == null) {
       store = bucketOpener.openBucket(bucket);
       storesByBucket.put(bucket, store);
     }
-    boolean isDirectory = key.isEmpty() || key.endsWith("/");
-    Optional<BlobInfo> exactMatch = isDirectory ? Optional.empty() : store.head(key);
-    if (exactMatch.isPresent() && exactMatch.get().sizeBytes() > 0) {
-      return List.of(createRemoteFile(store, bucket, exactMatch.get()));
-    }
-    String prefix = isDirectory ? key : key + "/";
-    List<InputFile> files = new ArrayList<>();
-    for (BlobInfo object : store.list(prefix)) {
-      boolean isSkipped = object.key().endsWith("/") || object.key().endsWith("_$folder$");
-      for (String name : object.key().substring(prefix.length()).split("/", -1)) {
-        isSkipped = isSkipped || isHidden(input, name);
-      }
-      if (!isSkipped) {
-        files.add(createRemoteFile(store, bucket, object));
-      }
-    }
-    return files;
+    return store;
+  }
+
+  private static AncestorChecks createAncestorChecks(BlobStore store, String bucket) {
+    return new AncestorChecks(
+        "s3://" + bucket,
+        (directory, includesFiles) -> {
+          String prefix = directory.substring(1);
+          return includesFiles
+              ? store.list(prefix).stream()
+                  .map(object -> object.key().substring(prefix.length()))
+                  .toList()
+              : store.listDirectories(prefix);
+        });
   }
 
   private static InputFile createRemoteFile(BlobStore store, String bucket, BlobInfo object) {
     return new RemoteFile(
         store,
-        "s3://" + bucket + "/" + object.key(),
+        PrintableText.escapeControls("s3://" + bucket + "/" + object.key()),
         object.key(),
         object.sizeBytes(),
         object.entityTag());
   }
 
-  private static List<InputFile> listLocalFiles(String input) throws IOException {
+  private Map<String, InputFile> listLocalFiles(String input) throws IOException {
     if (input.isEmpty()) {
       throw new InputException("An input path is empty");
     }
-    List<InputFile> files = new ArrayList<>();
+    Map<String, InputFile> files = new TreeMap<>();
+    DirectoryChecks checks = new DirectoryChecks(input);
     try {
-      addLocalFiles(input, Path.of(input), files);
+      Path root = Path.of(input);
+      addLocalFiles(root, root, checks, files);
+      checks.checkEntries();
+      localAncestorChecks.checkAncestors(input, root.toRealPath().toString());
     } catch (NoSuchFileException e) {
       throw new InputException(e.getFile() + ": no such file or directory", e);
     }
     return files;
   }
 
-  private static void addLocalFiles(String input, Path path, List<InputFile> files)
+  private void addLocalFiles(
+      Path root, Path path, DirectoryChecks checks, Map<String, InputFile> files)
       throws IOException {
     BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
     if (attributes.isRegularFile()) {
-      files.add(
+      String relativePath = root.relativize(path).toString();
+      checks.addEntry(relativePath, attributes.lastModifiedTime().toInstant());
+      files.put(
+          relativePath,
           new LocalFile(
               path, attributes.size(), attributes.lastModifiedTime(), attributes.fileKey()));
       return;
@@ -138,21 +180,26 @@ final class InputLister implements AutoCloseable {
     }
     try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
       for (Path child : children) {
-        if (!isHidden(input, child.getFileName().toString())) {
-          addLocalFiles(input, child, files);
+        if (DirectoryChecks.isHidden(child.getFileName().toString())) {
+          // Unlike Files.getLastModifiedTime, this call accepts a dangling link.
+          checks.addEntry(
+              root.relativize(child).toString(),
+              Instant.ofEpochMilli(child.toFile().lastModified()));
+        } else {
+          addLocalFiles(root, child, checks, files);
+          if (Files.isSymbolicLink(child)) {
+            localAncestorChecks.checkAncestors(child.toString(), child.toRealPath().toString());
+          }
         }
       }
     }
   }
 
-  private static boolean isHidden(String input, String name) throws InputException {
-    if (TABLE_LOG_DIRECTORIES.contains(name)) {
-      throw new InputException(
-          input
-              + ": contains "
-              + name
-              + ", so its data files may hold deleted rows. Export the table, or build it with Spark");
+  private static List<String> listLocalNames(String directory) throws IOException {
+    try (Stream<Path> children = Files.list(Path.of(directory))) {
+      return children.map(child -> child.getFileName().toString()).toList();
+    } catch (NotDirectoryException | NoSuchFileException e) {
+      return List.of();
     }
-    return name.startsWith("_") || name.startsWith(".");
   }
 }

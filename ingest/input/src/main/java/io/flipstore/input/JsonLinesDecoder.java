@@ -1,18 +1,24 @@
 package io.flipstore.input;
 
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.flipstore.input.row.ColumnMapping;
-import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Reads one JSON object per line. The columns are the members that occur in the first lines. */
 final class JsonLinesDecoder extends TextDecoder {
   private static final int HEADER_LINE_COUNT = 1_000;
 
   private final Header header;
+  private final Map<Integer, ColumnType> typesByColumn = new ConcurrentHashMap<>();
 
   JsonLinesDecoder(FileContent content, InputSettings settings, BufferPool buffers)
       throws IOException {
@@ -25,18 +31,31 @@ final class JsonLinesDecoder extends TextDecoder {
     return header;
   }
 
-  /** Writers omit null members, so one of several value columns need not occur in every file. */
+  /** Writers omit null members, so a column need not occur in the first lines. */
   @Override
-  public ColumnMapping selectColumns(ColumnSelection selection) throws InputException {
-    return selection.mapColumns(
-        selection.valueColumns().size() > 1
-            ? header.withColumns(selection.valueColumns())
-            : header);
+  public boolean isHeaderComplete() {
+    return false;
+  }
+
+  @Override
+  public void selectColumns(ColumnMapping mapping) {}
+
+  @Override
+  public Optional<ColumnType> findColumnType(int column) {
+    return Optional.ofNullable(typesByColumn.get(column));
   }
 
   @Override
   void parseSplit(TextSplit split, RowOutput output) throws IOException {
-    new JsonLinesParser(split, output).parseLines();
+    JsonLinesParser parser = new JsonLinesParser(split, output);
+    parser.parseLines();
+    parser.forEachType((column, type) ->
+        typesByColumn.merge(
+            column,
+            type,
+            (first, second) ->
+                Objects.requireNonNullElse(
+                    first.mergeWith(second), ColumnType.ofInferred(ColumnType.Kind.MIXED))));
   }
 
   private List<String> readColumnNames() throws IOException {
@@ -55,11 +74,23 @@ final class JsonLinesDecoder extends TextDecoder {
     boolean isBlank = true;
     int start = split.start();
     for (int count = 0;
-        start < split.end() && (count < HEADER_LINE_COUNT || names.isEmpty());
+        start < split.end()
+            && names.size() < Header.MAX_COLUMN_COUNT
+            && (count < HEADER_LINE_COUNT || names.isEmpty());
         count++) {
       int end = Lines.findLineBreak(split.text(), start, split.end());
       isBlank &= JsonLinesParser.skipSpaces(split.text(), start, end) == end;
-      names.addAll(JsonLinesParser.parseMemberNames(split.text(), start, end));
+      try {
+        names.addAll(JsonLinesParser.parseMemberNames(split.text(), start, end));
+      } catch (StreamConstraintsException e) {
+        throw new InputException(
+            getFileName()
+                + ":"
+                + (split.firstLine() + count)
+                + ": "
+                + JsonLinesParser.describeLimit(e),
+            e);
+      }
       start = Lines.skipLineBreak(split.text(), end, split.end());
     }
     if (names.isEmpty() && !isBlank) {

@@ -5,8 +5,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.ColumnType;
+import io.flipstore.input.row.Field;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +27,10 @@ final class JsonLinesParser {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
+                  .maxNestingDepth(Field.MAX_NESTING_DEPTH + 1)
                   .maxStringLength(TextSplitter.MAX_RECORD_BYTES)
                   .build())
           .build();
@@ -53,18 +59,40 @@ final class JsonLinesParser {
     lastLineByColumn = new long[columnsByName.size()];
   }
 
-  /** Returns the member names of the object in the range, or none if it is malformed. */
+  /** Returns which limit a row exceeds. These messages of Jackson quote no input. */
+  static String describeLimit(StreamConstraintsException failure) {
+    String message = failure.getOriginalMessage();
+    return message.contains("nesting depth")
+        ? Field.NESTING_PROBLEM
+        : message.replaceFirst(", from `.*`", "");
+  }
+
+  private static void checkMemberCount(int memberCount) throws StreamConstraintsException {
+    if (memberCount > Header.MAX_COLUMN_COUNT) {
+      throw new StreamConstraintsException(
+          "the row exceeds the limit of " + Header.MAX_COLUMN_COUNT + " members");
+    }
+  }
+
+  /**
+   * Returns the member names of the object in the range, or none if it is malformed.
+   *
+   * @throws StreamConstraintsException if the object exceeds a limit
+   */
   static List<String> parseMemberNames(byte[] text, int start, int end) throws IOException {
     List<String> names = new ArrayList<>();
     try (JsonParser parser = FACTORY.createParser(text, start, end - start)) {
       if (parser.nextToken() == JsonToken.START_OBJECT) {
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
           names.add(name);
+          checkMemberCount(names.size());
           parser.nextToken();
           parser.skipChildren();
         }
       }
       return names;
+    } catch (StreamConstraintsException e) {
+      throw e;
     } catch (JsonProcessingException e) {
       return List.of();
     }
@@ -98,10 +126,14 @@ final class JsonLinesParser {
       }
     }
     parser.close();
-    for (int index = 0; index < mapping.valueIndexes().size(); index++) {
-      if (lastLineByColumn[mapping.valueIndexes().get(index)] == 0) {
-        output.absentColumns().add(mapping.valueNames().get(index));
-      }
+  }
+
+  /** Passes each selected column and each type that it had in the split to {@code action}. */
+  void forEachType(BiConsumer<Integer, ColumnType> action) {
+    for (int column : mapping.getSelectedIndexes()) {
+      valueReaders[column]
+          .getKinds()
+          .forEach(kind -> action.accept(column, ColumnType.ofInferred(kind)));
     }
   }
 
@@ -116,12 +148,16 @@ final class JsonLinesParser {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return "expected a JSON object";
       }
+      int memberCount = 0;
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        checkMemberCount(++memberCount);
         String problem = parseMember(parser, name, line);
         if (problem != null) {
           return problem;
         }
       }
+    } catch (StreamConstraintsException e) {
+      return describeLimit(e);
     } catch (JsonProcessingException e) {
       // Jackson's message quotes the input, which may be a key or a value.
       return "invalid JSON";
@@ -140,7 +176,9 @@ final class JsonLinesParser {
     parser.nextToken();
     if (column == null || !encoder.isSelected(column)) {
       parser.skipChildren();
-      return mapping.isExhaustive() ? ColumnSelection.describeExtraColumn(name) : null;
+      return column == null && mapping.isExhaustive() && !ColumnSelection.isMetadataColumn(name)
+          ? ColumnSelection.describeExtraColumn(name)
+          : null;
     }
     if (lastLineByColumn[column] == line) {
       return "column " + Header.quoteName(name) + " appears twice";
@@ -153,7 +191,7 @@ final class JsonLinesParser {
   private @Nullable String fillMissingColumns(long line) {
     for (int column = 0; column < lastLineByColumn.length; column++) {
       if (lastLineByColumn[column] != line && encoder.isSelected(column)) {
-        if (column == mapping.keyIndex() || mapping.valueIndexes().size() == 1) {
+        if (column == mapping.keyIndex()) {
           return "column " + Header.quoteName(mapping.columnNames().get(column)) + " is missing";
         }
         encoder.getField(column).setNull();

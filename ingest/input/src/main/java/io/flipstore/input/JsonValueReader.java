@@ -5,16 +5,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.flipstore.input.row.ByteBuilder;
+import io.flipstore.input.row.ColumnType.Kind;
 import io.flipstore.input.row.Field;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** Converts the JSON values of one column. Numbers keep their digits. Not thread-safe. */
 final class JsonValueReader {
   private final ByteBuilder compactJson = new ByteBuilder();
+  private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
   private byte[] tokenBytes = new byte[64];
+
+  /** Returns the kinds of the values that were read. */
+  Set<Kind> getKinds() {
+    return kinds;
+  }
 
   /**
    * Reads the value at the current token of {@code parser}, whose input starts at {@code
@@ -22,6 +31,16 @@ final class JsonValueReader {
    */
   void readValue(JsonParser parser, byte[] text, int parserStart, Field field) throws IOException {
     JsonToken token = parser.currentToken();
+    kinds.add(
+        switch (token) {
+          case VALUE_STRING -> Kind.STRING;
+          case VALUE_NUMBER_INT -> Kind.INTEGER;
+          case VALUE_NUMBER_FLOAT -> Kind.FLOATING_POINT;
+          case VALUE_TRUE, VALUE_FALSE -> Kind.BOOLEAN;
+          case START_ARRAY -> Kind.LIST;
+          case START_OBJECT -> Kind.STRUCT;
+          default -> Kind.UNKNOWN;
+        });
     if (token == JsonToken.VALUE_NULL) {
       field.setNull();
     } else if (token.isStructStart()) {

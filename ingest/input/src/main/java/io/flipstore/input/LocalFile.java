@@ -1,5 +1,6 @@
 package io.flipstore.input;
 
+import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -14,7 +15,7 @@ record LocalFile(Path path, long sizeBytes, FileTime lastModified, @Nullable Obj
     implements InputFile {
   @Override
   public String name() {
-    return path.toString();
+    return PrintableText.escapeControls(path.toString());
   }
 
   @Override

@@ -29,9 +29,11 @@ final class ParquetBatchReader implements AutoCloseable {
 
   private final ColumnReaders readers;
   private final List<SchemaNode> schemas;
+  private final ParquetValues primitiveValues;
   private final Map<Integer, ColumnReader> readersByColumnIndex = new HashMap<>();
 
-  ParquetBatchReader(ColumnReaders readers, List<SchemaNode> schemas) {
+  ParquetBatchReader(ColumnReaders readers, List<SchemaNode> schemas, FileCalendar calendar) {
+    primitiveValues = new ParquetValues(calendar);
     this.readers = readers;
     this.schemas = schemas;
     for (int index = 0; index < readers.getColumnCount(); index++) {
@@ -67,7 +69,7 @@ final class ParquetBatchReader implements AutoCloseable {
   private ParquetColumn captureColumn(SchemaNode schema, int layer) {
     ColumnReader reader = getFirstReader(schema);
     if (schema instanceof PrimitiveNode primitive && layer == reader.getLayerCount()) {
-      return addNulls(ParquetValues.captureValues(reader, primitive), reader.getLeafValidity());
+      return addNulls(primitiveValues.captureValues(reader, primitive), reader.getLeafValidity());
     }
     if (!(schema instanceof GroupNode group) || group.isVariant()) {
       throw createUnsupportedError(schema);

@@ -9,12 +9,14 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.SchemaNode;
 import io.flipstore.input.row.ColumnMapping;
-import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Field;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -91,20 +93,37 @@ final class ParquetDecoder implements FileDecoder {
   }
 
   @Override
-  public synchronized ColumnMapping selectColumns(ColumnSelection selection) throws InputException {
-    ColumnMapping mapping = selection.mapColumns(header);
+  public synchronized void selectColumns(ColumnMapping mapping) {
     List<SchemaNode> selected =
-        mapping.getSelectedIndexes().stream().map(columnSchemas::get).toList();
+        mapping.getSelectedIndexes(header).stream().map(columnSchemas::get).toList();
     if (metadata.numRows() > 0) {
+      // If directory names supply all selected columns, one column is read for the row count.
       batchReader =
           new ParquetBatchReader(
               reader
-                  .buildColumnReaders(createProjection(selected))
+                  .buildColumnReaders(
+                      createProjection(selected.isEmpty() ? columnSchemas.subList(0, 1) : selected))
                   .batchSize(chooseBatchRowCount())
                   .build(),
-              selected);
+              selected,
+              FileCalendar.fromMetadata(this::findMetadata));
     }
-    return mapping;
+  }
+
+  /** Returns an empty string for a key that is present without a value. */
+  private @Nullable String findMetadata(String key) {
+    return metadata.keyValueMetadata().containsKey(key)
+        ? Objects.requireNonNullElse(metadata.keyValueMetadata().get(key), "")
+        : null;
+  }
+
+  @Override
+  public Optional<ColumnType> findColumnType(int column) {
+    // A writer that infers types from values gives an empty file arbitrary ones.
+    return Optional.of(
+        metadata.numRows() == 0
+            ? ColumnType.UNKNOWN
+            : ParquetTypes.getType(columnSchemas.get(column)));
   }
 
   /**
@@ -149,7 +168,7 @@ final class ParquetDecoder implements FileDecoder {
     }
     RowEncoder encoder = output.encoder();
     Field[] fields =
-        encoder.getMapping().getSelectedIndexes().stream()
+        encoder.getMapping().getSelectedIndexes(header).stream()
             .map(encoder::getField)
             .toArray(Field[]::new);
     ParquetColumn[] columns = batch.columns().toArray(ParquetColumn[]::new);

@@ -11,10 +11,14 @@ import java.util.function.IntFunction;
 
 /** Reads Parquet's primitive values. Strings, bytes and integers need no allocation per value. */
 final class ParquetValues {
-  private ParquetValues() {}
+  private final FileCalendar calendar;
+
+  ParquetValues(FileCalendar calendar) {
+    this.calendar = calendar;
+  }
 
   /** Returns the values of the current batch of {@code reader}, without regard to nulls. */
-  static ParquetColumn captureValues(ColumnReader reader, PrimitiveNode schema) {
+  ParquetColumn captureValues(ColumnReader reader, PrimitiveNode schema) {
     return switch (schema.type()) {
       case BOOLEAN -> {
         boolean[] values = reader.getBooleans();
@@ -45,7 +49,7 @@ final class ParquetValues {
     };
   }
 
-  private static ParquetColumn captureBytes(byte[] bytes, int[] offsets, PrimitiveNode schema) {
+  private ParquetColumn captureBytes(byte[] bytes, int[] offsets, PrimitiveNode schema) {
     if (isText(schema)) {
       return (index, target) ->
           target.setText(bytes, offsets[index], offsets[index + 1] - offsets[index]);
@@ -58,13 +62,12 @@ final class ParquetValues {
         schema, index -> Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]));
   }
 
-  private static ParquetColumn convertValues(
-      PrimitiveNode schema, IntFunction<Object> physicalValues) {
+  private ParquetColumn convertValues(PrimitiveNode schema, IntFunction<Object> physicalValues) {
     return (index, target) ->
         target.setObject(convertPrimitive(physicalValues.apply(index), schema));
   }
 
-  private static boolean isText(PrimitiveNode schema) {
+  static boolean isText(PrimitiveNode schema) {
     LogicalType type = schema.logicalType();
     return type instanceof LogicalType.StringType
         || type instanceof LogicalType.EnumType
@@ -77,15 +80,16 @@ final class ParquetValues {
         || (schema.logicalType() instanceof LogicalType.IntType integer && integer.isSigned());
   }
 
-  private static Object convertPrimitive(Object value, PrimitiveNode schema) {
+  private Object convertPrimitive(Object value, PrimitiveNode schema) {
     if (schema.type() == PhysicalType.INT96) {
-      return LogicalTypeConverter.int96ToInstant((byte[]) value);
+      return calendar.convertInt96(LogicalTypeConverter.int96ToInstant((byte[]) value));
     }
     if (schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned()) {
       return value instanceof Integer bits
           ? (Object) Integer.toUnsignedLong(bits)
           : new BigInteger(Long.toUnsignedString((Long) value));
     }
-    return LogicalTypeConverter.convert(value, schema.type(), schema.logicalType());
+    return calendar.convertValue(
+        LogicalTypeConverter.convert(value, schema.type(), schema.logicalType()));
   }
 }

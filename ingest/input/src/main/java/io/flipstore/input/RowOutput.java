@@ -5,20 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
-import java.util.Set;
 
-/**
- * Sends the rows of one split to a sink, or to the report of malformed rows.
- *
- * @param absentColumns receives the value columns that no row of the split has, if the format has
- *     no schema
- */
+/** Sends the rows of one split to a sink, or to the report of malformed rows. */
 record RowOutput(
-    RowEncoder encoder,
-    RecordSink sink,
-    MalformedRows malformedRows,
-    String locationPrefix,
-    Set<String> absentColumns) {
+    RowEncoder encoder, RecordSink sink, MalformedRows malformedRows, String locationPrefix) {
 
   /** Carries a failure of the sink, so that it is not reported as a problem of the input file. */
   static final class SinkException extends RuntimeException {
@@ -37,7 +27,7 @@ record RowOutput(
   }
 
   /** Emits the row that the encoder's fields hold. */
-  void emitRow(long line) {
+  void emitRow(long line) throws InputException {
     String problem;
     try {
       problem = encoder.emitRow(sink, line);
@@ -49,7 +39,12 @@ record RowOutput(
     }
   }
 
-  void rejectRow(long line, String problem) {
+  /** Reports a malformed row, and fails if there are too many to continue. */
+  void rejectRow(long line, String problem) throws InputException {
     malformedRows.addRow(locationPrefix, line, problem);
+    if (malformedRows.isOverLimit()) {
+      malformedRows.markCountPartial();
+      malformedRows.checkEmpty();
+    }
   }
 }

@@ -1,7 +1,9 @@
 package io.flipstore.input;
 
+import io.flipstore.storage.ColumnStatistics;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * One pass over a {@link RecordSource}, divided into splits. Thread-safe: any number of threads,
@@ -25,6 +27,14 @@ public interface SplitReader extends Closeable {
    * @throws InputException if rows were malformed, or if the input changed while it was read
    */
   default void checkComplete() throws IOException {}
+
+  /**
+   * Returns the type and null count of each value column after the pass, or none if they are
+   * unknown.
+   */
+  default List<ColumnStatistics> getValueStatistics() {
+    return List.of();
+  }
 
   @Override
   default void close() throws IOException {}

@@ -3,6 +3,7 @@ package io.flipstore.input;
 import static io.flipstore.input.BufferPool.HEADROOM_BYTES;
 
 import io.flipstore.input.RecordScanner.Boundary;
+import io.flipstore.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -35,6 +36,11 @@ final class TextSplitter {
       List<byte[]> allChunks = new ArrayList<>(chunks);
       allChunks.add(Arrays.copyOfRange(text, start, end));
       return new IncompleteRecord(allChunks, length + end - start, line);
+    }
+
+    boolean hasLineBreak() {
+      return chunks.stream()
+          .anyMatch(chunk -> Lines.findLineBreak(chunk, 0, chunk.length) < chunk.length);
     }
 
     void copyText(byte[] destination, int offset) {
@@ -111,10 +117,13 @@ final class TextSplitter {
     if (sequentialStream == null) {
       file.readFully(offset, buffer, HEADROOM_BYTES, length);
     }
-    if (isLast) {
-      return prependRecord(previousHandoff.join(), buffer, length);
-    }
     int bufferEnd = HEADROOM_BYTES + length;
+    ZeroFill.checkRange(file.name(), buffer, HEADROOM_BYTES, bufferEnd);
+    if (isLast) {
+      TextSplit lastSplit = prependRecord(previousHandoff.join(), buffer, length);
+      ZeroFill.checkLastSplit(file.name(), lastSplit);
+      return lastSplit;
+    }
     int firstLineBreak = Lines.findLineBreak(buffer, HEADROOM_BYTES, bufferEnd);
     int assumedStart = Lines.skipLineBreak(buffer, firstLineBreak, bufferEnd);
     Boundary assumed = scanner.findLastBoundary(buffer, assumedStart, bufferEnd);
@@ -159,7 +168,11 @@ final class TextSplitter {
                   + record.line()
                   + ": the row exceeds the limit of "
                   + MAX_RECORD_BYTES
-                  + " bytes, or a quote is not closed"));
+                  + " bytes; the limit for a value is "
+                  + Limits.MAX_VALUE_BYTES
+                  + (record.hasLineBreak()
+                      ? ". If a quote is not closed, check --escape and --no-quotes"
+                      : "")));
     }
   }
 

@@ -2,15 +2,18 @@ package io.flipstore.input;
 
 import static io.flipstore.input.Inputs.assertRefused;
 import static io.flipstore.input.Inputs.readPairs;
+import static io.flipstore.input.Inputs.readRows;
 import static io.flipstore.input.Inputs.selectColumns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,19 +40,19 @@ class CsvDecoderTest {
   @Test
   void selectsDefaultAndRequestedColumns() throws Exception {
     Path file = writeCsv("id,a,b\n007,\"x\"\"\\\n\t\1é\", 2\n");
-    assertThat(readPairs(file))
+    assertThat(readPairs(file, selectColumns("id")))
         .containsExactly("007={\"a\":\"x\\\"\\\\\\n\\t\\u0001é\",\"b\":\" 2\"}");
     assertThat(readPairs(file, selectColumns("B", "id"))).containsExactly(" 2=007");
-    assertThat(readPairs(file, selectColumns(null, "b", "id")))
+    assertThat(readPairs(file, selectColumns("id", "b", "id")))
         .containsExactly("007={\"b\":\" 2\",\"id\":\"007\"}");
-    assertThat(readPairs(writeCsv("id\n1\n"))).containsExactly("1=");
-    assertThat(readPairs(writeCsv("id,name\n"))).isEmpty();
+    assertThat(readPairs(writeCsv("key\n1\n"))).containsExactly("1=");
+    assertThat(readPairs(writeCsv("key,name\n"))).isEmpty();
   }
 
   @Test
   void ignoresTrailingDelimiterButNoDataAfterIt() throws Exception {
-    assertThat(readPairs(writeCsv("id,name,\n1,a,\n2,\n"))).containsExactly("1=a", "2=");
-    assertRefused(writeCsv("id,name,\n1,a,b\n"), "expected 2 fields, found 3");
+    assertThat(readPairs(writeCsv("key,name,\n1,a,\n2,\n"))).containsExactly("1=a", "2=");
+    assertRefused(writeCsv("key,name,\n1,a,b\n"), "expected 2 fields, found 3");
   }
 
   @Test
@@ -73,7 +76,7 @@ class CsvDecoderTest {
   void refusesMissingAndAmbiguousColumns() throws Exception {
     assertRefused(
         writeCsv("a,b\n1,2\n"), selectColumns("id"), "column 'id' is missing", "'a', 'b'");
-    assertRefused(writeCsv("id,a,a\n1,2,3\n"), "column 'a' appears 2 times");
+    assertRefused(writeCsv("key,a,a\n1,2,3\n"), "column 'a' appears 2 times");
     assertRefused(writeCsv(""), "the file is empty");
   }
 
@@ -89,7 +92,7 @@ class CsvDecoderTest {
     assertOptionRequired(
         "key, value\na , \"1\" \n", "--trim", 0, new CsvSettings(null, true, true, List.of()));
     assertOptionRequired(
-        "a,1\n", "--columns", 0, new CsvSettings(null, true, false, List.of("id", "count")));
+        "a,1\n", "--columns", 0, new CsvSettings(null, true, false, List.of("key", "count")));
     assertOptionRequired(
         "key,value,size\na,1,\"5\n",
         "--no-quotes",
@@ -110,6 +113,111 @@ class CsvDecoderTest {
             readPairs(
                 file, new InputSettings(null, List.of(), null, encoding, 0, CsvSettings.DEFAULTS)))
         .containsExactly("é=€");
+  }
+
+  @Test
+  void neverGuessesKeyColumn() throws Exception {
+    assertRefused(writeCsv("alice,gold\nbob,silver\n"), "--key", "--columns");
+    InputLister lister =
+        new InputLister(List.of(writeCsv("tier,ID\ngold,a\n").toString()), bucket -> null);
+    assertThat(
+            readRows(
+                new FileSource(
+                    lister, InputSettings.DEFAULTS, () -> Optional.of("id"), Inputs.SPLIT_BYTES)))
+        .extracting(Inputs.Row::key)
+        .containsExactly("a");
+    assertThatThrownBy(() ->
+            new FileSource(
+                lister, InputSettings.DEFAULTS, () -> Optional.of("user"), Inputs.SPLIT_BYTES))
+        .hasMessageContainingAll("'user' (the live version's key)", "--key");
+  }
+
+  @Test
+  void refusesHeaderWhenColumnsAreNamed() throws Exception {
+    assertRefused(
+        writeCsv("key,value\na,1\n"),
+        new InputSettings(
+            null,
+            List.of(),
+            null,
+            UTF_8,
+            0,
+            new CsvSettings(null, true, false, List.of("key", "value"))),
+        "Omit --columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Unnamed: 0", "__index_level_0__", "_hoodie_commit_time"})
+  void producerMetadataIsValueOnlyOnRequest(String name) throws Exception {
+    Path file = writeCsv(name + ",key,score\n0,a,10\n");
+    assertThat(readPairs(file)).containsExactly("a=10");
+    assertThat(readPairs(file, selectColumns("key", name))).containsExactly("a=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"C:\\dir, x", "{\"x\":1}", "a\",b", "\"", "a,\\", "\\\n\\\\"})
+  void sparkEscapesNameTheirOptionAndReadWithIt(String value) throws Exception {
+    Path file =
+        writeCsv(
+            "key,value\na,\""
+                + value.replace("\\", "\\\\").replace("\"", "\\\"")
+                + "\"\nb,\\\\x\n");
+    assertRefused(file, ":2: ", "--escape backslash");
+    assertThat(readPairs(file, selectDialect(CsvEscape.BACKSLASH, null)))
+        .containsExactly("a=" + value, "b=\\\\x");
+  }
+
+  @Test
+  void backslashIsLiteralInRfc4180() throws Exception {
+    assertThat(readPairs(writeCsv("key,value\na,\"\\\\host\\dir\\\"\nb,\"\"\"\\\\\"\"\"\n")))
+        .containsExactly("a=\\\\host\\dir\\", "b=\"\\\\\"");
+    assertThat(readPairs(writeCsv("key,value\na,\"\\\\\"\n"), selectDialect(CsvEscape.QUOTE, null)))
+        .containsExactly("a=\\\\");
+  }
+
+  @Test
+  void nullTextNamesItsOptionAndReadsWithIt() throws Exception {
+    Path file = writeCsv("key,x,y\na,\\N,\"\\N\"\n");
+    InputSettings withNulls = selectDialect(null, List.of("\\N"));
+    assertRefused(file, ":2: ", "--null '\\N'", "--no-null");
+    assertThat(readPairs(file, withNulls)).containsExactly("a={\"x\":null,\"y\":\"\\\\N\"}");
+    assertThat(readPairs(writeCsv("key,x\na,\\N\n"), withNulls)).containsExactly("a=");
+    assertThat(readPairs(file, selectDialect(null, List.of()))).containsExactly("a=\\N");
+    assertRefused(writeCsv("key,x\n\\N,1\n"), withNulls, ":2: the key is null");
+  }
+
+  @Test
+  void readsPostgresTextFormat() throws Exception {
+    InputSettings settings = selectDialect(CsvEscape.POSTGRES, null);
+    Path file =
+        Files.writeString(
+            directory.resolve("copy.tsv"), "key\tvalue\na\t\"x\\ty\\n\nb\t\\N\nc\t\\\\N\n");
+    assertThat(readPairs(file, settings)).containsExactly("a=\"x\ty\n", "b=", "c=\\N");
+    assertRefused(
+        Files.writeString(file, "key\tvalue\na\tx\\\n"),
+        settings,
+        ":2: a field has a backslash sequence");
+  }
+
+  @Test
+  void quoteInTsvFieldCannotHideRows() throws Exception {
+    Path file =
+        Files.writeString(directory.resolve("input.tsv"), "key\tvalue\na\t\"x\nb\t2\nc\t5\"\n");
+    assertRefused(file, ":2: ", "--no-quotes", "--escape quote");
+    assertThat(readPairs(file, selectDialect(CsvEscape.QUOTE, null)))
+        .containsExactly("a=x\nb\t2\nc\t5");
+    assertThat(readPairs(Files.writeString(file, "key\tvalue\na\t\"x\ny\"\n")))
+        .containsExactly("a=x\ny");
+  }
+
+  private static InputSettings selectDialect(CsvEscape escape, List<String> nullTexts) {
+    return new InputSettings(
+        null,
+        List.of(),
+        null,
+        UTF_8,
+        0,
+        new CsvSettings(null, true, false, List.of(), escape, nullTexts));
   }
 
   private void assertOptionRequired(

@@ -12,6 +12,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import io.flipstore.input.Inputs.Row;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -56,11 +57,12 @@ class CsvSplitTest {
 
   @Test
   void resultForArbitraryTextIsIndependentOfSplitSize() throws Exception {
-    for (int seed = 0; seed < 300; seed++) {
+    for (int seed = 0; seed < 600; seed++) {
       Random random = new Random(seed);
       String text =
           "key,value\n"
-              + createText(random, random.nextInt(40), "a", "\"", ",", " ", "\n", "\r", "a,b\n");
+              + createText(
+                  random, random.nextInt(40), "a", "\"", ",", " ", "\n", "\r", "a,b\n", "\\", "N");
       Path file = Files.writeString(directory.resolve(seed + ".csv"), text);
       InputSettings settings =
           new InputSettings(
@@ -69,13 +71,45 @@ class CsvSplitTest {
               null,
               UTF_8,
               0,
-              new CsvSettings(null, seed % 5 > 0, seed % 2 == 0, List.of()));
+              new CsvSettings(
+                  null,
+                  seed % 5 > 0,
+                  seed % 2 == 0,
+                  List.of(),
+                  seed % 5 < 2 ? null : CsvEscape.values()[seed % 5 - 2],
+                  null));
       String expected = describeResult(file, settings, text.length() + 1);
       for (int splitBytes : SPLIT_SIZES) {
         assertThat(describeResult(file, settings, splitBytes))
             .isEqualTo(expected)
             .doesNotContain("cannot read");
       }
+    }
+  }
+
+  @Test
+  void readsBackslashEscapesForEverySplitSize() throws Exception {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder("key,value\n");
+    List<String> expected = new ArrayList<>();
+    for (int row = 0; row < 500; row++) {
+      String value = createText(random, random.nextInt(8), "a", "\\", "\"", ",", "\n");
+      expected.add(value);
+      text.append("k,\"").append(value.replace("\\", "\\\\").replace("\"", "\\\"")).append("\"\n");
+    }
+    Path file = Files.writeString(directory.resolve("spark.csv"), text);
+    InputSettings settings =
+        new InputSettings(
+            null,
+            List.of(),
+            null,
+            UTF_8,
+            0,
+            new CsvSettings(null, true, false, List.of(), CsvEscape.BACKSLASH, null));
+    for (int splitBytes : SPLIT_SIZES) {
+      assertThat(readRows(openSource(file, settings, splitBytes)))
+          .extracting(Row::value)
+          .isEqualTo(expected);
     }
   }
 

@@ -4,6 +4,7 @@ import static io.flipstore.input.Inputs.assertRefused;
 import static io.flipstore.input.Inputs.openSource;
 import static io.flipstore.input.Inputs.readPairs;
 import static io.flipstore.input.Inputs.readRows;
+import static io.flipstore.input.Inputs.selectColumns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +14,8 @@ import io.flipstore.blobstore.BlobDownload;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.input.Inputs.Row;
+import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.storage.ColumnStatistics;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -32,26 +35,112 @@ class FileSourceTest {
 
   @Test
   void readsNestedDirectoriesOfMixedFormatsAndSkipsHiddenFiles() throws Exception {
-    writeFile("day=1/a.csv", "id,x,y\na,1,2\n");
-    writeFile("day=2/b.tsv", "Y\tX\tID\n4\t3\tb\n");
-    writeFile("day=3/part-0", "{\"id\":\"c\",\"x\":5,\"y\":6}\n");
+    writeFile("1/a.csv", "key,x,y\na,1,2\n");
+    writeFile("2/b.tsv", "Y\tX\tKEY\n4\t3\tb\n");
+    writeFile("3/part-0", "{\"key\":\"c\",\"x\":\"5\",\"y\":\"6\"}\n");
     writeFile("an-empty-part.csv", "");
-    for (String name : List.of("_SUCCESS", "day=1/.a.csv.crc", "_temporary/0/part.csv")) {
+    for (String name : List.of("1/.a.csv.crc", "_temporary/0/part.csv", "_SUCCESS")) {
       writeFile(name, "not,data\n\"");
     }
     assertThat(readPairs(directory))
         .containsExactly(
-            "a={\"x\":\"1\",\"y\":\"2\"}", "b={\"x\":\"3\",\"y\":\"4\"}", "c={\"x\":5,\"y\":6}");
+            "a={\"x\":\"1\",\"y\":\"2\"}",
+            "b={\"x\":\"3\",\"y\":\"4\"}",
+            "c={\"x\":\"5\",\"y\":\"6\"}");
+  }
+
+  @Test
+  void directoryNamesBelowInputAreColumns() throws Exception {
+    writeFile("day=1/city=a%2Fb+%C3%A9 5%/part.csv", "key\na\n");
+    writeFile("day=1/city=7/part.json", "{\"key\":\"b\"}\n");
+    writeFile("day=2/city=__HIVE_DEFAULT_PARTITION__/part.csv", "key\nc\n");
+    assertThat(readPairs(directory))
+        .containsExactly(
+            "b={\"day\":1,\"city\":\"7\"}",
+            "a={\"day\":1,\"city\":\"a/b+é 5%\"}",
+            "c={\"day\":2,\"city\":null}");
+    assertThat(readPairs(directory.resolve("day=1"))).containsExactly("b=7", "a=a/b+é 5%");
+    assertThat(readPairs(directory.resolve("day=1"), selectColumns("city", "day")))
+        .containsExactly("7=1", "a/b+é 5%=1");
+  }
+
+  @Test
+  void addedColumnIsNullInOtherFilesAndCounted() throws Exception {
+    writeFile("a.csv", "key,x\na,1\nb,\n");
+    writeFile("b.json", "{\"key\":\"c\",\"x\":\"2\",\"z\":9}\n");
+    InputSettings settings = selectColumns("key", "x", "z");
+    assertThat(readPairs(directory, settings))
+        .containsExactly(
+            "a={\"x\":\"1\",\"z\":null}", "b={\"x\":\"\",\"z\":null}", "c={\"x\":\"2\",\"z\":9}");
+    try (FileSource source = openSource(directory, settings, Inputs.SPLIT_BYTES);
+        SplitReader reader = source.openReader()) {
+      while (reader.readNextSplit(
+          (key, keyOffset, keyLength, value, valueOffset, valueLength, line) -> {})) {}
+      assertThat(reader.getValueStatistics())
+          .containsExactly(
+              new ColumnStatistics("x", "string", 1, 3),
+              new ColumnStatistics("z", "integer", 2, 3));
+    }
+    assertRefused(directory.resolve("a.csv"), settings, "column 'z' is missing. The columns are");
+  }
+
+  @Test
+  void refusesTextFilesWhoseTypesDiffer() throws Exception {
+    Path first = writeFile("a.json", "{\"key\":\"a\",\"x\":1}\n");
+    writeFile("b.json", "{\"key\":\"b\",\"x\":1.5}\n");
+    assertThat(readPairs(directory)).containsExactly("a=1", "b=1.5");
+    Path second = writeFile("b.json", "{\"key\":\"b\",\"x\":\"1\"}\n");
+    assertRefused(directory, "Column 'x'", "integer in " + first, "string in " + second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 4_096, 41 << 20})
+  void refusesZeroFilledTail(int zeroCount) throws Exception {
+    assertRefused(writeFile("a.csv", "key,value\na,1\nb,2" + "\0".repeat(zeroCount)), "zero byte");
+    assertRefused(writeFile("a.json", "{\"key\":1}\n" + "\0".repeat(zeroCount)), "zero byte");
+  }
+
+  @Test
+  void refusesZeroFilledSectorButKeepsNulCharacter() throws Exception {
+    assertRefused(writeFile("a.csv", "key,value\na,1" + "\0".repeat(512) + "9\n"), "zero bytes");
+    assertThat(readPairs(writeFile("a.csv", "key,value\na,\0\n"))).containsExactly("a=\0");
+  }
+
+  @Test
+  void namesUnsupportedFormat() throws Exception {
+    assertRefused(writeFile("000000_0", "ORC\n\6\22\4"), "ORC format is not supported");
+    assertRefused(writeFile("a.xlsx", "PK\3\4"), "Excel format is not supported");
+    assertThat(readPairs(writeFile("authors", "ORCID,key\n1,a\n"))).containsExactly("a=1");
+  }
+
+  @Test
+  void stopsReadingSoonAfterMalformedRows() throws Exception {
+    assertRefused(writeFile("a.csv", "key,value\n" + "x\n".repeat(1_000_000)), "at least 100");
+    Path file =
+        writeFile(
+            "a.csv",
+            "key,value\na," + "v".repeat(17 << 20) + ("\nb," + "v".repeat(1_000)).repeat(50_000));
+    assertThatThrownBy(() -> readRows(openSource(file, InputSettings.DEFAULTS, 1 << 19)))
+        .hasMessageContainingAll("at least 1 malformed row", ":2: the value has 17825792 bytes");
+  }
+
+  @Test
+  void messagesEscapeControlCharacters() throws Exception {
+    writeFile("\033[2J\n.csv", "\033]0;title\007,b\n1,2\n");
+    assertThatThrownBy(() -> readPairs(directory))
+        .message()
+        .contains("\\u001b[2J\\u000a.csv")
+        .doesNotContainPattern("\\p{Cc}");
   }
 
   @Test
   void refusesUnusableInputs() throws Exception {
     assertRefused(directory.resolve("missing"), "no such file");
     assertRefused(directory, "no input files");
-    writeFile("a.csv", "id,x\n1,2\n");
-    writeFile("b.csv", "id,y\n1,2\n");
+    writeFile("a.csv", "key,x\n1,2\n");
+    writeFile("b.csv", "key,y\n1,2\n");
     assertRefused(directory, "b.csv: column 'x' is missing");
-    writeFile("b.csv", "id,x,y\n1,2,3\n");
+    writeFile("b.csv", "key,x,y\n1,2,3\n");
     assertRefused(directory, "b.csv: column 'y'", "--value");
     assertRefused(writeFile("c.csv.bz2", "BZh9"), "not gzip or zstd");
     assertRefused(writeFile("d.parquet", ""), "cannot read");
@@ -133,7 +222,10 @@ class FileSourceTest {
 
   private static FileSource openPrefix(BlobStore store, String url) throws IOException {
     return new FileSource(
-        new InputLister(List.of(url), bucket -> store), InputSettings.DEFAULTS, Inputs.SPLIT_BYTES);
+        new InputLister(List.of(url), bucket -> store),
+        InputSettings.DEFAULTS,
+        KeyColumnLookup.NONE,
+        Inputs.SPLIT_BYTES);
   }
 
   private Path writeFile(String name, String text) throws IOException {

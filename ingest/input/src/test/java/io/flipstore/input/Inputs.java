@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.input.row.KeyColumnLookup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +29,10 @@ final class Inputs {
   static FileSource openSource(Path input, InputSettings settings, int splitBytes)
       throws IOException {
     return new FileSource(
-        new InputLister(List.of(input.toString()), bucket -> null), settings, splitBytes);
+        new InputLister(List.of(input.toString()), bucket -> null),
+        settings,
+        KeyColumnLookup.NONE,
+        splitBytes);
   }
 
   /** Returns "key=value" for each record, in input order. */

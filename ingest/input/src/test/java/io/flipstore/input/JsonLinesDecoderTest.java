@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesDecoderTest {
   @TempDir Path directory;
@@ -38,7 +41,7 @@ class JsonLinesDecoderTest {
   @Test
   void omittedMemberIsNullUnlessNoRowHasIt() throws Exception {
     Path file = writeLines("{\"id\":1,\"a\":\"x\"}\n{\"b\":2,\"id\":2}\n");
-    assertThat(readPairs(file))
+    assertThat(readPairs(file, selectColumns("id")))
         .containsExactly("1={\"a\":\"x\",\"b\":null}", "2={\"a\":null,\"b\":2}");
     assertRefused(file, selectColumns("id", "a", "c"), "column 'c' is missing from every row");
   }
@@ -46,7 +49,7 @@ class JsonLinesDecoderTest {
   @Test
   void lateMemberIsNeverDropped() throws Exception {
     Path file = writeLines("{\"id\":1,\"a\":1}\n".repeat(2000) + "{\"id\":2,\"a\":1,\"late\":3}\n");
-    assertRefused(file, ":2001: column 'late'", "--value");
+    assertRefused(file, selectColumns("id"), ":2001: column 'late'", "--value");
     assertThat(readPairs(file, selectColumns("id", "a", "late")))
         .endsWith("2={\"a\":1,\"late\":3}");
   }
@@ -59,7 +62,6 @@ class JsonLinesDecoderTest {
           """
           {"key": null, "value": 1}                | the key is null
           {"value": 1}                             | column 'key' is missing
-          {"key": 1}                               | column 'value' is missing
           {"key": 1.0, "value": 1}                 | the key is a floating-point number
           {"key": 1, "key": 2, "value": 1}         | column 'key' appears twice
           {"key": secret, "value": 1}              | invalid JSON
@@ -72,6 +74,33 @@ class JsonLinesDecoderTest {
     String validLines = "{\"key\":\"a\",\"value\":1}\n".repeat(50);
     assertRefused(
         writeLines(validLines + line + "\n" + validLines), "1 malformed row:", ":51: " + problem);
+  }
+
+  @Test
+  void omittedOnlyValueIsEmptyEvenThroughoutOneFile() throws Exception {
+    writeLines("{\"key\":\"a\",\"v\":\"x\"}\n{\"key\":\"b\"}\n");
+    Files.writeString(directory.resolve("part-1.json"), "{\"key\":\"c\"}\n");
+    assertThat(readPairs(directory)).containsExactly("a=x", "b=", "c=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void namesExceededLimitOnAnyLine(int validLineCount) throws Exception {
+    String prefix = "{\"key\":1,\"value\":1}\n".repeat(validLineCount) + "{\"key\":2,\"value\":";
+    String location = ":" + (validLineCount + 1) + ": ";
+    assertRefused(
+        writeLines(prefix + "[".repeat(5_000) + "]".repeat(5_000) + "}\n"),
+        location + "a value is nested too deeply");
+    assertRefused(
+        writeLines(prefix + "1".repeat(2_000) + "}\n"),
+        location + "Number value length (2000) exceeds");
+    assertRefused(
+        writeLines(
+            prefix
+                + IntStream.range(0, 20_000)
+                    .mapToObj(index -> ",\"m" + index + "\":1")
+                    .collect(Collectors.joining("", "1", "}\n"))),
+        location + "the row exceeds the limit of 16384 members");
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.input.Inputs.Row;
+import io.flipstore.input.row.KeyColumnLookup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -68,11 +69,24 @@ class ParquetDecoderTest {
   }
 
   @Test
+  void readsColumnsFromDirectoryNames(@TempDir Path directory) throws Exception {
+    Files.copy(
+        TYPES_FILE, Files.createDirectory(directory.resolve("country=US")).resolve("part-0"));
+    assertThat(readPairs(directory, selectColumns("u8", "country")))
+        .containsExactly("255=US", "0=US");
+    assertThat(readPairs(directory, selectColumns("country", "country")))
+        .containsExactly("US=US", "US=US");
+  }
+
+  @Test
   void readsObjectWithoutExtensionFromBucket() throws Exception {
     BlobStore store = new InMemoryBlobStore();
     store.putFile("table/000000_0", TYPES_FILE);
     InputLister lister = new InputLister(List.of("s3://bucket/table"), bucket -> store);
-    assertThat(readRows(new FileSource(lister, selectColumns("key", "fx"), Inputs.SPLIT_BYTES)))
+    assertThat(
+            readRows(
+                new FileSource(
+                    lister, selectColumns("key", "fx"), KeyColumnLookup.NONE, Inputs.SPLIT_BYTES)))
         .extracting(Row::value)
         .containsExactly("", "ab");
   }

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,7 +89,8 @@ class PublicSamplesTest {
   // The expected values of the following files are those that pyarrow reads.
   @Test
   void readsParquetTypes() throws Exception {
-    assertThat(readPairs(SAMPLES.resolve("parquet/alltypes_dictionary.parquet")))
+    assertThat(
+            readPairs(SAMPLES.resolve("parquet/alltypes_dictionary.parquet"), selectColumns("id")))
         .hasSize(2)
         .endsWith(
             "1={\"bool_col\":false,\"tinyint_col\":1,\"smallint_col\":1,\"int_col\":1,\"bigint_col\":10,"
@@ -101,12 +101,15 @@ class PublicSamplesTest {
                 SAMPLES.resolve("parquet/alltypes_plain.snappy.parquet"),
                 selectColumns("id", "date_string_col")))
         .containsExactly("6=04/01/09", "7=04/01/09");
-    assertThat(readPairs(SAMPLES.resolve("parquet/binary.parquet")))
+    assertThat(readPairs(SAMPLES.resolve("parquet/binary.parquet"), selectColumns("foo")))
         .isEqualTo(IntStream.range(0, 12).mapToObj(value -> (char) value + "=").toList());
-    assertThat(readPairs(SAMPLES.resolve("parquet/list_columns.parquet")))
+    assertThat(
+            readPairs(SAMPLES.resolve("parquet/list_columns.parquet"), selectColumns("int64_list")))
         .containsExactly(
             "[1,2,3]=[\"abc\",\"efg\",\"hij\"]", "[null,1]=", "[4]=[\"efg\",null,\"hij\",\"xyz\"]");
-    assertThat(readPairs(SAMPLES.resolve("parquet/lz4_raw_compressed_larger.parquet")))
+    assertThat(
+            readPairs(
+                SAMPLES.resolve("parquet/lz4_raw_compressed_larger.parquet"), selectColumns("a")))
         .hasSize(10_000)
         .startsWith("c7ce6bef-d5b0-4863-b199-8ea8c7fb117b=")
         .endsWith("85440778-460a-41ac-aa2e-ac3ee41696bf=");
@@ -115,13 +118,15 @@ class PublicSamplesTest {
   private static List<JsonNode> readAllColumns(String name) throws Exception {
     Path file = SAMPLES.resolve(name);
     String[] columns;
-    try (FileSource source = openSource(file, InputSettings.DEFAULTS, Inputs.SPLIT_BYTES)) {
-      columns =
-          Stream.concat(Stream.of(source.getKeyColumn()), source.getValueColumns().stream())
-              .toArray(String[]::new);
+    try (DecoderFactory decoders = new DecoderFactory(InputSettings.DEFAULTS, Inputs.SPLIT_BYTES);
+        FileDecoder decoder =
+            decoders.openDecoder(
+                new LocalFile(file, Files.size(file), Files.getLastModifiedTime(file), null))) {
+      columns = decoder.getHeader().getColumnNames().toArray(String[]::new);
     }
     List<JsonNode> objects = new ArrayList<>();
-    for (Row row : readRows(openSource(file, selectColumns(null, columns), Inputs.SPLIT_BYTES))) {
+    for (Row row :
+        readRows(openSource(file, selectColumns(columns[0], columns), Inputs.SPLIT_BYTES))) {
       objects.add(MAPPER.readTree(row.value()));
     }
     return objects;

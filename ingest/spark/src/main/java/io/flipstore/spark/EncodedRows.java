@@ -2,8 +2,11 @@ package io.flipstore.spark;
 
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.MalformedRows;
+import io.flipstore.input.row.NullCounts;
 import io.flipstore.protocol.KeyHasher;
+import io.flipstore.storage.ColumnStatistics;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -19,16 +22,24 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.functions;
 
 /** The rows of a DataFrame, and how to encode them as records. */
-record EncodedRows(SparkSession session, JavaRDD<InternalRow> rows, RowConverter converter) {
-  private record Validation(RecordTotals totals, MalformedRows malformedRows)
+record EncodedRows(
+    SparkSession session,
+    JavaRDD<InternalRow> rows,
+    RowConverter converter,
+    List<ColumnType> valueTypes) {
+  /** What the first evaluation has learned of the rows. */
+  record Summary(RecordTotals totals, List<ColumnStatistics> valueStatistics) {}
+
+  private record Validation(RecordTotals totals, MalformedRows malformedRows, NullCounts nullCounts)
       implements Serializable {
-    Validation() {
-      this(new RecordTotals(), new MalformedRows());
+    Validation(NullCounts nullCounts) {
+      this(new RecordTotals(), new MalformedRows(), nullCounts);
     }
 
     void addValidation(Validation other) {
       totals.addTotals(other.totals);
       malformedRows.addRows(other.malformedRows);
+      nullCounts.addCounts(other.nullCounts);
     }
   }
 
@@ -46,24 +57,31 @@ record EncodedRows(SparkSession session, JavaRDD<InternalRow> rows, RowConverter
     return new EncodedRows(
         dataset.sparkSession(),
         dataset.toDF(names).select(columns).queryExecution().toRdd().toJavaRDD(),
-        converter);
+        converter,
+        mapping.valueIndexes().stream()
+            .map(index -> SparkTypes.getType(dataset.schema().fields()[index].dataType()))
+            .toList());
   }
 
   /** Evaluates all rows, and fails if any is malformed. */
-  RecordTotals validateRows(long hashSeed) throws IOException {
+  Summary validateRows(long hashSeed) throws IOException {
     RowConverter rowConverter = converter;
     JavaRDD<Validation> results =
         rows.mapPartitions(
             partition -> List.of(validatePartition(partition, rowConverter, hashSeed)).iterator());
-    Validation validation = new Validation();
+    Validation validation = new Validation(new NullCounts(valueTypes.size()));
     TaskResults.collectResults(results, Validation.class).forEach(validation::addValidation);
     validation.malformedRows().checkEmpty();
-    return validation.totals();
+    return new Summary(
+        validation.totals(),
+        validation
+            .nullCounts()
+            .createStatistics(converter.getEncoder().getMapping().valueNames(), valueTypes));
   }
 
   private static Validation validatePartition(
       Iterator<InternalRow> partition, RowConverter converter, long hashSeed) throws IOException {
-    Validation validation = new Validation();
+    Validation validation = new Validation(converter.getEncoder().getNullCounts());
     KeyHasher hasher = new KeyHasher(hashSeed);
     RecordSink sink =
         (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
@@ -76,6 +94,10 @@ record EncodedRows(SparkSession session, JavaRDD<InternalRow> rows, RowConverter
         validation
             .malformedRows()
             .addRow("DataFrame partition " + TaskContext.getPartitionId() + ", row ", row, problem);
+        if (validation.malformedRows().isOverLimit()) {
+          validation.malformedRows().markCountPartial();
+          break;
+        }
       }
     }
     return validation;

@@ -28,14 +28,20 @@ final class RowConverter implements Serializable {
             .toArray(ValueReader[]::new);
   }
 
-  /** See {@link RowEncoder#emitRow}. */
-  @Nullable String emitRow(InternalRow row, RecordSink sink) throws IOException {
+  RowEncoder getEncoder() {
     if (encoder == null) {
       encoder = new RowEncoder(mapping);
     }
+    return encoder;
+  }
+
+  /** See {@link RowEncoder#emitRow}. */
+  @Nullable String emitRow(InternalRow row, RecordSink sink) throws IOException {
     for (int index = 0; index < columns.length; index++) {
-      encoder.getField(columns[index]).setObject(readers[index].readNullable(row, columns[index]));
+      getEncoder()
+          .getField(columns[index])
+          .setObject(readers[index].readNullable(row, columns[index]));
     }
-    return encoder.emitRow(sink, 0);
+    return getEncoder().emitRow(sink, 0);
   }
 }

@@ -2,14 +2,15 @@ package io.flipstore.spark;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -23,22 +24,6 @@ import picocli.CommandLine.Parameters;
     name = "spark-submit flipstore-spark.jar",
     description = "Build a table on Spark and print its build id as JSON.")
 public final class SparkBuildMain implements Callable<Integer> {
-  // Spark's defaults would store the header, misread doubled quotes and turn bad rows into nulls.
-  private static final Map<String, Map<String, String>> DEFAULT_READER_OPTIONS =
-      Map.of(
-          "csv",
-              Map.of(
-                  "header",
-                  "true",
-                  "enforceSchema",
-                  "false",
-                  "escape",
-                  "\"",
-                  "multiLine",
-                  "true",
-                  "mode",
-                  "FAILFAST"),
-          "json", Map.of("mode", "FAILFAST"));
 
   @Option(
       names = {"-h", "--help"},
@@ -88,10 +73,14 @@ public final class SparkBuildMain implements Callable<Integer> {
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new SparkBuildMain()).setExpandAtFiles(false);
     commandLine.setExecutionExceptionHandler((error, command, parseResult) -> {
-      if (!(error instanceof IOException || error instanceof IllegalArgumentException)) {
+      if (!(error instanceof IOException
+          || error instanceof IllegalArgumentException
+          || error instanceof SparkThrowable)) {
         throw error;
       }
-      command.getErr().println("error: " + error.getMessage());
+      command
+          .getErr()
+          .println("error: " + PrintableText.escapeLines(String.valueOf(error.getMessage())));
       return CommandLine.ExitCode.SOFTWARE;
     });
     int exitCode = commandLine.execute(arguments);
@@ -110,14 +99,7 @@ public final class SparkBuildMain implements Callable<Integer> {
     partitionCount.ifPresent(builder::partitionCount);
     try (SparkSession session =
         SparkSession.builder().appName("flipstore build " + table).getOrCreate()) {
-      Dataset<Row> rows =
-          session
-              .read()
-              .format(format)
-              .options(
-                  DEFAULT_READER_OPTIONS.getOrDefault(format.toLowerCase(Locale.ROOT), Map.of()))
-              .options(readerOptions)
-              .load(inputs);
+      Dataset<Row> rows = SparkInput.loadRows(session, format, readerOptions, inputs);
       System.out.println(
           new ObjectMapper()
               .createObjectNode()

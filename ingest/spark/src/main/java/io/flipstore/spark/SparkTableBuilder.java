@@ -9,7 +9,6 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.storage.DuplicateReport;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionCounts;
-import io.flipstore.storage.PartitionInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.spark.sql.Dataset;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ public final class SparkTableBuilder {
     connector = StoreConnector.load(Path.of(configurationFile));
   }
 
-  /** Default: the column named "key", else the first. */
+  /** Default: the column named "key", else the live version's key column. */
   public SparkTableBuilder keyColumn(String name) {
     keyColumn = name;
     return this;
@@ -82,34 +82,32 @@ public final class SparkTableBuilder {
    */
   public String build(String table, Dataset<?> rows) throws IOException {
     Header header = new Header("DataFrame", List.of(rows.columns()), "");
-    ColumnSelection selection = ColumnSelection.selectColumns(header, keyColumn, valueColumns);
+    ColumnSelection selection =
+        ColumnSelection.selectColumns(
+            header, keyColumn, valueColumns, () -> findLiveKeyColumn(table));
     EncodedRows encodedRows = EncodedRows.selectRows(rows, selection.mapColumns(header));
     BuildId id = Objects.requireNonNullElseGet(buildId, BuildId::createRandom);
     long seed = Objects.requireNonNullElse(hashSeed, id.value());
-    Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+
     BuildTarget target = new BuildTarget(connector, table, id.value(), seed);
     try (BlobStore store = connector.openStore()) {
       new BuildRepository(store)
-          .runBuild(
-              table,
-              id,
-              () ->
-                  new Manifest(
-                      Manifest.FORMAT_VERSION,
-                      table,
-                      id,
-                      seed,
-                      startTime,
-                      selection.keyColumn(),
-                      selection.valueColumns(),
-                      uploadPartitions(encodedRows, target)));
+          .runBuild(table, id, () -> uploadPartitions(encodedRows, selection, target));
     }
     return id.toString();
   }
 
-  private List<PartitionInfo> uploadPartitions(EncodedRows rows, BuildTarget target)
+  private Optional<String> findLiveKeyColumn(String table) throws IOException {
+    try (BlobStore store = connector.openStore()) {
+      return new BuildRepository(store).readPublishedManifest(table).map(Manifest::keyColumn);
+    }
+  }
+
+  private Manifest uploadPartitions(EncodedRows rows, ColumnSelection selection, BuildTarget target)
       throws IOException {
-    RecordTotals expectedTotals = rows.validateRows(target.hashSeed());
+    Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    EncodedRows.Summary summary = rows.validateRows(target.hashSeed());
+    RecordTotals expectedTotals = summary.totals();
     int count =
         Objects.requireNonNullElse(
             partitionCount, PartitionCounts.chooseCount(expectedTotals.getRawBytes()));
@@ -133,6 +131,15 @@ public final class SparkTableBuilder {
     if (duplicates.hasConflicts()) {
       throw new InputException(duplicates.describeConflicts());
     }
-    return results.stream().map(PartitionTask.Result::partition).toList();
+    return new Manifest(
+            Manifest.FORMAT_VERSION,
+            target.table(),
+            new BuildId(target.buildId()),
+            target.hashSeed(),
+            startTime,
+            selection.keyColumn(),
+            selection.valueColumns(),
+            results.stream().map(PartitionTask.Result::partition).toList())
+        .withValueStatistics(summary.valueStatistics());
   }
 }

@@ -98,6 +98,7 @@ public final class ScenarioJob {
     try {
       result =
           new SparkTableBuilder(configurationFile.toString())
+              .keyColumn(rows.columns()[0])
               .partitionCount(PARTITION_COUNT)
               .build(table, rows);
     } catch (InputException e) {

@@ -17,6 +17,7 @@ import io.flipstore.input.FileSource;
 import io.flipstore.input.InputSettings;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
+import io.flipstore.storage.ColumnStatistics;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionReader;
 import java.io.IOException;
@@ -106,6 +107,7 @@ class StandaloneClusterTest {
                     SHADED_JAR,
                     "flat",
                     directory.resolve("input").toString(),
+                    "--key=id",
                     "--config=" + cluster.getConfigurationFile()),
                 flatColumns.stream().map(column -> "--value=" + column))
             .toArray(String[]::new);
@@ -171,15 +173,32 @@ class StandaloneClusterTest {
     try (FileSource source =
         FileSource.open(
             List.of(directory.resolve("input").toString()),
-            new InputSettings(null, valueColumns, null, UTF_8, 0, CsvSettings.DEFAULTS),
+            new InputSettings("id", valueColumns, null, UTF_8, 0, CsvSettings.DEFAULTS),
             BlobStoreSettings.DEFAULTS)) {
       Manifest expected =
           new TableBuilder(localStore, settings, BuildProgress.NONE)
               .build(manifest.table(), source);
       assertThat(manifest)
           .usingRecursiveComparison()
-          .ignoringFields("createdAt")
+          .ignoringFields("createdAt", "valueStatistics")
           .isEqualTo(expected);
+      long copyCount = manifest.table().equals("repeated") ? 2 : 1;
+      assertThat(manifest.valueStatistics())
+          .contains(
+              new ColumnStatistics(
+                  "optional",
+                  "integer",
+                  copyCount * ScenarioJob.ROW_COUNT / 2,
+                  copyCount * ScenarioJob.ROW_COUNT))
+          .isEqualTo(
+              expected.valueStatistics().stream()
+                  .map(column ->
+                      new ColumnStatistics(
+                          column.name(),
+                          column.type(),
+                          copyCount * column.nullCount(),
+                          copyCount * column.rowCount()))
+                  .toList());
     }
     assertThat(manifest.getRecordCount()).isEqualTo(ScenarioJob.ROW_COUNT);
     for (int partition = 0; partition < manifest.getPartitionCount(); partition++) {

@@ -11,12 +11,14 @@ import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
+import io.flipstore.local.LocalNode;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
@@ -88,6 +90,40 @@ class BuildCommandsTest {
         .contains("1 key has", "rows.csv line 2", "rows.csv line 5")
         .doesNotContain("'a'");
     assertThat(store.list(BucketLayout.getBuildsPrefix("conflict"))).isEmpty();
+  }
+
+  @Test
+  void keyDefaultsToColumnOfLiveVersionOnly() throws Exception {
+    Path first = Files.writeString(directory.resolve("1.csv"), "id,tier\na,gold\n");
+    Path reordered = Files.writeString(directory.resolve("2.csv"), "tier,id\nsilver,a\n");
+    assertThat(CLUSTER.runCommand("build", "tiers", first).assertExitCode(1).stderr())
+        .contains("--key");
+    CLUSTER.runCommand("push", "tiers", first, "--key=id", "--wait").assertSuccess();
+    assertThat(CLUSTER.runCommand("build", "tiers", reordered).assertSuccess().stdout())
+        .contains("key: id; value: tier");
+    CLUSTER.runCommand("drop", "tiers", "--yes").assertSuccess();
+    assertThat(CLUSTER.runCommand("build", "tiers", reordered).assertExitCode(1).stderr())
+        .contains("--key");
+  }
+
+  @Test
+  void columnNamesCarryNoEscapeCodesToTerminalOrLogs() throws Exception {
+    Path rows =
+        Files.writeString(directory.resolve("rows.csv"), "key,\033[2J\233x\na,1\nb,2\nc,\n");
+    CLUSTER.runCommand("push", "escapes", input, "--wait").assertSuccess();
+    for (CommandResult result :
+        List.of(
+            CLUSTER.runCommand("push", "escapes", rows).assertExitCode(1),
+            CLUSTER.runCommand("inspect", "escapes"),
+            CLUSTER.runCommand("inspect", "escapes", "--json"))) {
+      assertThat(result.stdout() + result.stderr())
+          .contains("[2J\\u009bx")
+          .doesNotContain("\033", "\233");
+    }
+    for (LocalNode node : CLUSTER.getLocalCluster().getNodes()) {
+      assertThat(Files.readString(CLUSTER.getLocalCluster().getLogFile(node.id())))
+          .doesNotContain("\033", "\233");
+    }
   }
 
   @Test

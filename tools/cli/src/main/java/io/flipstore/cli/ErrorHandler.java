@@ -1,5 +1,6 @@
 package io.flipstore.cli;
 
+import io.flipstore.protocol.PrintableText;
 import io.flipstore.service.Errors;
 import java.io.PrintWriter;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
 
   @Override
   public int handleExecutionException(Exception error, CommandLine command, ParseResult result) {
-    command.getErr().println("error: " + Errors.describe(error));
+    command.getErr().println("error: " + PrintableText.escapeLines(Errors.describe(error)));
     if (error instanceof UsageException) {
       printHelpHint(command);
       return ExitCode.USAGE;

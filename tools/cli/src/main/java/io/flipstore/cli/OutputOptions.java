@@ -1,5 +1,6 @@
 package io.flipstore.cli;
 
+import io.flipstore.protocol.PrintableText;
 import io.flipstore.service.Json;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
@@ -22,7 +23,8 @@ public final class OutputOptions {
   /** Prints {@code result} as JSON with {@code --json}, and {@code text} otherwise. */
   public void printResult(Object result, Supplier<String> text) {
     PrintWriter output = command.commandLine().getOut();
-    output.println(isJson ? Json.toText(result) : text.get());
+    // JSON need not escape the C1 controls, which terminals also interpret.
+    output.println(isJson ? PrintableText.escapeControls(Json.toText(result)) : text.get());
     output.flush();
   }
 

@@ -30,6 +30,19 @@ public final class ByteSearch {
     return index;
   }
 
+  /** Returns the index of the first {@code target} in the range, or {@code end}. */
+  public static int findByte(byte target, byte[] array, int start, int end) {
+    int index = start;
+    while (index <= end - Long.BYTES
+        && matchEqual((long) WORDS.get(array, index), target & 0xff) == 0) {
+      index += Long.BYTES;
+    }
+    while (index < end && array[index] != target) {
+      index++;
+    }
+    return index;
+  }
+
   /** Returns the index of the first byte that a JSON string must escape, or {@code end}. */
   static int findJsonEscape(byte[] array, int start, int end) {
     int index = start;

@@ -23,4 +23,11 @@ public record ColumnMapping(
   public List<Integer> getSelectedIndexes() {
     return Stream.concat(Stream.of(keyIndex), valueIndexes.stream()).distinct().sorted().toList();
   }
+
+  /** Returns the selected indexes that are columns of {@code header}, a prefix of all columns. */
+  public List<Integer> getSelectedIndexes(Header header) {
+    return getSelectedIndexes().stream()
+        .filter(index -> index < header.getColumnNames().size())
+        .toList();
+  }
 }

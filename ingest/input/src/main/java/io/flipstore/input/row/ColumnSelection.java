@@ -1,44 +1,88 @@
 package io.flipstore.input.row;
 
 import io.flipstore.input.InputException;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The key and value columns of a build, by name.
- *
- * @param isExhaustive whether the values are "all other columns", so that another column is an
- *     error
- */
-public record ColumnSelection(String keyColumn, List<String> valueColumns, boolean isExhaustive) {
+/** The key and value columns of a build, by name. */
+public record ColumnSelection(String keyColumn, List<String> valueColumns, ValueRule valueRule) {
+  /** How the value columns were selected. */
+  public enum ValueRule {
+    /** By the user. A column that a file lacks is null in that file's rows. */
+    REQUESTED,
+    NAMED_VALUE,
+    /** From the first file, so that a further column in another file is an error. */
+    ALL_OTHERS
+  }
+
   private static final String DEFAULT_KEY = "key";
   private static final String DEFAULT_VALUE = "value";
+  // Row indexes of pandas and Dask, and metadata of Spark, Hudi, Airbyte, dlt and Fivetran.
+  private static final Pattern METADATA_COLUMN =
+      Pattern.compile(
+          "__index_level_\\d+__|__null_dask_index__|Unnamed: 0(\\.\\d+)?|_corrupt_record|_rescued_data"
+              + "|_hoodie_(commit_time|commit_seqno|record_key|partition_path|file_name)"
+              + "|_airbyte_(raw_id|extracted_at|generation_id|meta)|_dlt_(load_)?id|_fivetran_synced");
 
   /**
-   * Applies the defaults: the key is the column named "key", else the first; the value is the
-   * column named "value", else all the others.
+   * Applies the defaults. The key is the column named "key", else the live version's key column.
+   * The value is the column named "value", else all the others except a producer's metadata
+   * columns.
    */
   public static ColumnSelection selectColumns(
-      Header header, @Nullable String requestedKey, List<String> requestedValues)
-      throws InputException {
-    String key = requestedKey;
-    if (key == null) {
-      key =
-          header.hasColumn(DEFAULT_KEY) || header.columnNames().isEmpty()
-              ? DEFAULT_KEY
-              : header.columnNames().get(0);
-    }
+      Header header,
+      @Nullable String requestedKey,
+      List<String> requestedValues,
+      KeyColumnLookup liveKey)
+      throws IOException {
+    String key = requestedKey != null ? requestedKey : selectDefaultKey(header, liveKey);
     int keyIndex = header.getColumnIndex(key);
     if (!requestedValues.isEmpty()) {
-      return new ColumnSelection(key, requestedValues.stream().distinct().toList(), false);
+      return new ColumnSelection(
+          key, requestedValues.stream().distinct().toList(), ValueRule.REQUESTED);
     }
     if (header.hasColumn(DEFAULT_VALUE) && header.getColumnIndex(DEFAULT_VALUE) != keyIndex) {
-      return new ColumnSelection(key, List.of(DEFAULT_VALUE), false);
+      return new ColumnSelection(key, List.of(DEFAULT_VALUE), ValueRule.NAMED_VALUE);
     }
-    List<String> otherColumns = new ArrayList<>(header.columnNames());
-    otherColumns.remove(keyIndex);
-    return new ColumnSelection(key, List.copyOf(otherColumns), true);
+    return new ColumnSelection(
+        key,
+        findOtherColumns(header, keyIndex).stream().map(header.getColumnNames()::get).toList(),
+        ValueRule.ALL_OTHERS);
+  }
+
+  private static String selectDefaultKey(Header header, KeyColumnLookup liveKey)
+      throws IOException {
+    if (header.hasColumn(DEFAULT_KEY)) {
+      return DEFAULT_KEY;
+    }
+    Optional<String> key = liveKey.findKeyColumn();
+    return key.filter(header::hasColumn)
+        .orElseThrow(() ->
+            header.createColumnError(
+                "no column is named 'key'"
+                    + key.map(name -> " or " + Header.quoteName(name) + " (the live version's key)")
+                        .orElse("")
+                    + "; name the key column with --key"));
+  }
+
+  private static List<Integer> findOtherColumns(Header header, int keyIndex) {
+    List<String> names = header.getColumnNames();
+    // pandas and R write the row index as a first column without a name.
+    return IntStream.range(names.get(0).isEmpty() ? 1 : 0, names.size())
+        .filter(index -> index != keyIndex && !isMetadataColumn(names.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  public static boolean isMetadataColumn(String name) {
+    return METADATA_COLUMN.matcher(name).matches();
   }
 
   /** Finds the selected columns in {@code header}, which may have them in any order. */
@@ -46,15 +90,25 @@ public record ColumnSelection(String keyColumn, List<String> valueColumns, boole
     int keyIndex = header.getColumnIndex(keyColumn);
     List<Integer> valueIndexes = new ArrayList<>();
     for (String column : valueColumns) {
+      if (valueRule != ValueRule.REQUESTED && !header.hasColumn(column)) {
+        throw header.createColumnError(
+            "column "
+                + Header.quoteName(column)
+                + " is missing; to read it as null, list the value columns with --value");
+      }
       valueIndexes.add(header.getColumnIndex(column));
     }
-    for (int index = 0; isExhaustive && index < header.columnNames().size(); index++) {
-      if (index != keyIndex && !valueIndexes.contains(index)) {
-        throw header.createError(describeExtraColumn(header.columnNames().get(index)));
+    boolean isExhaustive = valueRule == ValueRule.ALL_OTHERS;
+    if (isExhaustive) {
+      Set<Integer> selectedIndexes = new HashSet<>(valueIndexes);
+      for (int index : findOtherColumns(header, keyIndex)) {
+        if (!selectedIndexes.contains(index)) {
+          throw header.createError(describeExtraColumn(header.getColumnNames().get(index)));
+        }
       }
     }
     return new ColumnMapping(
-        header.columnNames(), keyIndex, List.copyOf(valueIndexes), valueColumns, isExhaustive);
+        header.getColumnNames(), keyIndex, List.copyOf(valueIndexes), valueColumns, isExhaustive);
   }
 
   public static String describeExtraColumn(String name) {

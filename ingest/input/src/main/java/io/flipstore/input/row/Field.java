@@ -31,10 +31,14 @@ public final class Field {
     JSON
   }
 
+  public static final int MAX_NESTING_DEPTH = 1_000;
+  public static final String NESTING_PROBLEM =
+      "a value is nested too deeply; the limit is " + MAX_NESTING_DEPTH + " levels";
   private static final byte[] NULL_LITERAL = "null".getBytes(UTF_8);
 
   private final ByteBuilder scratch = new ByteBuilder();
   private @Nullable Field child;
+  private int depth;
   Type type = Type.NULL;
   byte[] array = NULL_LITERAL;
   int offset;
@@ -107,7 +111,11 @@ public final class Field {
   /** Returns the reused field for the next element or member. */
   public Field getChild() {
     if (child == null) {
+      if (depth == MAX_NESTING_DEPTH) {
+        throw new IllegalArgumentException(NESTING_PROBLEM);
+      }
       child = new Field();
+      child.depth = depth + 1;
     }
     return child;
   }

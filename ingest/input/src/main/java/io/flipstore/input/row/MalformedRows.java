@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 public final class MalformedRows implements Serializable {
   private static final long serialVersionUID = 1L;
   private static final int MAX_EXAMPLE_COUNT = 5;
+  private static final int MAX_ROW_COUNT = 10_000;
 
   private record Example(String locationPrefix, long line, String problem)
       implements Comparable<Example>, Serializable {
@@ -24,6 +25,21 @@ public final class MalformedRows implements Serializable {
 
   private final TreeSet<Example> examples = new TreeSet<>();
   private long rowCount;
+  private boolean isCountPartial;
+
+  public synchronized boolean isEmpty() {
+    return rowCount == 0;
+  }
+
+  /** Returns whether so many rows are malformed that reading should stop. */
+  public synchronized boolean isOverLimit() {
+    return rowCount > MAX_ROW_COUNT;
+  }
+
+  /** Records that reading stopped before the end of the input. */
+  public synchronized void markCountPartial() {
+    isCountPartial = true;
+  }
 
   /** Adds a row whose location is {@code locationPrefix} followed by {@code line}. */
   public synchronized void addRow(String locationPrefix, long line, String problem) {
@@ -34,6 +50,7 @@ public final class MalformedRows implements Serializable {
   /** Adds the rows of {@code other}, which no thread may be changing. */
   public synchronized void addRows(MalformedRows other) {
     rowCount += other.rowCount;
+    isCountPartial |= other.isCountPartial;
     other.examples.forEach(this::addExample);
   }
 
@@ -48,6 +65,7 @@ public final class MalformedRows implements Serializable {
     if (rowCount > 0) {
       throw new InputException(
           "The input has "
+              + (isCountPartial ? "at least " : "")
               + rowCount
               + (rowCount == 1 ? " malformed row:" : " malformed rows:")
               + examples.stream()

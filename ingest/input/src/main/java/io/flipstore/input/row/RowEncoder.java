@@ -18,6 +18,8 @@ public final class RowEncoder {
   private final byte[][] memberPrefixes;
   private final Field storedValue;
   private final ByteBuilder jsonObject = new ByteBuilder();
+  private final NullCounts nullCounts;
+  private boolean isEmptyCountedAsNull;
 
   public RowEncoder(ColumnMapping mapping) {
     this.mapping = mapping;
@@ -26,6 +28,7 @@ public final class RowEncoder {
     key = getField(mapping.keyIndex());
     values = mapping.valueIndexes().stream().map(this::getField).toArray(Field[]::new);
     storedValue = values.length == 1 ? values[0] : new Field();
+    nullCounts = new NullCounts(values.length);
     memberPrefixes = new byte[values.length][];
     Arrays.setAll(
         memberPrefixes, index -> createMemberPrefix(index, mapping.valueNames().get(index)));
@@ -33,6 +36,24 @@ public final class RowEncoder {
 
   public ColumnMapping getMapping() {
     return mapping;
+  }
+
+  /** Returns the counts for the rows that were emitted. */
+  public NullCounts getNullCounts() {
+    return nullCounts;
+  }
+
+  /** Includes empty values in the null counts, for a format that writes null as an empty field. */
+  public void countEmptyAsNull() {
+    isEmptyCountedAsNull = true;
+  }
+
+  /** Sets {@code column} to {@code value} in every row, and deselects it for the decoder. */
+  public void setConstant(int column, @Nullable Object value) {
+    if (isSelected(column)) {
+      getField(column).setObject(value);
+      fieldsByColumn[column] = null;
+    }
   }
 
   public boolean isSelected(int column) {
@@ -68,6 +89,7 @@ public final class RowEncoder {
           + " bytes; the limit is "
           + Limits.MAX_VALUE_BYTES;
     }
+    nullCounts.addRow(values, isEmptyCountedAsNull);
     sink.acceptRecord(
         key.array,
         key.offset,

@@ -2,6 +2,7 @@ package io.flipstore.cli.build;
 
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.builder.BuildSettings;
 import io.flipstore.builder.TableBuilder;
 import io.flipstore.cli.TableNameConverter;
@@ -78,8 +79,15 @@ public final class BuildOptions {
   /** Builds the table into the blob store, with progress on standard error. */
   public Manifest runBuild(BlobStoreSettings storeSettings) throws IOException {
     BuildSettings settings = createSettings();
-    try (RecordSource source = inputOptions.openSource(inputs, storeSettings);
-        BlobStore store = BlobStore.open(storeSettings);
+    try (BlobStore store = BlobStore.open(storeSettings);
+        RecordSource source =
+            inputOptions.openSource(
+                inputs,
+                storeSettings,
+                () ->
+                    new BuildRepository(store)
+                        .readPublishedManifest(table)
+                        .map(Manifest::keyColumn));
         ProgressPrinter progress = ProgressPrinter.create(command)) {
       return new TableBuilder(store, settings, progress).build(table, source);
     }

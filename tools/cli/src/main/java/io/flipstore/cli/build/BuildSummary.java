@@ -1,6 +1,7 @@
 package io.flipstore.cli.build;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.PrintableText;
 import io.flipstore.service.ByteSize;
 import io.flipstore.storage.Manifest;
 import java.util.List;
@@ -37,7 +38,7 @@ public record BuildSummary(
         recordCount,
         ByteSize.format(sizeBytes),
         partitionCount,
-        keyColumn,
-        String.join(", ", valueColumns));
+        PrintableText.escapeControls(keyColumn),
+        PrintableText.escapeControls(String.join(", ", valueColumns)));
   }
 }

@@ -2,11 +2,13 @@ package io.flipstore.cli.build;
 
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.UsageException;
+import io.flipstore.input.CsvEscape;
 import io.flipstore.input.CsvSettings;
 import io.flipstore.input.FileSource;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.RecordSource;
+import io.flipstore.input.row.KeyColumnLookup;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -20,7 +22,8 @@ public final class InputOptions {
   @Option(
       names = "--key",
       paramLabel = "COLUMN",
-      description = "Key column. Default: the column named 'key', else the first.")
+      description =
+          "Key column. Default: the column named 'key', else the live version's key column.")
   private @Nullable String keyColumn;
 
   @Option(
@@ -70,20 +73,42 @@ public final class InputOptions {
   @Option(names = "--trim", description = "Remove spaces around CSV or TSV fields.")
   private boolean isTrimming;
 
+  @Option(
+      names = "--escape",
+      paramLabel = "STYLE",
+      description =
+          "Escapes in CSV or TSV: quote (RFC 4180), backslash (Spark) or postgres. Default: quote, unless a field is ambiguous.")
+  private @Nullable CsvEscape escape;
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "An unquoted CSV or TSV field that means null, such as \\N. Repeatable.")
+  private @Nullable List<String> nullTexts;
+
+  @Option(names = "--no-null", description = "Read \\N in CSV or TSV as text.")
+  private boolean areNullsDisabled;
+
   /** Lists {@code inputs} and reads the first header. The caller closes the source. */
-  public RecordSource openSource(List<String> inputs, BlobStoreSettings storeSettings)
+  public RecordSource openSource(
+      List<String> inputs, BlobStoreSettings storeSettings, KeyColumnLookup liveKey)
       throws IOException {
-    return FileSource.open(inputs, createSettings(), storeSettings);
+    return FileSource.open(inputs, createSettings(), storeSettings, liveKey);
   }
 
   private InputSettings createSettings() {
     try {
+      if (areNullsDisabled && nullTexts != null) {
+        throw new IllegalArgumentException("--null cannot be combined with --no-null");
+      }
       CsvSettings csv =
           new CsvSettings(
               delimiter == null ? null : parseDelimiter(delimiter),
               !isQuotingDisabled,
               isTrimming,
-              columnNames);
+              columnNames,
+              escape,
+              areNullsDisabled ? List.of() : nullTexts);
       return new InputSettings(keyColumn, valueColumns, format, encoding, skippedLineCount, csv);
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);

@@ -2,6 +2,7 @@ package io.flipstore.cli.build;
 
 import io.flipstore.builder.BuildInspector.PartitionStatistics;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.PrintableText;
 import io.flipstore.service.ByteSize;
 import io.flipstore.storage.Manifest;
 import java.time.Instant;
@@ -66,8 +67,8 @@ record Inspection(
         formatVersion,
         createdAt,
         hashSeed,
-        keyColumn,
-        String.join(", ", valueColumns),
+        PrintableText.escapeControls(keyColumn),
+        PrintableText.escapeControls(String.join(", ", valueColumns)),
         recordCount,
         ByteSize.format(rawBytes),
         ByteSize.format(sizeBytes),

@@ -9,6 +9,7 @@ import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.UsageException;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
+import io.flipstore.input.row.KeyColumnLookup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,8 @@ class InputOptionsTest {
             "--value=a");
     List<String> fields = new ArrayList<>();
     try (RecordSource source =
-            options.openSource(List.of(file.toString()), BlobStoreSettings.DEFAULTS);
+            options.openSource(
+                List.of(file.toString()), BlobStoreSettings.DEFAULTS, KeyColumnLookup.NONE);
         SplitReader reader = source.openReader()) {
       reader.readNextSplit((key, keyOffset, keyLength, value, valueOffset, valueLength, _) -> {
         fields.add(new String(key, keyOffset, keyLength, UTF_8));
@@ -55,7 +57,8 @@ class InputOptionsTest {
       strings = {"--delimiter=||", "--delimiter=é", "--delimiter=\\x0a", "--skip-lines=-1"})
   void invalidValueIsUsageError(String argument) {
     InputOptions options = CommandLine.populateCommand(new InputOptions(), argument);
-    assertThatThrownBy(() -> options.openSource(List.of(), BlobStoreSettings.DEFAULTS))
+    assertThatThrownBy(
+            () -> options.openSource(List.of(), BlobStoreSettings.DEFAULTS, KeyColumnLookup.NONE))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(argument.substring(0, argument.indexOf('=')));
   }

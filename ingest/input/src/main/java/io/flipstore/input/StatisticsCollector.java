@@ -1,0 +1,101 @@
+package io.flipstore.input;
+
+import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.ColumnType;
+import io.flipstore.input.row.Header;
+import io.flipstore.input.row.NullCounts;
+import io.flipstore.storage.ColumnStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the column types and null counts of all files of one pass. Thread-safe. */
+final class StatisticsCollector {
+  /** One selected column, with the first file in which it has each of its types. */
+  private static final class Column {
+    final String name;
+    final Map<ColumnType, String> fileNamesByType = new LinkedHashMap<>();
+    ColumnType mergedType = ColumnType.UNKNOWN;
+
+    Column(String name) {
+      this.name = name;
+    }
+
+    void addType(ColumnType type, String fileName) throws InputException {
+      ColumnType merged = mergedType.mergeWith(type);
+      if (merged == null) {
+        Map.Entry<ColumnType, String> conflict =
+            fileNamesByType.entrySet().stream()
+                .filter(entry -> entry.getKey().mergeWith(type) == null)
+                .findFirst()
+                .orElseThrow();
+        throw new InputException(
+            "Column "
+                + Header.quoteName(name)
+                + " has type "
+                + conflict.getKey()
+                + " in "
+                + conflict.getValue()
+                + ", but type "
+                + type
+                + " in "
+                + fileName
+                + ". Rewrite the files with one type");
+      }
+      mergedType = merged;
+      fileNamesByType.putIfAbsent(type, fileName);
+    }
+  }
+
+  private final Column key;
+  private final List<Column> values;
+  private final NullCounts nullCounts;
+  private @Nullable String lastFileName;
+
+  StatisticsCollector(ColumnSelection selection) {
+    key = new Column(selection.keyColumn());
+    values = selection.valueColumns().stream().map(Column::new).toList();
+    nullCounts = new NullCounts(values.size());
+  }
+
+  /**
+   * Adds the result of {@link FileColumns#getTypes}, and fails if it conflicts with another file's.
+   */
+  synchronized void addTypes(String fileName, List<Optional<ColumnType>> types)
+      throws InputException {
+    lastFileName = fileName;
+    // A key from a text file is stored as written, whether or not it is in quotes.
+    key.addType(
+        types.get(0).filter(type -> !type.isInferred()).orElse(ColumnType.UNKNOWN), fileName);
+    for (int index = 0; index < values.size(); index++) {
+      Optional<ColumnType> type = types.get(index + 1);
+      if (type.isPresent()) {
+        values.get(index).addType(type.get(), fileName);
+      }
+    }
+  }
+
+  synchronized void addCounts(NullCounts counts) {
+    nullCounts.addCounts(counts);
+  }
+
+  synchronized void checkColumnsPresent() throws InputException {
+    for (Column column : values) {
+      if (lastFileName != null && column.fileNamesByType.isEmpty()) {
+        throw new InputException(
+            lastFileName
+                + ": column "
+                + Header.quoteName(column.name)
+                + " is missing from every row of the input");
+      }
+    }
+  }
+
+  synchronized List<ColumnStatistics> getValueStatistics() {
+    return nullCounts.createStatistics(
+        values.stream().map(column -> column.name).toList(),
+        values.stream().map(column -> column.mergedType).toList());
+  }
+}

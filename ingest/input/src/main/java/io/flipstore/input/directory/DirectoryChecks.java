@@ -1,0 +1,138 @@
+package io.flipstore.input.directory;
+
+import io.flipstore.input.InputException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Refuses an input directory whose data files are not exactly the rows of a table. */
+public final class DirectoryChecks {
+  static final String SUCCESS_MARKER = "_SUCCESS";
+  // Uncommitted output of Hadoop's committers and shell, Spark, Hive, Beam and Flink.
+  static final Pattern STAGING_NAME =
+      Pattern.compile(
+          "_temporary|__magic.*|.*\\._COPYING_|\\.spark-staging.*|\\.hive-staging.*|_(task_)?tmp\\..*"
+              + "|\\.temp-beam.*|beam-temp-.*|\\..*\\.inprogress.*");
+  private static final Pattern TRANSACTION_FILE = Pattern.compile("part-\\d+-tid-(\\d+)-.*");
+  private static final String STARTED_PREFIX = "_started_";
+  private static final String COMMITTED_PREFIX = "_committed_";
+  // The coarsest resolution of modification times among file systems and object stores.
+  private static final Duration TIME_RESOLUTION = Duration.ofSeconds(2);
+
+  private final String input;
+  private final String root;
+
+  /** For each directory, its entries with the modification time of their newest visible file. */
+  private final Map<String, Map<String, Instant>> entriesByDirectory = new TreeMap<>();
+
+  public DirectoryChecks(String input) {
+    this.input = input;
+    root = input.endsWith("/") ? input : input + "/";
+  }
+
+  /** Returns whether a file or directory is not data, by Spark's rule. */
+  public static boolean isHidden(String name) {
+    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+  }
+
+  /**
+   * Adds a file or hidden directory below the input, and returns whether its whole path is visible.
+   */
+  public boolean addEntry(String relativePath, Instant modificationTime) {
+    List<String> names = List.of(relativePath.split("/", -1));
+    boolean isVisible = names.stream().noneMatch(DirectoryChecks::isHidden);
+    String directory = root;
+    for (String name : names) {
+      entriesByDirectory
+          .computeIfAbsent(directory, unused -> new TreeMap<>())
+          .merge(
+              name,
+              isVisible || isHidden(name) ? modificationTime : Instant.MIN,
+              BinaryOperator.maxBy(Instant::compareTo));
+      if (isHidden(name)) {
+        break;
+      }
+      directory += name + "/";
+    }
+    return isVisible;
+  }
+
+  /** Fails if the entries show a table format or a job that has not committed its output. */
+  public void checkEntries() throws IOException {
+    for (String directory : entriesByDirectory.keySet()) {
+      TableFormat.checkNoMarker(
+          input,
+          directory,
+          getEntries(directory).keySet(),
+          name -> getEntries(directory + name + "/").keySet());
+      checkCommitted(directory);
+      checkTransactions(directory);
+    }
+  }
+
+  private Map<String, Instant> getEntries(String directory) {
+    return entriesByDirectory.getOrDefault(directory, Map.of());
+  }
+
+  private void checkCommitted(String directory) throws InputException {
+    Map<String, Instant> entries = getEntries(directory);
+    Optional<String> stagingName =
+        entries.keySet().stream().filter(STAGING_NAME.asMatchPredicate()).findFirst();
+    if (stagingName.isEmpty()) {
+      return;
+    }
+    // A job that appends leaves the previous job's marker in place.
+    Instant successTime = entries.get(SUCCESS_MARKER);
+    if (successTime == null
+        || !isHidden(stagingName.get())
+        || entries.entrySet().stream()
+            .anyMatch(entry ->
+                !isHidden(entry.getKey())
+                    && entry.getValue().isAfter(successTime.plus(TIME_RESOLUTION)))) {
+      throw createUncommittedError(input, directory + stagingName.get());
+    }
+  }
+
+  /** Databricks writes data files in place, and a marker at the start and at the commit. */
+  private void checkTransactions(String directory) throws InputException {
+    Set<String> names = getEntries(directory).keySet();
+    List<String> transactionIds =
+        names.stream()
+            .map(TRANSACTION_FILE::matcher)
+            .filter(Matcher::matches)
+            .map(match -> match.group(1))
+            .distinct()
+            .toList();
+    for (String id : transactionIds) {
+      boolean isCommitted = names.contains(COMMITTED_PREFIX + id);
+      if (!isCommitted && names.contains(STARTED_PREFIX + id)) {
+        throw createUncommittedError(input, directory + STARTED_PREFIX + id);
+      }
+      if (isCommitted && transactionIds.size() > 1) {
+        throw new InputException(
+            input
+                + ": "
+                + directory
+                + " has files of several Databricks transactions, which may hold deleted rows. Write the table to an empty directory");
+      }
+    }
+  }
+
+  static InputException createUncommittedError(String input, String stagingPath) {
+    return new InputException(
+        input
+            + ": the job that writes this input failed or is still running: "
+            + stagingPath
+            + " exists, and no "
+            + SUCCESS_MARKER
+            + " file follows the data. Rerun the job or, if its output is complete, delete that path");
+  }
+}

@@ -1,0 +1,107 @@
+package io.flipstore.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.input.FileSource;
+import io.flipstore.input.InputSettings;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives directories that Spark wrote to both builders' readers. */
+class SparkInputTest {
+  @AutoClose private static final SparkSession SESSION = ExportJob.createLocalSession();
+
+  @TempDir Path directory;
+
+  @Test
+  void refusesOutputOfUnfinishedJob() throws IOException {
+    String output = directory.resolve("output").toString();
+    String snapshot = directory.resolve("snapshot").toString();
+    // The copy, made during the last task, is what a killed driver would leave.
+    SESSION
+        .range(0, 4, 1, 4)
+        .filter(
+            (FilterFunction<Long>)
+                id -> {
+                  if (id == 3) {
+                    await()
+                        .until(() ->
+                            new File(output).list((parent, name) -> name.startsWith("part-")).length
+                                == 3);
+                    await()
+                        .ignoreExceptions()
+                        .untilAsserted(
+                            () -> FileUtils.copyDirectory(new File(output), new File(snapshot)));
+                  }
+                  return true;
+                })
+        .write()
+        .option("mapreduce.fileoutputcommitter.algorithm.version", "2")
+        .json(output);
+
+    assertThat(loadRows("json", output).count()).isEqualTo(4);
+    assertThatThrownBy(() -> loadRows("json", snapshot))
+        .hasMessageContainingAll("_temporary", "_SUCCESS");
+    assertThatThrownBy(() ->
+            FileSource.open(List.of(snapshot), InputSettings.DEFAULTS, BlobStoreSettings.DEFAULTS))
+        .hasMessageContainingAll("_temporary", "_SUCCESS");
+  }
+
+  @Test
+  void refusesPartitionOfDeltaTable() throws IOException {
+    SESSION.range(2).write().parquet(directory + "/day=1");
+    Files.createDirectory(directory.resolve("_delta_log"));
+    assertThatThrownBy(() -> loadRows("parquet", directory + "/day=*"))
+        .hasMessageContaining("Delta Lake");
+  }
+
+  @Test
+  void loadsAddedColumnAndRefusesChangedType() throws IOException {
+    for (String columns : List.of("1 AS id, 1 AS x", "2 AS id, 2 AS z")) {
+      SESSION.sql("SELECT " + columns).write().mode("append").parquet(directory.toString());
+    }
+    assertThat(loadRows("parquet", directory.toString()).columns())
+        .containsExactlyInAnyOrder("id", "x", "z");
+    SESSION.sql("SELECT 3 AS id, 'text' AS x").write().mode("append").parquet(directory.toString());
+    assertThatThrownBy(() -> loadRows("parquet", directory.toString()))
+        .hasMessageContaining("CANNOT_MERGE_SCHEMAS");
+  }
+
+  @Test
+  void ambiguousCsvNamesItsOptionAndReadsWithIt() throws IOException {
+    String output = directory.resolve("output").toString();
+    SESSION
+        .sql("SELECT r'C:\\dir, x' AS id, string(null) AS v")
+        .write()
+        .option("header", true)
+        .option("nullValue", "\\N")
+        .csv(output);
+    assertThatThrownBy(() -> loadRows("csv", output)).hasMessageContaining("escape=\\");
+    assertThatThrownBy(() -> SparkInput.loadRows(SESSION, "csv", Map.of("escape", "\\"), output))
+        .hasMessageContaining("nullValue=\\N");
+    assertThat(
+            SparkInput.loadRows(SESSION, "csv", Map.of("escape", "\\", "nullValue", "\\N"), output)
+                .collectAsList())
+        .containsExactly(RowFactory.create("C:\\dir, x", null));
+  }
+
+  private static Dataset<Row> loadRows(String format, String input) throws IOException {
+    return SparkInput.loadRows(SESSION, format, Map.of(), input);
+  }
+}

@@ -52,3 +52,32 @@ Both readers were compared on 677 columns, from Hardwood's test files and 60 ran
 Wherever the old one gave values, the new one gave the same. The comparison exposed two refusals of valid files, both
 fixed: some maps of nested lists, and a column whose name also occurs inside an earlier nested column, which Hardwood's
 projection matched first.
+
+## Build rates by format
+
+Millions of 50-byte text records built per second, without the upload, as the median and range of three runs. The machine
+has 32 AMD EPYC vCPUs, the heap is 2 GiB, and all files fit in the page cache.
+
+| Format | 1 core, 32 files | 32 cores, 32 files | 32 cores, 1 file |
+|---|---|---|---|
+| CSV | 2.2 (2.0-2.3) | 37.1 (34.5-37.9) | 12.6 (12.5-13.5) |
+| CSV, zstd | 2.0 (1.8-2.1) | 35.0 (30.6-38.6) | 7.0 (6.9-7.7) |
+| CSV, gzip | 1.6 (1.3-1.7) | 29.6 (27.7-30.1) | 3.2 (3.0-3.3) |
+| JSON Lines | 1.9 (1.7-1.9) | 31.3 (30.7-33.3) | 30.4 (29.3-32.1) |
+| Avro, snappy | 1.9 (1.9-2.0) | 26.0 (25.5-28.8) | 11.1 (10.8-11.6) |
+| Parquet, snappy | 2.1 (2.1-2.2) | 22.4 (22.2-22.5) | 13.3 (13.3-14.0) |
+
+These figures are from commit 0912fa0, in a JVM that has already compiled the code.
+
+```sh
+testing/benchmarks/run compile
+testing/benchmarks/run InputFileGenerator DIR 24000000    # 14 GB; for one core, 4000000 and taskset -c 2
+FLIPSTORE_JAVA_OPTIONS=-Xmx2g testing/benchmarks/run InputBenchmark DIR 24000000
+```
+
+`time flipstore build` on 32 cores with the default heap, including the JVM's start and the upload to a local blob service:
+
+| One Parquet file | Seconds: median (range of 3 runs) |
+|---|---|
+| 30 million rows with a list and a struct; 2.5 GB of keys and values | 8.2 (7.7-9.7) |
+| 5,000 rows of 2,000 columns | 4.4 (4.3-4.6) |

@@ -38,6 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 class SparkExportTest {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster(_ -> {});
   private static final int KEY_RANGE = 4_000;
+  // Coprime to KEY_RANGE, so that every key is read, with present and absent keys interleaved.
+  private static final int KEY_STRIDE = 1_531;
   private static final int BATCH_KEY_COUNT = 50;
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(20);
   private static final Map<String, List<String>> OPTIONS_BY_TABLE =
@@ -123,7 +125,7 @@ class SparkExportTest {
               firstKey = (firstKey + BATCH_KEY_COUNT) % KEY_RANGE) {
             List<String> keys =
                 IntStream.range(firstKey, firstKey + BATCH_KEY_COUNT)
-                    .mapToObj(Integer::toString)
+                    .mapToObj(index -> Integer.toString(index * KEY_STRIDE % KEY_RANGE))
                     .toList();
             List<CompletableFuture<LookupResult>> lookups =
                 keys.stream().map(key -> client.getAsync(table, key)).toList();

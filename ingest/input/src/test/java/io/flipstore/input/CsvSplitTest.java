@@ -76,7 +76,7 @@ class CsvSplitTest {
                   seed % 5 > 0,
                   seed % 2 == 0,
                   List.of(),
-                  seed % 5 < 2 ? null : CsvEscape.values()[seed % 5 - 2],
+                  seed % 5 < 2 ? null : List.of(CsvEscape.values()).get(seed % 5 - 2),
                   null));
       String expected = describeResult(file, settings, text.length() + 1);
       for (int splitBytes : SPLIT_SIZES) {

@@ -2,6 +2,7 @@ package io.flipstore.reconciler.status;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.protocol.PrintableText;
 import io.flipstore.reconciler.ReconcilerClock;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,6 +43,12 @@ public final class EventLog {
     if (events.size() == CAPACITY) {
       events.removeFirst();
     }
-    events.addLast(new ClusterEvent(++lastSequence, clock.getEpochMillis(), isWarning, message));
+    // A message may quote column names from a manifest.
+    events.addLast(
+        new ClusterEvent(
+            ++lastSequence,
+            clock.getEpochMillis(),
+            isWarning,
+            PrintableText.escapeControls(message)));
   }
 }

@@ -2,7 +2,6 @@ package io.flipstore.input;
 
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.hardwood.HardwoodContext;
-import io.flipstore.input.row.Field;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -83,15 +82,20 @@ final class DecoderFactory implements AutoCloseable {
       problem = "it is truncated";
     } else if (cause instanceof StackOverflowError) {
       // The Avro and Parquet libraries recurse on nested data without a limit.
-      problem = Field.NESTING_PROBLEM;
-    } else if (cause instanceof StreamConstraintsException limit) {
-      problem = JsonLinesParser.describeLimit(limit);
+      problem = "a value or the schema is nested too deeply";
+    } else if (getRootCause(cause) instanceof StreamConstraintsException limit) {
+      problem = "in the schema, " + JsonLinesParser.describeLimit(limit);
     } else if (cause instanceof AccessDeniedException) {
       problem = "permission denied";
     } else if (cause instanceof CharacterCodingException) {
       problem = "its text is invalid in the encoding given with --encoding";
     }
     return new InputException(file.name() + ": cannot read the file: " + problem, failure);
+  }
+
+  private static Throwable getRootCause(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause == null ? failure : getRootCause(cause);
   }
 
   @Override

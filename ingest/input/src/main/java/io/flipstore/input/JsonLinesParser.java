@@ -160,7 +160,9 @@ final class JsonLinesParser {
       return describeLimit(e);
     } catch (JsonProcessingException e) {
       // Jackson's message quotes the input, which may be a key or a value.
-      return "invalid JSON";
+      return e.getOriginalMessage().startsWith("Non-standard token")
+          ? "invalid JSON: NaN and Infinity must be written as strings or as null"
+          : "invalid JSON";
     } catch (CharacterCodingException e) {
       return "a string has an unpaired surrogate, which UTF-8 cannot encode";
     }

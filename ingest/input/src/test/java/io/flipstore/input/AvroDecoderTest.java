@@ -3,18 +3,22 @@ package io.flipstore.input;
 import static io.flipstore.input.Inputs.assertRefused;
 import static io.flipstore.input.Inputs.readPairs;
 import static io.flipstore.input.Inputs.selectColumns;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
@@ -113,6 +117,22 @@ class AvroDecoderTest {
         writeRow("b", secondType, Map.of(), new byte[secondType.equals("'double'") ? 9 : 2]);
     assertRefused(
         directory, "Column 'value'", firstName + " in " + first, secondName + " in " + second);
+  }
+
+  @Test
+  void refusesDeeplyNestedSchema() throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(DataFileConstants.MAGIC);
+    bytes.write(encodeLongs(1));
+    for (String text : List.of(DataFileConstants.SCHEMA, "[".repeat(5_000) + "]".repeat(5_000))) {
+      bytes.write(encodeLongs(text.length()));
+      bytes.write(text.getBytes(UTF_8));
+    }
+    bytes.write(new byte[1 + DataFileConstants.SYNC_SIZE]);
+    assertRefused(
+        Files.write(directory.resolve("deep.avro"), bytes.toByteArray()),
+        "schema",
+        "nested too deeply");
   }
 
   @Test

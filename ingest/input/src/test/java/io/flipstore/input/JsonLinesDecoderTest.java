@@ -66,6 +66,7 @@ class JsonLinesDecoderTest {
           {"key": 1, "key": 2, "value": 1}         | column 'key' appears twice
           {"key": secret, "value": 1}              | invalid JSON
           {"key": 1, "value":                      | invalid JSON
+          {"key": 1, "value": NaN}                 | invalid JSON: NaN and Infinity
           {"key": 1, "value": "\\ud83d"}           | a string has an unpaired surrogate
           {"key": 1, "value": 1} {"key": 2}        | expected exactly one JSON object
           [1]                                      | expected a JSON object

@@ -163,8 +163,13 @@ public final class BuildRepository {
 
   private boolean isDropped(String table, long version) throws IOException {
     Optional<byte[]> json = store.get(BucketLayout.getDropKey(table));
-    return json.isPresent()
-        && new ObjectMapper().readTree(json.get()).path("highest_version").longValue() >= version;
+    try {
+      return json.isPresent()
+          && new ObjectMapper().readTree(json.get()).path("highest_version").longValue() >= version;
+    } catch (IOException e) {
+      throw new UnreadableRecordException(
+          "Drop record " + BucketLayout.getDropKey(table) + " is not valid JSON", e);
+    }
   }
 
   /** Returns the tables that have a build or a publish record. */

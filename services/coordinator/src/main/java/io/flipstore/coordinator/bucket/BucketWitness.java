@@ -1,5 +1,7 @@
 package io.flipstore.coordinator.bucket;
 
+import static io.flipstore.blobstore.BucketLayout.getDropKey;
+
 import io.flipstore.blobstore.BlobNotFoundException;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
@@ -189,10 +191,6 @@ public final class BucketWitness {
       throw new UnreadableRecordException(
           "Drop record " + getDropKey(table) + " is unreadable: " + e.getMessage(), e);
     }
-  }
-
-  private static String getDropKey(String table) {
-    return BucketLayout.getVersionsPrefix(table) + "dropped.json";
   }
 
   private List<TableRecords> readAllRecords(Collection<String> tables) throws IOException {

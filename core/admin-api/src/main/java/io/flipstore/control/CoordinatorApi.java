@@ -24,6 +24,9 @@ public final class CoordinatorApi {
   public static final String DRY_RUN_PATH = "/v1/publish/dry-run";
   public static final String FIND_PUBLISH_PATH = "/v1/publish/find";
   public static final String ROLLBACK_PATH = "/v1/rollback";
+  public static final String STAGE_PATH = "/v1/stage";
+  public static final String CREATE_DATASET_PATH = "/v1/datasets/create";
+  public static final String PUBLISH_DATASET_PATH = "/v1/datasets/publish";
   public static final String RESTORE_PATH = "/v1/restore";
   public static final String TABLES_PATH = "/v1/tables/";
   public static final String SERVERS_PATH = "/v1/servers/";

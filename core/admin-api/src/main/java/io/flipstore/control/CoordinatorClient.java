@@ -4,15 +4,19 @@ import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.AdminException.Code;
 import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.admin.DatasetDefinition;
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.IdempotencyKey;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.control.admin.RestoreRequest;
 import io.flipstore.control.admin.RestoreResult;
 import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.admin.StageRequest;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.DatasetStatus;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.ServerStatus;
 import io.flipstore.control.status.TablePolicy;
@@ -102,6 +106,26 @@ public final class CoordinatorClient {
   /** Sends the request once. {@link SwapWaiter#publish} repeats it until it is decided. */
   public PublishResult requestPublish(PublishRequest request) {
     return callLeader(CoordinatorApi.PUBLISH_PATH, request, PublishResult.class);
+  }
+
+  /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
+  public PublishResult requestDatasetPublish(DatasetPublishRequest request) {
+    return callLeader(CoordinatorApi.PUBLISH_DATASET_PATH, request, PublishResult.class);
+  }
+
+  /** Creates or extends a dataset. Repeat the call while the result has a wait reason. */
+  public DatasetStatus createDataset(DatasetDefinition definition) {
+    return callLeader(CoordinatorApi.CREATE_DATASET_PATH, definition, DatasetStatus.class);
+  }
+
+  /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
+  public PublishResult requestStage(StageRequest request) {
+    return callLeader(CoordinatorApi.STAGE_PATH, request, PublishResult.class);
+  }
+
+  /** Removes the table's staged build, if it has one, from the servers. */
+  public void unstageBuild(String table) {
+    sendCommand(getTablePath(table) + "/unstage");
   }
 
   /** Returns what {@link #requestPublish} would answer, or empty while the bucket is being read. */

@@ -36,12 +36,17 @@ public final class SwapWaiter {
 
   /** Waits until the request is published or rejected. */
   public PublishResult publish(PublishRequest request) {
-    return pollUntil(() -> client.requestPublish(request), this::checkDecided);
+    return waitForDecision(() -> client.requestPublish(request));
   }
 
   /** Waits until the request is published or rejected. */
   public PublishResult rollBack(RollbackRequest request) {
-    return pollUntil(() -> client.requestRollback(request), this::checkDecided);
+    return waitForDecision(() -> client.requestRollback(request));
+  }
+
+  /** Repeats {@code request} until its result is neither WAITING nor RESERVED. */
+  public PublishResult waitForDecision(Supplier<PublishResult> request) {
+    return pollUntil(request, this::checkDecided);
   }
 
   /** Waits until the version's outcome is decided. {@code onProgress} receives pending statuses. */

@@ -4,6 +4,7 @@ import io.flipstore.blobstore.BlobDownload;
 import io.flipstore.blobstore.BlobNotFoundException;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.protocol.KeyHasher;
 import io.flipstore.storage.CorruptFileException;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionIndex;
@@ -14,11 +15,15 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Examines the partition files of a finished build in the blob store. */
 public final class BuildInspector {
@@ -63,6 +68,31 @@ public final class BuildInspector {
   /** Reads only the index of every file. */
   public List<PartitionStatistics> readStatistics() throws IOException {
     return mapPartitions(this::readPartitionStatistics, BuildProgress.NONE);
+  }
+
+  /**
+   * Returns the value of each key, empty if it is absent. Reads only the indexes and blocks that
+   * they need.
+   */
+  public List<Optional<byte[]>> readValues(List<byte[]> keys) throws IOException {
+    KeyHasher hasher = new KeyHasher(manifest.hashSeed());
+    Map<Integer, List<Integer>> indexesByPartition =
+        IntStream.range(0, keys.size())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(index ->
+                    KeyHasher.getPartition(
+                        hasher.hashKey(keys.get(index)), manifest.getPartitionCount())));
+    List<Optional<byte[]>> values =
+        new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+    for (Map.Entry<Integer, List<Integer>> partition : indexesByPartition.entrySet()) {
+      try (PartitionReader reader = openPartition(partition.getKey())) {
+        for (int index : partition.getValue()) {
+          values.set(index, Optional.ofNullable(reader.get(keys.get(index))));
+        }
+      }
+    }
+    return values;
   }
 
   private Optional<String> verifyPartition(int partition) throws IOException {

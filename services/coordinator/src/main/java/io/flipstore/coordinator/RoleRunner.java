@@ -7,9 +7,9 @@ import io.flipstore.coordinator.api.LeaderTerm;
 import io.flipstore.coordinator.api.RoleSource;
 import io.flipstore.coordinator.bucket.BucketCleaner;
 import io.flipstore.coordinator.bucket.BucketWitness;
-import io.flipstore.coordinator.bucket.DropRecorder;
 import io.flipstore.coordinator.bucket.PublishRecordWriter;
 import io.flipstore.coordinator.bucket.PublishService;
+import io.flipstore.coordinator.bucket.TableRecorder;
 import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.Ensemble;
 import io.flipstore.coordinator.ensemble.StateStore;
@@ -157,14 +157,14 @@ final class RoleRunner implements RoleSource {
   private void runTerm(ConsensusEngine.Member running) throws InterruptedException {
     try (StateStore store = running.startTerm()) {
       LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, store, metrics);
-      DropRecorder drops = new DropRecorder(loop, bucket);
+      TableRecorder recorder = new TableRecorder(loop, bucket);
       BucketCleaner cleaner = new BucketCleaner(loop, blobStore, bucket);
       Thread.ofVirtual()
           .name("bucket-cleaner")
           .start(() ->
               cleaner.runUntilTermEnds(
-                  drops, settings.cleanupInterval(), settings.unpublishedBuildRetention()));
-      term = new LeaderTerm(loop, new PublishService(loop, blobStore, cleaner), cleaner, drops);
+                  recorder, settings.cleanupInterval(), settings.unpublishedBuildRetention()));
+      term = new LeaderTerm(loop, new PublishService(loop, blobStore, cleaner), cleaner, recorder);
       LOG.info("Started the term of epoch {}", store.getEpoch());
       try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
         loop.runCycles(() -> running.isLeader() && !gate.isDiskDamaged(), records);

@@ -41,7 +41,7 @@ final class StatusMetrics implements MultiCollector {
     MISSING_COPIES("Configured copies that the zone has too few servers or too little disk for"),
     ACTIVE_VERSION("The version that the zone's clients ask for"),
     DEADLINE_SLACK_SECONDS("Time until a pending swap's deadline, less its estimated duration"),
-    LAST_SWAP_FAILED("1 if the table's newest version is rejected or an automatic rollback");
+    LAST_SWAP_FAILED("1 if the table's last publish was rejected or rolled back automatically");
 
     private final String help;
 
@@ -163,13 +163,13 @@ final class StatusMetrics implements MultiCollector {
         gauges.addSeconds(Metric.DEADLINE_SLACK_SECONDS, labels, remainingMillis - estimatedMillis);
       }
     }
-    if (!table.versions().isEmpty()) {
-      VersionStatus newest = table.versions().getLast();
-      gauges.addFlag(
-          Metric.LAST_SWAP_FAILED,
-          labels,
-          newest.kind() == VersionKind.AUTOMATIC_ROLLBACK
-              || newest.outcome() == SwapOutcome.REJECTED);
-    }
+    boolean hasFailedVersion =
+        table.versions().reversed().stream()
+            .limit(1)
+            .anyMatch(newest ->
+                newest.kind() == VersionKind.AUTOMATIC_ROLLBACK
+                    || newest.outcome() == SwapOutcome.REJECTED);
+    gauges.addFlag(
+        Metric.LAST_SWAP_FAILED, labels, hasFailedVersion || table.lastRejection() != null);
   }
 }

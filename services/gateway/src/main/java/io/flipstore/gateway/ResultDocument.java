@@ -49,15 +49,20 @@ public record ResultDocument(String table, long version, List<KeyResult> results
         table,
         results.getFirst().version(),
         IntStream.range(0, keys.size())
-            .mapToObj(index -> encodeResult(keys.get(index), results.get(index), encoding))
+            .mapToObj(index ->
+                encodeResult(
+                    keys.get(index),
+                    results.get(index).isPresent() ? results.get(index).value() : null,
+                    encoding))
             .toList());
   }
 
-  private static KeyResult encodeResult(String key, LookupResult result, Encoding encoding) {
-    if (!result.isPresent()) {
+  /** Returns the result for {@code value}, which is null if the key is absent. */
+  public static KeyResult encodeResult(String key, byte @Nullable [] value, Encoding encoding) {
+    if (value == null) {
       return new KeyResult(key, null, null);
     }
-    byte[] value = result.value();
+
     return encoding == Encoding.UTF8 && ByteBufUtil.isText(Unpooled.wrappedBuffer(value), UTF_8)
         ? new KeyResult(key, new String(value, UTF_8), null)
         : new KeyResult(key, Base64.getEncoder().encodeToString(value), Encoding.BASE64);

@@ -2,7 +2,9 @@ package io.flipstore.reconciler;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.BuildSummary;
+import io.flipstore.reconciler.state.ColumnSummary;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the reconciler needs from a build's manifest.
@@ -17,10 +19,35 @@ public record BuildDescription(
     long builtAtMillis,
     String keyColumn,
     List<String> valueColumns,
-    List<Long> partitionBytes) {
+    List<Long> partitionBytes,
+    @Nullable Long contentDigest,
+    List<ColumnSummary> valueStatistics) {
   public BuildDescription {
     valueColumns = List.copyOf(valueColumns);
     partitionBytes = List.copyOf(partitionBytes);
+  }
+
+  /** Describes a build whose manifest has no content digest and no column statistics. */
+  public BuildDescription(
+      BuildId buildId,
+      long hashSeed,
+      int formatVersion,
+      long recordCount,
+      long builtAtMillis,
+      String keyColumn,
+      List<String> valueColumns,
+      List<Long> partitionBytes) {
+    this(
+        buildId,
+        hashSeed,
+        formatVersion,
+        recordCount,
+        builtAtMillis,
+        keyColumn,
+        valueColumns,
+        partitionBytes,
+        null,
+        List.of());
   }
 
   public BuildSummary toSummary() {
@@ -33,6 +60,8 @@ public record BuildDescription(
         partitionBytes.size(),
         builtAtMillis,
         keyColumn,
-        valueColumns);
+        valueColumns,
+        contentDigest,
+        valueStatistics);
   }
 }

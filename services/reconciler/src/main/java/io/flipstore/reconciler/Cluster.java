@@ -1,18 +1,22 @@
 package io.flipstore.reconciler;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.status.TablePolicy;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.membership.Fleet;
 import io.flipstore.reconciler.placement.Placement;
+import io.flipstore.reconciler.rollout.Dataset;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.PlacementRecord;
+import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.status.EventLog;
 import java.util.HashMap;
@@ -20,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's mutable model: the durable state together with what heartbeats have reported. */
 public final class Cluster {
@@ -30,6 +36,7 @@ public final class Cluster {
   public final EventLog events;
   public final Fleet fleet;
   public final NavigableMap<String, Table> tables = new TreeMap<>();
+  public final NavigableMap<String, Dataset> datasets = new TreeMap<>();
   public final NavigableMap<BuildId, Placement> placements = new TreeMap<>();
   public final long termStartMillis;
 
@@ -62,11 +69,12 @@ public final class Cluster {
     for (PlacementRecord record : state.placements()) {
       placements.put(record.buildId(), Placement.fromRecord(record, fleet));
     }
-    for (TableRecord record : state.tables()) {
-      tables.put(record.name(), new Table(record, termStartMillis + timing.leaseMillis));
-    }
+    state.tables().stream()
+        .collect(
+            Collectors.groupingBy(record -> requireNonNullElse(record.dataset(), record.name())))
+        .forEach((name, records) ->
+            loadDataset(name, records).recordFlip(termStartMillis, revision + 1));
     for (Table table : tables.values()) {
-      table.recordFlip(termStartMillis, revision + 1);
       for (Version version : table.getRoutedVersions()) {
         getPlacement(version).wasActivatedBeforeTerm |= version.getStage() != VersionStage.STAGING;
       }
@@ -87,7 +95,40 @@ public final class Cluster {
   }
 
   public Table getOrCreateTable(String name) {
-    return tables.computeIfAbsent(Limits.checkTableName(name), Table::createEmpty);
+    if (!tables.containsKey(name)) {
+      if (datasets.containsKey(Limits.checkTableName(name))) {
+        throw new AdminException(
+            AdminException.Code.REJECTED,
+            "'%s' is a dataset; name one of its tables".formatted(name));
+      }
+      loadDataset(
+          name,
+          List.of(
+              new TableRecord(name, 0, false, false, TablePolicy.DEFAULTS, Map.of(), List.of())));
+    }
+    return getTable(name);
+  }
+
+  /** Returns the dataset that has the name {@code name}, or a table of that name. */
+  public @Nullable Dataset findDataset(String name) {
+    Table table = tables.get(name);
+    return table == null ? datasets.get(name) : table.getDataset();
+  }
+
+  public Dataset getDataset(String name) {
+    Dataset dataset = findDataset(name);
+    if (dataset == null) {
+      throw new AdminException(
+          AdminException.Code.NOT_FOUND, "Unknown table or dataset '" + name + "'");
+    }
+    return dataset;
+  }
+
+  private Dataset loadDataset(String name, List<TableRecord> records) {
+    Dataset dataset = Dataset.fromRecords(name, records, termStartMillis + timing.leaseMillis);
+    datasets.put(name, dataset);
+    dataset.getTables().forEach(table -> tables.put(table.name, table));
+    return dataset;
   }
 
   /** Returns the placement of a version that is not {@link VersionStage#REMOVED}. */
@@ -104,6 +145,10 @@ public final class Cluster {
   public void updatePlacementRoles() {
     Map<BuildId, Placement.Role> roles = new HashMap<>();
     for (Table table : tables.values()) {
+      StagedBuildRecord staged = table.findStagedBuild();
+      if (staged != null) {
+        roles.put(staged.build().buildId(), new Placement.Role(true, false, false));
+      }
       List<Version> versions = table.getPlacedVersions();
       for (Version version : versions) {
         Placement.Role role =

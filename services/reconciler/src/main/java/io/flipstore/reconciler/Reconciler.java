@@ -1,11 +1,13 @@
 package io.flipstore.reconciler;
 
-import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.DatasetDefinition;
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.DatasetStatus;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.ServerStatus;
 import io.flipstore.control.status.TablePolicy;
@@ -23,23 +25,29 @@ import io.flipstore.reconciler.placement.Rebalancer;
 import io.flipstore.reconciler.placement.Repairer;
 import io.flipstore.reconciler.placement.StragglerDetector;
 import io.flipstore.reconciler.placement.TurnScheduler;
+import io.flipstore.reconciler.rollout.Dataset;
+import io.flipstore.reconciler.rollout.DatasetJoins;
+import io.flipstore.reconciler.rollout.DatasetVersion;
 import io.flipstore.reconciler.rollout.LeaseIssuer;
 import io.flipstore.reconciler.rollout.Publisher;
 import io.flipstore.reconciler.rollout.Retention;
 import io.flipstore.reconciler.rollout.Retirement;
 import io.flipstore.reconciler.rollout.Rollbacks;
 import io.flipstore.reconciler.rollout.Rollout;
+import io.flipstore.reconciler.rollout.StagedBuilds;
 import io.flipstore.reconciler.rollout.Staging;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.rollout.VersionLedger;
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.status.StatusReporter;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +75,8 @@ public final class Reconciler {
   private final Staging staging;
   private final Retirement retirement;
   private final Retention retention;
+  private final DatasetJoins joins;
+  private final StagedBuilds stagedBuilds;
   private final RoutingBuilder routing;
   private final StatusReporter status;
   private boolean isBusy = true;
@@ -99,6 +109,8 @@ public final class Reconciler {
     rollout = new Rollout(cluster, rollbacks);
     staging = new Staging(cluster, rollout, rollbacks, progress);
     retirement = new Retirement(cluster);
+    joins = new DatasetJoins(cluster, ledger, retirement, progress);
+    stagedBuilds = new StagedBuilds(cluster, capacity);
     retention = new Retention(cluster, publisher);
     status = new StatusReporter(cluster, progress, retention);
     routing = new RoutingBuilder(cluster);
@@ -123,14 +135,14 @@ public final class Reconciler {
       repairer.repairAssignments();
       rebalancer.rebalanceGroups();
       serverOperations.updateDrainProgress();
-      cluster.tables.values().forEach(this::advanceSwap);
+      cluster.datasets.values().forEach(this::advanceSwap);
       cluster.updatePlacementRoles();
     }
     turns.scheduleTurns();
     routing.updateRouting();
     isBusy =
         !cluster.isSoftStateRebuilt
-            || cluster.tables.values().stream().anyMatch(Table::hasPendingVersion)
+            || cluster.datasets.values().stream().anyMatch(Dataset::hasPendingVersion)
             || cluster.fleet.getServers().stream()
                 .anyMatch(server ->
                     server.isLive()
@@ -172,28 +184,51 @@ public final class Reconciler {
   }
 
   /** Requests a publish. Repeat the request until it is published or rejected. */
-  public PublishResult publish(PublishRequest request, BuildDescription build) {
+  public PublishResult publishBuilds(
+      DatasetPublishRequest request, Map<String, BuildDescription> builds) {
     cluster.readClock();
-    return publisher.publishBuild(request, build);
+    return publisher.publishBuilds(request, new TreeMap<>(builds));
   }
 
-  /** Returns what {@link #publish} would decide now. */
-  public PublishResult dryRunPublish(PublishRequest request, BuildDescription build) {
+  /** Records that a build of {@code request} failed its check in the bucket. */
+  public void recordRejection(DatasetPublishRequest request, String reason) {
+    publisher.checkMembership(request);
+    publisher.recordRejection(request, reason);
+  }
+
+  /** Puts a build on the servers without publishing it. Repeat the request while it is WAITING. */
+  public PublishResult stageBuild(String table, BuildDescription build) {
     cluster.readClock();
-    return publisher.dryRunPublish(request, build);
+    return stagedBuilds.stageBuild(table, build);
+  }
+
+  public void unstageBuild(String table) {
+    stagedBuilds.unstageBuild(cluster.getTable(table));
+  }
+
+  /** Creates a dataset or adds tables to it. Repeat the request while it has a wait reason. */
+  public DatasetStatus createDataset(DatasetDefinition definition) {
+    cluster.readClock();
+    return joins.createDataset(definition);
+  }
+
+  /** Returns what {@link #publishBuilds} would decide now. */
+  public PublishResult dryRunPublish(
+      DatasetPublishRequest request, Map<String, BuildDescription> builds) {
+    cluster.readClock();
+    return publisher.dryRunPublish(request, new TreeMap<>(builds));
   }
 
   /**
    * Returns the result of the publish or rollback that took a number under this key, if any did.
    */
-  public @Nullable PublishResult findPublish(String table, String idempotencyKey) {
-    Table known = cluster.tables.get(table);
-    Version version = known == null ? null : known.findByIdempotencyKey(idempotencyKey);
+  public @Nullable PublishResult findPublish(Set<String> tables, String idempotencyKey) {
+    Version version = publisher.findByIdempotencyKey(new TreeSet<>(tables), idempotencyKey);
     return version == null ? null : publisher.describeVersion(version);
   }
 
   /** Returns the versions whose publish record must be written to the bucket. */
-  public List<Publication> getUnwrittenPublishRecords() {
+  public List<UnwrittenRecord> getUnwrittenPublishRecords() {
     return ledger.getUnwrittenRecords();
   }
 
@@ -209,16 +244,18 @@ public final class Reconciler {
   }
 
   /**
-   * Returns the build that {@link #rollback} needs described, or null if servers hold its files.
+   * Returns, by table, the builds that {@link #rollBack} needs described: those that no server
+   * holds.
    */
-  public @Nullable BuildId findRollbackBuildToLoad(RollbackRequest request) {
-    return rollbacks.findBuildToLoad(request);
+  public NavigableMap<String, BuildId> getRollbackBuildsToLoad(RollbackRequest request) {
+    return rollbacks.getBuildsToLoad(request);
   }
 
-  /** Publishes an earlier build under the next version number. */
-  public PublishResult rollback(RollbackRequest request, @Nullable BuildDescription build) {
+  /** Publishes the builds of an earlier version of a dataset under the next number. */
+  public PublishResult rollBack(RollbackRequest request, Map<String, BuildDescription> builds) {
     cluster.readClock();
-    return publisher.describeVersion(rollbacks.rollBack(request, build));
+    return publisher.describeVersion(
+        rollbacks.rollBack(request, builds).getTableVersionOrFirst(request.table()));
   }
 
   /** Refuses or allows further publishes. Rollbacks and swaps in progress are not affected. */
@@ -235,9 +272,16 @@ public final class Reconciler {
 
   /** Stops serving a table. Its builds stay in the bucket until retention or a purge ends them. */
   public void dropTable(String table) {
-    cluster.getTable(table).dropVersions(cluster.clock.getEpochMillis());
+    Table dropped = cluster.getTable(table);
+    stagedBuilds.unstageBuild(dropped);
+    dropped.getDataset().dropTable(dropped, cluster.clock.getEpochMillis());
     cluster.updatePlacementRoles();
     cluster.events.addWarning("Dropped table %s", table);
+  }
+
+  /** Notes the highest version in the bucket's drop record of a table. */
+  public void recordEarlierDrop(String table, long highestVersion) {
+    cluster.getTable(table).recordEarlierDrop(highestVersion);
   }
 
   /** Bars every build of a table that is not served or about to be, and returns those builds. */
@@ -306,22 +350,24 @@ public final class Reconciler {
     return cluster.events.getEventsSince(sequence);
   }
 
-  private void advanceSwap(Table table) {
-    table.updateZones(cluster.fleet.getZoneNames());
-    Version reserved = table.findNewest(VersionStage.RESERVED);
+  private void advanceSwap(Dataset dataset) {
+    dataset.updateZones(cluster.fleet.getZoneNames());
+    DatasetVersion reserved = dataset.findNewest(VersionStage.RESERVED);
     if (reserved != null) {
       ledger.expireReservation(reserved);
     }
-    Version staged = table.findNewest(VersionStage.STAGING);
+    DatasetVersion staged = dataset.findNewest(VersionStage.STAGING);
     if (staged != null) {
       staging.advanceStaging(staged);
     }
-    Version active = table.findNewest(VersionStage.ACTIVE);
+    DatasetVersion active = dataset.findNewest(VersionStage.ACTIVE);
     if (active != null) {
       rollout.advanceRollout(active);
       if (!rollout.isObserving(active)) {
         retirement.retireOlderVersions(active);
       }
     }
+    // Last, so that the first leases on an automatic rollback already allow clients to move to it.
+    dataset.getVersionsInStage(VersionStage.STAGING).forEach(staging::recordIfFullyStaged);
   }
 }

@@ -1,21 +1,26 @@
 package io.flipstore.reconciler;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.TaggedFields;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.ServerRecord;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link Routing}. Parts that did not change are reused, so that deltas are cheap. */
@@ -53,17 +58,32 @@ final class RoutingBuilder {
     for (Table table : cluster.tables.values()) {
       TableRouting previous = routing.tables().get(table.name);
       List<VersionRouting> versions =
-          table.getRoutedVersions().stream()
+          Stream.concat(
+                  Stream.ofNullable(table.findStagedBuild())
+                      .map(staged ->
+                          createVersion(
+                              VersionRouting.UNPUBLISHED,
+                              staged.build(),
+                              VersionPhase.STAGING,
+                              isStagedReadinessDue)),
+                  table.getRoutedVersions().stream()
+                      .map(version ->
+                          createVersion(
+                              version.number,
+                              version.publication.build(),
+                              getPhase(version),
+                              isStagedReadinessDue)))
               .map(version ->
                   reuseIfEqual(
-                      previous == null ? null : previous.findVersion(version.number),
-                      createVersion(version, isStagedReadinessDue)))
+                      previous == null ? null : previous.findVersion(version.version()), version))
               .toList();
       if (!versions.isEmpty()) {
         tables.put(
             table.name,
             reuseIfEqual(
-                previous, new TableRouting(table.name, table.getActiveVersions(), versions)));
+                previous,
+                new TableRouting(
+                    table.name, table.getActiveVersions(), versions, createTableFields(table))));
       }
     }
     if (routing.revision() == 0
@@ -109,23 +129,33 @@ final class RoutingBuilder {
         state);
   }
 
-  private VersionRouting createVersion(Version version, boolean isStagedReadinessDue) {
-    VersionPhase phase =
-        switch (version.getStage()) {
-          case STAGING -> VersionPhase.STAGING;
-          case ACTIVE -> VersionPhase.ACTIVATED;
-          case RETAINED -> VersionPhase.RETAINED;
-          case RESERVED, REMOVED ->
-              throw new IllegalArgumentException(
-                  version + " is not routed in stage " + version.getStage());
-        };
+  /** Clients learn a table's dataset only once its own version numbers are no longer served. */
+  private static TaggedFields createTableFields(Table table) {
+    String dataset = table.getDataset().findExplicitName();
+    return dataset == null || table.isJoining()
+        ? TaggedFields.EMPTY
+        : TaggedFields.EMPTY.withValue(TableRouting.DATASET, dataset);
+  }
+
+  private static VersionPhase getPhase(Version version) {
+    return switch (version.getStage()) {
+      case STAGING -> VersionPhase.STAGING;
+      case ACTIVE -> VersionPhase.ACTIVATED;
+      case RETAINED -> VersionPhase.RETAINED;
+      case RESERVED, REMOVED ->
+          throw new IllegalArgumentException(
+              version + " is not routed in stage " + version.getStage());
+    };
+  }
+
+  private VersionRouting createVersion(
+      long number, BuildSummary build, VersionPhase phase, boolean isStagedReadinessDue) {
     return new VersionRouting(
-        version.number,
-        version.buildId,
-        version.publication.build().hashSeed(),
+        number,
+        build.buildId(),
+        build.hashSeed(),
         phase,
-        cluster
-            .getPlacement(version)
+        requireNonNull(cluster.placements.get(build.buildId()))
             .getReplicaLists(phase == VersionPhase.STAGING && !isStagedReadinessDue));
   }
 

@@ -129,10 +129,13 @@ class ConsoleTest {
             "cookies",
             2,
             new BuildId(2),
+            null,
+            Map.of(),
             VersionKind.PUBLISH,
             VersionStage.ACTIVE,
             SwapOutcome.PENDING,
             MARKUP,
+            null,
             100,
             5000,
             8,
@@ -143,6 +146,7 @@ class ConsoleTest {
             List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP)));
     return new TableStatus(
         "cookies",
+        null,
         false,
         false,
         TablePolicy.DEFAULTS,
@@ -150,6 +154,8 @@ class ConsoleTest {
         7_200_000L,
         List.of(new ZoneCoverage("c", 1, 8, 7, 0)),
         List.of(pending),
+        null,
+        null,
         List.of());
   }
 

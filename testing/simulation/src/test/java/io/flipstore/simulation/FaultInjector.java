@@ -3,6 +3,7 @@ package io.flipstore.simulation;
 import io.flipstore.control.admin.RollbackRequest;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -200,7 +201,8 @@ final class FaultInjector {
       RandomOperator.runIgnoringRefusal(() ->
           cluster
               .getReconciler()
-              .rollback(new RollbackRequest("first", null, cluster.createIdempotencyKey()), null));
+              .rollBack(
+                  new RollbackRequest("first", null, cluster.createIdempotencyKey()), Map.of()));
       cluster.leader.crashesAfterWrite = true;
       cluster.scheduler.scheduleOnce(2 * cluster.roundMillis, cluster::restoreFromWitnesses);
     }

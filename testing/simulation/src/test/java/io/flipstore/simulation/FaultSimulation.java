@@ -5,7 +5,9 @@ import io.flipstore.control.status.TableStatus;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.reconciler.SwapSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -15,12 +17,15 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
   private static final Duration DEADLINE = Duration.ofSeconds(60);
   private static final long FAULT_PERIOD_MILLIS = 150_000;
 
+  /** Seeds from this one on use a dataset of three tables, and lower ones only lone tables. */
+  static final long FIRST_DATASET_SEED = 10_000_000;
+
   /** Returns the first violation of an {@link Invariant} under {@code seed}, if there is one. */
   @Override
   public Optional<String> apply(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try {
-      runScenario(cluster);
+      runScenario(cluster, seed >= FIRST_DATASET_SEED);
       return Optional.empty();
     } catch (AssertionError violation) {
       return Optional.of(
@@ -48,25 +53,36 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     return new SimulatedCluster(seed, settings, 500);
   }
 
-  static void runScenario(SimulatedCluster cluster) {
+  static void runScenario(SimulatedCluster cluster, boolean hasDataset) {
     InvariantChecker checker = new InvariantChecker(cluster);
     List<String> zones =
         List.of("a", "b", "c").subList(0, Math.min(3, cluster.random.nextInt(1, 6)));
-    List<String> tables = List.of("first", "second").subList(0, cluster.random.nextInt(1, 3));
+    List<String> tables =
+        hasDataset
+            ? DatasetOperator.TABLES
+            : List.of("first", "second").subList(0, cluster.random.nextInt(1, 3));
     cluster.addServers(zones, cluster.random.nextInt(1, 5));
     boolean hasFaults = cluster.random.nextInt(8) != 0;
     List<SimulatedClient> clients =
         zones.stream()
-            .flatMap(zone ->
-                tables.stream().map(table -> new SimulatedClient(cluster, checker, zone, table)))
+            .flatMap(zone -> {
+              Map<String, SimulatedClient.VersionOrder> orders = new HashMap<>();
+              return tables.stream()
+                  .map(table -> new SimulatedClient(cluster, checker, zone, table, orders));
+            })
             .toList();
     for (SimulatedClient client : clients) {
       client.expectsLocalAnswers = !hasFaults;
       cluster.scheduler.scheduleRepeatedly(
           () -> cluster.random.nextLong(hasFaults ? 2_000 : 500), client::sendLookup);
     }
-    RandomOperator operator = new RandomOperator(cluster, tables, FAULT_PERIOD_MILLIS);
-    tables.forEach(table -> cluster.startSwap(table, operator.createBuild()));
+    RandomOperator operator =
+        new RandomOperator(
+            cluster, hasDataset ? List.of(tables.getLast()) : tables, FAULT_PERIOD_MILLIS);
+    if (hasDataset) {
+      new DatasetOperator(cluster, operator).addOperations(hasFaults);
+    }
+    tables.stream().limit(2).forEach(table -> cluster.startSwap(table, operator.createBuild()));
     operator.startOperations();
     if (hasFaults) {
       new FaultInjector(cluster, checker, FAULT_PERIOD_MILLIS).startFaults();
@@ -84,6 +100,7 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
             cluster.servers.stream()
                 .noneMatch(server -> server.zone.equals(zone) && server.acceptingLeader != null))
         .forEach(cluster::addServer);
+    cluster.blobStore.matchingBuilds.clear(); // From here on, each table is published alone.
     for (String table : tables) {
       waitForRecovery(
           cluster,

@@ -13,8 +13,16 @@ import org.junit.jupiter.api.Test;
 class FaultSimulationTest {
   @Test
   void keepsEveryInvariantUnderRandomFaults() {
-    long firstSeed = Long.getLong("simulation.firstSeed", 0);
-    long seedCount = Long.getLong("simulation.seedCount", 2_000);
+    assertNoViolation(
+        Long.getLong("simulation.firstSeed", 0), Long.getLong("simulation.seedCount", 2_000));
+  }
+
+  @Test
+  void datasetKeepsEveryInvariantUnderRandomFaults() {
+    assertNoViolation(FaultSimulation.FIRST_DATASET_SEED, 1_000);
+  }
+
+  private static void assertNoViolation(long firstSeed, long seedCount) {
 
     List<String> violations =
         LongStream.range(firstSeed, firstSeed + seedCount)
@@ -48,7 +56,7 @@ class FaultSimulationTest {
     SimulatedCluster cluster = FaultSimulation.createCluster(seed);
     List<Routing> routings = new ArrayList<>();
     cluster.commitListeners.add(routings::add);
-    FaultSimulation.runScenario(cluster);
+    FaultSimulation.runScenario(cluster, seed % 2 == 0);
     return routings;
   }
 }

@@ -10,6 +10,8 @@ enum Invariant {
   P3_DEADLINE,
   /** No decision of the coordinator takes a zone's last serving replica of a partition. */
   P4_ZONE_COVERAGE,
+  /** The tables of a dataset flip together, and equal version numbers name matching builds. */
+  DATASET_CONSISTENCY,
   /** At most one process holds a server identity. */
   UNIQUE_IDENTITY,
   /** Once faults stop, pending swaps finish, replicas are restored and new publishes go live. */

@@ -5,11 +5,13 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.reconciler.state.TableSettings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Checks the safety invariants against the true state of the servers, which no leader sees. */
 final class InvariantChecker {
@@ -39,15 +41,75 @@ final class InvariantChecker {
       throw Invariant.P1_ONE_PUBLISHED_BUILD.createViolation(
           server.id + " answered without the published file of version " + version.version());
     }
+    if (version.phase() == VersionPhase.STAGING
+        && !prefersErrors(table)
+        && hasCorruptBuild(table, version.version())) {
+      throw Invariant.P1_ONE_PUBLISHED_BUILD.createViolation(
+          "a client was sent to incomplete version " + version.version() + " of table " + table);
+    }
+  }
+
+  private boolean hasCorruptBuild(String table, long version) {
+    return cluster.committedState.getDatasetTables(table).stream()
+        .flatMap(member -> Stream.ofNullable(cluster.committedRouting.tables().get(member)))
+        .flatMap(member -> Stream.ofNullable(member.findVersion(version)))
+        .anyMatch(other -> cluster.blobStore.corruptBuilds.contains(other.buildId()));
+  }
+
+  private void checkDataset(TableRouting first, TableRouting second) {
+    if (first == null || second == null || !first.getDataset().equals(second.getDataset())) {
+      return;
+    }
+    first
+        .activeVersions()
+        .forEach((zone, version) -> {
+          if (!version.equals(second.activeVersions().getOrDefault(zone, version))) {
+            throw Invariant.DATASET_CONSISTENCY.createViolation(
+                "the active versions are "
+                    + first.activeVersions()
+                    + " and "
+                    + second.activeVersions());
+          }
+        });
+    Map<BuildId, BuildId> matchingBuilds = cluster.blobStore.matchingBuilds;
+    for (VersionRouting version : first.versions()) {
+      VersionRouting other = second.findVersion(version.version());
+      boolean isRefresh =
+          matchingBuilds.containsKey(version.buildId())
+              || (other != null && matchingBuilds.containsValue(other.buildId()));
+      if (version.isPublished()
+          && isRefresh
+          && (other == null
+              || other.phase() != version.phase()
+              || !other.buildId().equals(matchingBuilds.get(version.buildId())))) {
+        throw Invariant.DATASET_CONSISTENCY.createViolation(
+            "version " + version.version() + " mixes two refreshes");
+      }
+    }
+  }
+
+  /** Reading the data that a rollback has left is worse than reading from another zone. */
+  private boolean isAbandoned(String table, VersionRouting version) {
+    return cluster.committedState.tables().stream()
+        .anyMatch(record ->
+            record.name().equals(table)
+                && TableSettings.fromRecord(record)
+                    .abandonedVersions()
+                    .contains(version.version()));
   }
 
   private void checkCommit(Routing next) {
+    checkDataset(
+        next.tables().get(DatasetOperator.TABLES.get(0)),
+        next.tables().get(DatasetOperator.TABLES.get(1)));
     for (TableRouting table : next.tables().values()) {
       TableRouting previous = cluster.committedRouting.tables().get(table.name());
       if (table.equals(previous)) {
         continue;
       }
-      table.versions().forEach(version -> recordPublish(table.name(), version));
+      table.versions().stream()
+          .filter(VersionRouting::isPublished)
+          .forEach(version -> recordPublish(table.name(), version));
       if (previous != null) {
         previous.activeVersions().keySet().stream()
             .filter(table.activeVersions()::containsKey)
@@ -108,7 +170,8 @@ final class InvariantChecker {
     }
     VersionRouting current = after.findVersion(after.activeVersions().get(zone));
     if (!isCovered(next, after.name(), current, zone)
-        && !(current.version() != previous.version() && isDeadlineNear(after.name(), previous))) {
+        && !(current.version() != previous.version()
+            && (isDeadlineNear(after.name(), previous) || isAbandoned(after.name(), previous)))) {
       throw Invariant.P4_ZONE_COVERAGE.createViolation(
           "zone "
               + zone

@@ -12,7 +12,6 @@ import io.flipstore.control.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.reconciler.state.Publication;
 import io.flipstore.service.Json;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -79,8 +78,10 @@ class PublishScenarioTest extends ScenarioFixture {
         new BuildDescription(new BuildId(7), 0, 2, 10, 0, "key", List.of("value"), List.of(100L));
 
     assertThat(
-            getReconciler()
-                .publish(new PublishRequest(TABLE, build.buildId(), true, "key", null), build)
+            cluster
+                .publishBuild(
+                    new PublishRequest(
+                        TABLE, cluster.blobStore.addBuild(build).buildId(), true, "key", null))
                 .reason())
         .contains("format version 2");
   }
@@ -160,7 +161,7 @@ class PublishScenarioTest extends ScenarioFixture {
 
     assertThat(cluster.getDownloadedBytes()).isEqualTo(downloadedBytes);
     assertThat(getReconciler().getUnwrittenPublishRecords())
-        .extracting(Publication::version)
+        .extracting(record -> record.publication().version())
         .containsExactly(3L);
   }
 

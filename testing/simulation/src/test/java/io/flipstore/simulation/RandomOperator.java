@@ -3,12 +3,14 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Issues random publishes, rollbacks and fleet changes, as schedulers and operators do. */
@@ -17,21 +19,26 @@ final class RandomOperator {
   private final List<String> tables;
   private final long endMillis;
   private final List<Runnable> operations =
-      List.of(
-          this::publishBuild,
-          this::publishBuild,
-          this::publishBuild,
-          this::publishBuild,
-          this::rollBack,
-          this::addServer,
-          this::drainServer,
-          this::cleanBucket,
-          this::purgeTable);
+      new ArrayList<>(
+          List.of(
+              this::publishBuild,
+              this::publishBuild,
+              this::publishBuild,
+              this::publishBuild,
+              this::rollBack,
+              this::addServer,
+              this::drainServer,
+              this::cleanBucket,
+              this::purgeTable));
 
   RandomOperator(SimulatedCluster cluster, List<String> tables, long endMillis) {
     this.cluster = cluster;
     this.tables = tables;
     this.endMillis = endMillis;
+  }
+
+  void addOperations(List<Runnable> additions) {
+    operations.addAll(additions);
   }
 
   void startOperations() {
@@ -54,28 +61,32 @@ final class RandomOperator {
         cluster.random.nextBoolean() ? 1_000 : cluster.random.nextLong(5_000_000, 60_000_000));
   }
 
-  private void publishBuild() {
-    BuildDescription build = createBuild();
+  BuildId createPossiblyCorruptBuild() {
+    BuildId buildId = createBuild().buildId();
     if (cluster.random.nextInt(8) == 0) {
-      cluster.blobStore.corruptBuilds.add(build.buildId());
+      cluster.blobStore.corruptBuilds.add(buildId);
     }
-    repeatPublish(
-        new PublishRequest(
-            cluster.chooseRandomly(tables),
-            build.buildId(),
-            false,
-            cluster.createIdempotencyKey(),
-            null),
-        build);
+    return buildId;
   }
 
-  private void repeatPublish(PublishRequest request, BuildDescription build) {
+  private void publishBuild() {
+    BuildId buildId = createPossiblyCorruptBuild();
+    repeatPublish(
+        new PublishRequest(
+                cluster.chooseRandomly(tables),
+                buildId,
+                false,
+                cluster.createIdempotencyKey(),
+                null)
+            .toDatasetRequest());
+  }
+
+  void repeatPublish(DatasetPublishRequest request) {
     boolean isWaiting =
         !cluster.leader.isRunning()
-            || cluster.getReconciler().publish(request, build).state()
-                == PublishResult.State.WAITING;
+            || cluster.requestPublish(request).state() == PublishResult.State.WAITING;
     if (isWaiting && cluster.getNowMillis() + 2_000 < endMillis) {
-      cluster.scheduler.scheduleOnce(2_000, () -> repeatPublish(request, build));
+      cluster.scheduler.scheduleOnce(2_000, () -> runIgnoringRefusal(() -> repeatPublish(request)));
     }
   }
 
@@ -84,9 +95,9 @@ final class RandomOperator {
     RollbackRequest request =
         new RollbackRequest(
             cluster.chooseRandomly(tables), targetVersion, cluster.createIdempotencyKey());
-    BuildId buildId = cluster.getReconciler().findRollbackBuildToLoad(request);
-    if (buildId == null || !cluster.blobStore.isDown) {
-      cluster.getReconciler().rollback(request, cluster.blobStore.builds.get(buildId));
+    if (cluster.getReconciler().getRollbackBuildsToLoad(request).isEmpty()
+        || !cluster.blobStore.isDown) {
+      cluster.requestRollback(request);
     }
   }
 

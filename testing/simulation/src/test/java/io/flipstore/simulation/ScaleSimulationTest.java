@@ -119,7 +119,8 @@ class ScaleSimulationTest {
     BuildDescription build = createBuild(0);
     long startNanos = System.nanoTime();
     PublishResult result =
-        leader.reconciler.publish(PublishRequest.create("table-0", build.buildId()), build);
+        cluster.requestPublish(
+            PublishRequest.create("table-0", build.buildId()).toDatasetRequest());
     printNumber("publish decision, ms", (System.nanoTime() - startNanos) / 1e6);
 
     assertThat(cluster.waitForOutcome("table-0", result.version()).outcome())

@@ -13,6 +13,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.state.ColumnSummary;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -63,17 +64,14 @@ abstract class ScenarioFixture {
   VersionStatus rollBack(Long targetVersion) {
     RollbackRequest request =
         new RollbackRequest(TABLE, targetVersion, cluster.createIdempotencyKey());
-    BuildId buildId = getReconciler().findRollbackBuildToLoad(request);
-    return assertOutcome(
-        getReconciler().rollback(request, cluster.blobStore.builds.get(buildId)).version(),
-        SwapOutcome.LIVE);
+
+    return assertOutcome(cluster.requestRollback(request).version(), SwapOutcome.LIVE);
   }
 
   PublishResult requestPublish(String table, BuildDescription build) {
-    return getReconciler()
-        .publish(
-            new PublishRequest(table, build.buildId(), false, build.buildId().toString(), null),
-            build);
+    return cluster.requestPublish(
+        new PublishRequest(table, build.buildId(), false, build.buildId().toString(), null)
+            .toDatasetRequest());
   }
 
   Reconciler getReconciler() {
@@ -92,5 +90,22 @@ abstract class ScenarioFixture {
     assertThat(getTableStatus().coverage())
         .extracting(ZoneCoverage::minReplicaCount)
         .containsExactly(2, 2, 2);
+  }
+
+  /** Creates a small build whose one value column has the given statistics. */
+  BuildDescription createBuild(
+      long contentDigest, long builtAtMillis, String type, long nullCount) {
+    return cluster.blobStore.addBuild(
+        new BuildDescription(
+            new BuildId(cluster.random.nextLong()),
+            0,
+            1,
+            1_000,
+            builtAtMillis,
+            "key",
+            List.of("value"),
+            List.of(100L, 100L),
+            contentDigest,
+            List.of(new ColumnSummary("value", type, nullCount, 1_000))));
   }
 }

@@ -1,16 +1,25 @@
 package io.flipstore.simulation;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.StateRestorer;
+import io.flipstore.reconciler.TableWitness;
+import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.TableSettings;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** The bucket: builds and publish records. */
 final class SimulatedBlobStore {
@@ -20,7 +29,17 @@ final class SimulatedBlobStore {
   /** The builds whose first partition file is corrupt in the bucket. */
   final Set<BuildId> corruptBuilds = new HashSet<>();
 
-  final Map<String, NavigableMap<Long, BuildId>> publishRecords = new TreeMap<>();
+  final Map<String, NavigableMap<Long, TableWitness.LastRecord>> publishRecords = new TreeMap<>();
+
+  /** The state from which the tables' drop and settings records were last written. */
+  List<TableRecord> recordedTables = List.of();
+
+  /** For a build of a dataset's first table, the only build of its second table that it matches. */
+  final Map<BuildId, BuildId> matchingBuilds = new HashMap<>();
+
+  /** A limit of 1 lets a leader fail between the publish records of one version. */
+  int maxRecordsPerRound = Integer.MAX_VALUE;
+
   boolean isDown;
 
   /** Stores a build whose partitions differ in size by up to 1%. */
@@ -53,15 +72,54 @@ final class SimulatedBlobStore {
         && !(partition == 0 && corruptBuilds.contains(buildId));
   }
 
-  void writePublishRecord(Publication publication) {
-    BuildId buildId = publication.build().buildId();
-    BuildId existing =
+  Map<String, BuildDescription> describeBuilds(Map<String, BuildId> buildIds) {
+    return buildIds.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> builds.get(entry.getValue())));
+  }
+
+  void writePublishRecord(UnwrittenRecord unwritten) {
+    Publication publication = unwritten.publication();
+    TableWitness.LastRecord existing =
         publishRecords
             .computeIfAbsent(publication.table(), _ -> new TreeMap<>())
-            .putIfAbsent(publication.version(), buildId);
-    if (existing != null && !existing.equals(buildId)) {
+            .putIfAbsent(
+                publication.version(),
+                new TableWitness.LastRecord(
+                    publication.version(),
+                    publication.dataset(),
+                    unwritten.datasetBuilds(),
+                    publication.dataTimeMillis(),
+                    publication.earlierDataTimeMillis()));
+    if (existing != null
+        && !publication
+            .build()
+            .buildId()
+            .equals(existing.datasetBuilds().get(publication.table()))) {
       throw Invariant.P1_ONE_PUBLISHED_BUILD.createViolation(
-          publication + " conflicts with the publish record of build " + existing);
+          publication + " conflicts with the publish record " + existing);
     }
+  }
+
+  List<TableWitness> readWitnesses(Routing routing) {
+    Map<String, TableWitness.LastRecord> records = new TreeMap<>();
+    publishRecords.forEach(
+        (table, versions) -> records.put(table, versions.lastEntry().getValue()));
+    Set<String> tables =
+        new TreeSet<>(StateRestorer.getKnownBuilds(routing, records.values()).keySet());
+    recordedTables.forEach(table -> tables.add(table.name()));
+    return tables.stream()
+        .map(name -> {
+          Optional<TableRecord> table =
+              recordedTables.stream().filter(recorded -> recorded.name().equals(name)).findAny();
+          TableWitness.LastRecord record = records.get(name);
+          return new TableWitness(
+              name,
+              record == null ? 0 : record.version(),
+              table.map(TableRecord::droppedVersion).orElse(0L),
+              table.map(TableSettings::fromRecord).orElse(TableSettings.DEFAULTS),
+              record,
+              builds);
+        })
+        .toList();
   }
 }

@@ -1,15 +1,25 @@
 package io.flipstore.simulation;
 
 import io.flipstore.client.internal.VersionRule;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TableStatus;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionRouting;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** A model of one client's lookups in one table, around its real {@link VersionRule}. */
 final class SimulatedClient {
+  /** What one client has delivered from the tables of one dataset. */
+  static final class VersionOrder {
+    private final VersionRule rule = new VersionRule();
+    private Routing routing = Routing.EMPTY;
+    private long highestDeliveredVersion;
+  }
+
   /** Whether the cluster is healthy, so that each lookup must be answered in the client's zone. */
   boolean expectsLocalAnswers;
 
@@ -19,12 +29,19 @@ final class SimulatedClient {
   private final InvariantChecker checker;
   private final String zone;
   private final String table;
-  private final VersionRule rule = new VersionRule();
+  private final Map<String, VersionOrder> ordersByDataset;
+  private VersionOrder order = new VersionOrder();
   private Routing routing = Routing.EMPTY;
   private SimulatedServer routingSource;
   private long highestDeliveredVersion;
 
-  SimulatedClient(SimulatedCluster cluster, InvariantChecker checker, String zone, String table) {
+  SimulatedClient(
+      SimulatedCluster cluster,
+      InvariantChecker checker,
+      String zone,
+      String table,
+      Map<String, VersionOrder> ordersByDataset) {
+    this.ordersByDataset = ordersByDataset;
     this.cluster = cluster;
     this.checker = checker;
     this.zone = zone;
@@ -38,9 +55,12 @@ final class SimulatedClient {
   }
 
   private void lookUpRandomKey() {
+    // A client has one routing for all tables.
+    routing = order.routing.revision() > routing.revision() ? order.routing : routing;
+    order.routing = routing;
     TableRouting tableRouting = routing.tables().get(table);
     VersionRouting version =
-        tableRouting == null ? null : rule.selectVersion(tableRouting, zone, 0);
+        tableRouting == null ? null : order.rule.selectVersion(tableRouting, zone, 0);
     long keyHash = cluster.random.nextLong();
     while (version != null) {
       int partition = KeyHasher.getPartition(keyHash, version.partitionCount());
@@ -54,12 +74,22 @@ final class SimulatedClient {
         successorVersion =
             Math.max(successorVersion, server.getSuccessorVersion(table, version.version()));
       }
-      version = rule.selectSuccessor(tableRouting, version.version(), successorVersion);
+      version = order.rule.selectSuccessor(tableRouting, version.version(), successorVersion);
     }
-    if (expectsLocalAnswers && deliveredCount > 0) {
+    if (expectsLocalAnswers && deliveredCount > 0 && !mayLackFirstBuild()) {
       throw Invariant.P4_ZONE_COVERAGE.createViolation(
           "a lookup in table " + table + " from zone " + zone + " failed in a healthy cluster");
     }
+  }
+
+  /** The rollback of a dataset's pending version also ends a table whose first build it has. */
+  private boolean mayLackFirstBuild() {
+    TableStatus status = cluster.getReconciler().getTableStatus(table);
+    return status.dataset() != null
+        && status.versions().stream()
+            .noneMatch(version ->
+                version.outcome() == SwapOutcome.LIVE
+                    && version.version() <= highestDeliveredVersion);
   }
 
   void updateRouting() {
@@ -72,6 +102,12 @@ final class SimulatedClient {
     if (routingSource.isReachableFrom(zone)
         && routingSource.routing.revision() > routing.revision()) {
       routing = routingSource.routing;
+      TableRouting tableRouting = routing.tables().get(table);
+      if (tableRouting != null) {
+        long floor = order.rule.getFloor();
+        order = ordersByDataset.computeIfAbsent(tableRouting.getDataset(), _ -> new VersionOrder());
+        order.rule.tryDeliver(floor);
+      }
     }
     if (expectsLocalAnswers && routingSource.acceptingLeader == null) {
       routingSource =
@@ -114,12 +150,14 @@ final class SimulatedClient {
   }
 
   private void deliverAnswer(long version) {
-    if (rule.tryDeliver(version)) {
+    if (order.rule.tryDeliver(version)) {
+      highestDeliveredVersion = Math.max(highestDeliveredVersion, order.highestDeliveredVersion);
       if (version < highestDeliveredVersion) {
         throw Invariant.P2_MONOTONIC_VERSIONS.createViolation(
             "version " + version + " was delivered after " + highestDeliveredVersion);
       }
       highestDeliveredVersion = version;
+      order.highestDeliveredVersion = version;
       deliveredCount++;
     }
   }

@@ -1,6 +1,8 @@
 package io.flipstore.simulation;
 
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStatus;
@@ -22,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A real reconciler between models of the quorum, the network, the servers and the bucket. */
@@ -122,20 +123,7 @@ final class SimulatedCluster {
             .map(server -> server.routing)
             .max(Comparator.comparingLong(Routing::revision))
             .orElse(Routing.EMPTY);
-    List<TableWitness> witnesses = new ArrayList<>();
-    blobStore.publishRecords.forEach((table, records) -> {
-      Map<Long, BuildDescription> builds = new TreeMap<>();
-      builds.put(records.lastKey(), blobStore.builds.get(records.lastEntry().getValue()));
-      if (routing.tables().containsKey(table)) {
-        routing
-            .tables()
-            .get(table)
-            .versions()
-            .forEach(
-                version -> builds.put(version.version(), blobStore.builds.get(version.buildId())));
-      }
-      witnesses.add(new TableWitness(table, records.lastKey(), builds));
-    });
+    List<TableWitness> witnesses = blobStore.readWitnesses(routing);
     committedState =
         StateRestorer.restoreState(routing, witnesses, wallClockOffsetMillis + getNowMillis());
     committedRouting = Routing.EMPTY;
@@ -172,10 +160,23 @@ final class SimulatedCluster {
 
   /** Repeats a publish request, as the command line does, and returns the final answer. */
   PublishResult publishBuild(PublishRequest request) {
+    return publishBuilds(request.toDatasetRequest());
+  }
+
+  PublishResult requestPublish(DatasetPublishRequest request) {
+    return getReconciler().publishBuilds(request, blobStore.describeBuilds(request.builds()));
+  }
+
+  PublishResult requestRollback(RollbackRequest request) {
+    return getReconciler()
+        .rollBack(
+            request, blobStore.describeBuilds(getReconciler().getRollbackBuildsToLoad(request)));
+  }
+
+  PublishResult publishBuilds(DatasetPublishRequest request) {
     long endMillis = getNowMillis() + 2 * settings.deadline().toMillis();
     while (true) {
-      PublishResult result =
-          getReconciler().publish(request, blobStore.builds.get(request.buildId()));
+      PublishResult result = requestPublish(request);
       if (result.state() == PublishResult.State.PUBLISHED
           || result.state() == PublishResult.State.REJECTED
           || getNowMillis() > endMillis) {

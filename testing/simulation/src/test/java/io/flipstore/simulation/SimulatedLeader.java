@@ -5,8 +5,8 @@ import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.ReconcilerClock;
+import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.reconciler.state.Publication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -101,9 +101,14 @@ final class SimulatedLeader implements ReconcilerClock {
       requests.get(index).replyHandler().accept(replies.get(index));
     }
     if (!cluster.blobStore.isDown && epoch == cluster.epoch) {
-      for (Publication publication : reconciler.getUnwrittenPublishRecords()) {
-        cluster.blobStore.writePublishRecord(publication);
-        reconciler.confirmPublishRecord(publication.table(), publication.version());
+      cluster.blobStore.recordedTables = state.tables();
+      for (UnwrittenRecord record :
+          reconciler.getUnwrittenPublishRecords().stream()
+              .limit(cluster.blobStore.maxRecordsPerRound)
+              .toList()) {
+        cluster.blobStore.writePublishRecord(record);
+        reconciler.confirmPublishRecord(
+            record.publication().table(), record.publication().version());
       }
     }
   }

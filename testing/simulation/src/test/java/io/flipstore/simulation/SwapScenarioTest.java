@@ -54,7 +54,10 @@ class SwapScenarioTest extends ScenarioFixture {
     });
     BuildDescription build = createLargeBuild(50);
     PublishResult dryRun =
-        getReconciler().dryRunPublish(PublishRequest.create(TABLE, build.buildId()), build);
+        getReconciler()
+            .dryRunPublish(
+                PublishRequest.create(TABLE, build.buildId()).toDatasetRequest(),
+                Map.of(TABLE, build));
     assertThat(getReconciler().getState().tables()).isEmpty();
 
     assertThat(swapTo(build))

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks for an earlier build to be published under the next version number.
  *
+ * @param table the name of a dataset or of one of its tables; the whole dataset is rolled back
  * @param targetVersion the version whose build to publish; null selects the previous good build
  * @param idempotencyKey requests with the same table and key make one version
  */

@@ -4,7 +4,8 @@ import io.flipstore.protocol.BuildId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to a publish, a rollback or a dry run.
+ * The answer to a publish, a rollback, a stage request or a dry run. For several builds, {@code
+ * table} and {@code buildId} are those of the first table in name order, and the sizes are totals.
  *
  * @param version set when {@code state} is RESERVED or PUBLISHED
  * @param reason set when {@code state} is WAITING or REJECTED, and for a RESERVED rollback
@@ -31,6 +32,14 @@ public record PublishResult(
     RESERVED,
     /** Committed: the swap has started. */
     PUBLISHED,
-    REJECTED
+    REJECTED,
+    /** Stage request only: the build is assigned to servers. */
+    STAGED
+  }
+
+  /** Returns an answer that has no version number and no sizes. */
+  public static PublishResult create(
+      String table, BuildId buildId, State state, @Nullable String reason) {
+    return new PublishResult(table, buildId, state, null, reason, 0, 0, 0);
   }
 }

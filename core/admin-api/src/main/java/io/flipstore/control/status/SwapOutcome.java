@@ -10,5 +10,9 @@ public enum SwapOutcome {
   /** The swap failed or was cancelled, and an earlier build was published again. */
   ROLLED_BACK,
   /** A newer publish replaced it before its swap finished. */
-  SUPERSEDED
+  SUPERSEDED,
+  /** Only in a {@link Replacement}: it went live, and so did a newer build since. */
+  REPLACED,
+  /** Only in a {@link Replacement}: it went live, and its table was dropped since. */
+  DROPPED
 }

@@ -8,5 +8,7 @@ public enum VersionKind {
   /** The coordinator published the previous build again because a swap failed. */
   AUTOMATIC_ROLLBACK,
   /** The newest known build was published again after the coordinators' state was lost. */
-  RESTORE
+  RESTORE,
+  /** The live builds were published again under one number, because tables joined a dataset. */
+  JOIN
 }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The timeline of one version.
  *
- * @param requestedAtMillis when the publish was first requested, before any wait for admission
+ * @param requestedAtMillis when the publish was first requested, before any wait for admission; for
+ *     a staged build, when {@code stage} was
  * @param publishedAtMillis when the publish was committed, which starts the deadline
  * @param activatedAtMillis when each zone flipped
  * @param finishedAtMillis when the outcome was decided; for a live version, when the older versions

@@ -5,7 +5,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.control.CoordinatorApi;
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.DatasetDefinition;
 import io.flipstore.control.admin.PurgeResult;
+import io.flipstore.control.status.DatasetStatus;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.coordinator.leader.TablePolicies;
 import io.flipstore.protocol.Limits;
@@ -16,6 +18,7 @@ import io.flipstore.service.http.Exchange;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The routes that need the admin right for a table or for the cluster. */
 final class AdminRoutes {
@@ -28,8 +31,9 @@ final class AdminRoutes {
   }
 
   void addTo(ApiRouter router) {
-    addTableCommand(router, "freeze", (reconciler, table) -> reconciler.setFrozen(table, true));
-    addTableCommand(router, "unfreeze", (reconciler, table) -> reconciler.setFrozen(table, false));
+    router.addRoute("POST", getTableRoute("freeze"), exchange -> setFrozen(exchange, true));
+    router.addRoute("POST", getTableRoute("unfreeze"), exchange -> setFrozen(exchange, false));
+    router.addRoute("POST", CoordinatorApi.CREATE_DATASET_PATH, this::createDataset);
     router.addRoute("POST", getTableRoute("drop"), this::dropTable);
     addServerCommand(router, "drain", Reconciler::drainServer);
     addServerCommand(router, "undrain", Reconciler::undrainServer);
@@ -39,12 +43,40 @@ final class AdminRoutes {
     router.addRoute("POST", getTableRoute("purge-bucket"), this::purgeBucket);
   }
 
-  private void addTableCommand(
-      ApiRouter router, String action, BiConsumer<Reconciler, String> command) {
-    router.addRoute(
-        "POST",
-        getTableRoute(action),
-        exchange -> runCommand(exchange, createTableChange(exchange, action, Map.of()), command));
+  private Object setFrozen(Exchange exchange, boolean isFrozen) throws Exception {
+    Change change = createTableChange(exchange, isFrozen ? "freeze" : "unfreeze", Map.of());
+    Object result =
+        runCommand(exchange, change, (reconciler, table) -> reconciler.setFrozen(table, isFrozen));
+    leader.requireTerm().recorder().tryConfirmTable(change.target());
+    return result;
+  }
+
+  private DatasetStatus createDataset(Exchange exchange) throws Exception {
+    DatasetDefinition definition = exchange.readJson(DatasetDefinition.class);
+    LeaderTerm term = leader.requireTerm();
+    Supplier<Long> memberCount =
+        () ->
+            term.loop().getCommittedState().tables().stream()
+                .filter(table -> definition.name().equals(table.dataset()))
+                .count();
+    long initialMemberCount = memberCount.get();
+    DatasetStatus status =
+        audit.applyChange(
+            exchange,
+            new Change(
+                "dataset-create", definition.name(), definition, Right.ADMIN, definition.tables()),
+            () -> term.loop().callReconciler(reconciler -> reconciler.createDataset(definition)),
+            _ -> memberCount.get() != initialMemberCount);
+    if (status.waitReason() == null) {
+      for (String table : definition.tables()) {
+        term.recorder()
+            .confirmTable(
+                table,
+                "Dataset '%s' exists, but is not final until the bucket records it. Repeat the command"
+                    .formatted(definition.name()));
+      }
+    }
+    return status;
   }
 
   private void addServerCommand(
@@ -72,10 +104,13 @@ final class AdminRoutes {
   private Object dropTable(Exchange exchange) throws Exception {
     Change change = createTableChange(exchange, "drop", Map.of());
     Object result = runCommand(exchange, change, Reconciler::dropTable);
-    // A term that started after the drop has no committed transaction id until its first write.
-    LeaderTerm term = leader.requireTerm();
-    term.loop().runCommand(_ -> {});
-    term.drops().confirmDrop(change.target());
+    leader
+        .requireTerm()
+        .recorder()
+        .confirmTable(
+            change.target(),
+            "Table '%s' is no longer served, but the drop is not final until the bucket records it. Repeat the drop"
+                .formatted(change.target()));
     return result;
   }
 
@@ -83,15 +118,18 @@ final class AdminRoutes {
     ObjectNode changes = exchange.readJson(ObjectNode.class);
     Change change = createTableChange(exchange, "policy", changes);
     mergePolicy(TablePolicy.DEFAULTS, changes); // Keeps invalid input out of the audit log.
-    return callReconciler(
-        exchange,
-        change,
-        reconciler -> {
-          TablePolicy current = TablePolicies.getPolicy(reconciler.getState(), change.target());
-          TablePolicy policy = mergePolicy(current, changes);
-          reconciler.setPolicy(change.target(), policy);
-          return policy;
-        });
+    TablePolicy result =
+        callReconciler(
+            exchange,
+            change,
+            reconciler -> {
+              TablePolicy current = TablePolicies.getPolicy(reconciler.getState(), change.target());
+              TablePolicy policy = mergePolicy(current, changes);
+              reconciler.setPolicy(change.target(), policy);
+              return policy;
+            });
+    leader.requireTerm().recorder().tryConfirmTable(change.target());
+    return result;
   }
 
   private PurgeResult purgeTable(Exchange exchange) throws Exception {

@@ -48,7 +48,7 @@ final class AuditLog {
   <T> T applyChange(Exchange exchange, Change change, Callable<T> action, Predicate<T> isRecorded)
       throws Exception {
     try {
-      exchange.requireRight(change.right(), change.rightScope());
+      change.rightScopes().forEach(scope -> exchange.requireRight(change.right(), scope));
       T result = action.call();
       if (isRecorded.test(result)) {
         appendEntry(exchange, change, result, null);

@@ -1,13 +1,18 @@
 package io.flipstore.coordinator.api;
 
 import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.IdempotencyKey;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.admin.StageRequest;
 import io.flipstore.control.status.PublishResult;
+import io.flipstore.protocol.Limits;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 
 /** The routes that need the publish right for a table. */
@@ -26,13 +31,16 @@ final class PublishRoutes {
   void addTo(ApiRouter router) {
     router.addRoute("POST", CoordinatorApi.PUBLISH_PATH, this::publishBuild);
     router.addRoute("POST", CoordinatorApi.ROLLBACK_PATH, this::rollBackTable);
+    router.addRoute("POST", CoordinatorApi.PUBLISH_DATASET_PATH, this::publishDataset);
+    router.addRoute("POST", CoordinatorApi.STAGE_PATH, this::stageBuild);
+    router.addRoute("POST", CoordinatorApi.TABLES_PATH + "{table}/unstage", this::unstageBuild);
     router.addRoute(
         "POST",
         CoordinatorApi.DRY_RUN_PATH,
         exchange -> {
           PublishRequest request = exchange.readJson(PublishRequest.class);
           exchange.requireRight(Right.PUBLISH, request.table());
-          return leader.requireTerm().publishes().planPublish(request);
+          return leader.requireTerm().publishes().planPublish(request.toDatasetRequest());
         });
     router.addRoute(
         "POST",
@@ -49,15 +57,52 @@ final class PublishRoutes {
     return audit.applyChange(
         exchange,
         Change.createForTable("publish", request.table(), request, Right.PUBLISH),
-        () -> leader.requireTerm().publishes().publishBuild(request),
+        () -> leader.requireTerm().publishes().publishBuilds(request.toDatasetRequest()),
         this::shouldAudit);
+  }
+
+  private PublishResult publishDataset(Exchange exchange) throws Exception {
+    DatasetPublishRequest request = exchange.readJson(DatasetPublishRequest.class);
+    return audit.applyChange(
+        exchange,
+        new Change(
+            "publish",
+            request.dataset(),
+            request,
+            Right.PUBLISH,
+            List.copyOf(request.builds().keySet())),
+        () -> leader.requireTerm().publishes().publishBuilds(request),
+        this::shouldAudit);
+  }
+
+  private PublishResult stageBuild(Exchange exchange) throws Exception {
+    StageRequest request = exchange.readJson(StageRequest.class);
+    return audit.applyChange(
+        exchange,
+        Change.createForTable("stage", request.table(), request, Right.PUBLISH),
+        () -> leader.requireTerm().publishes().stageBuild(request),
+        this::shouldAudit);
+  }
+
+  private Object unstageBuild(Exchange exchange) throws Exception {
+    String table = Limits.checkTableName(exchange.getPathParameter("table"));
+    return audit.applyChange(
+        exchange,
+        Change.createForTable("unstage", table, Map.of(), Right.PUBLISH),
+        () -> {
+          leader.requireTerm().loop().runCommand(reconciler -> reconciler.unstageBuild(table));
+          return Map.of();
+        },
+        _ -> true);
   }
 
   private PublishResult rollBackTable(Exchange exchange) throws Exception {
     RollbackRequest request = exchange.readJson(RollbackRequest.class);
+    List<String> tables =
+        leader.requireTerm().loop().getCommittedState().getDatasetTables(request.table());
     return audit.applyChange(
         exchange,
-        Change.createForTable("rollback", request.table(), request, Right.PUBLISH),
+        new Change("rollback", request.table(), request, Right.PUBLISH, tables),
         () -> leader.requireTerm().publishes().rollBackTable(request),
         this::shouldAudit);
   }

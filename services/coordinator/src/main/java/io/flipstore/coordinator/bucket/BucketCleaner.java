@@ -71,10 +71,10 @@ public final class BucketCleaner {
 
   /**
    * Cleans up until the term ends, listing the bucket every {@code scanInterval}. Each pass first
-   * writes the missing records of {@code drops}.
+   * writes the missing records of {@code recorder}.
    */
   public void runUntilTermEnds(
-      DropRecorder drops, Duration scanInterval, Duration unpublishedRetention) {
+      TableRecorder recorder, Duration scanInterval, Duration unpublishedRetention) {
     long nextScanNanos = System.nanoTime();
     boolean isStateChecked = false;
     while (!loop.isEnded()) {
@@ -83,7 +83,7 @@ public final class BucketCleaner {
           isStateChecked
               || tryStep(() -> loop.checkRecordedVersions(witness.readHighestVersions()));
       if (isStateChecked) {
-        tryStep(drops::recordDrops);
+        tryStep(recorder::recordTables);
         if (System.nanoTime() - nextScanNanos >= 0) {
           boolean isScanned = tryStep(() -> deleteUnpublishedBuilds(unpublishedRetention));
           Duration delay =

@@ -6,16 +6,15 @@ import io.flipstore.blobstore.BlobNotFoundException;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.PublishRecord;
 import io.flipstore.blobstore.UnreadableRecordException;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.coordinator.leader.RecordedTable;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
-import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
-import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.service.Json;
 import io.flipstore.service.RepeatedErrorLog;
 import io.flipstore.storage.CorruptFileException;
@@ -30,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -45,14 +43,14 @@ public final class BucketWitness {
   static final String MARKER_KEY = "cluster.json";
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_CONCURRENT_READS = 16;
-  private static final String ZXID_ATTRIBUTE = "zxid";
 
   private record Marker(int formatVersion, String clusterId, long zxid) {}
 
   private record DropRecord(int formatVersion, long highestVersion, @Nullable Long zxid) {}
 
   /** {@code lastRecord} is null if the table has none or it is unreadable. */
-  private record TableRecords(RecordedTable table, @Nullable PublishRecord lastRecord, long zxid) {}
+  private record TableRecords(
+      RecordedTable table, TableWitness.@Nullable LastRecord lastRecord, long zxid) {}
 
   @FunctionalInterface
   private interface ObjectReader<T> {
@@ -61,6 +59,8 @@ public final class BucketWitness {
 
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(BucketWitness.class));
+  final TableSettingsStore settings;
+
   private final BlobStore store;
   private final BuildRepository repository;
   private final String clusterId;
@@ -69,6 +69,7 @@ public final class BucketWitness {
     this.store = store;
     this.clusterId = clusterId;
     repository = new BuildRepository(store);
+    settings = new TableSettingsStore(store);
   }
 
   /**
@@ -83,53 +84,40 @@ public final class BucketWitness {
     return zxid;
   }
 
-  /** Returns {@code routing} without the tables whose drop it predates. */
-  public Routing removeDroppedTables(Routing routing) throws IOException {
-    Map<String, TableRouting> tables = new TreeMap<>();
-    for (TableRouting table : routing.tables().values()) {
-      long droppedVersion = readDroppedVersion(table.name());
-      if (table.versions().stream().anyMatch(version -> version.version() > droppedVersion)) {
-        tables.put(table.name(), table);
-      }
-    }
-    return new Routing(
-        routing.clusterId(),
-        routing.revision(),
-        routing.servers(),
-        routing.transferGroups(),
-        tables,
-        routing.fields());
-  }
-
   /** Reads, for a restore, each table's last version and the builds that {@code routing} names. */
   public List<TableWitness> readTables(Routing routing, Consumer<String> unreadableObjects)
       throws IOException {
-    Set<String> tables = new TreeSet<>(repository.listTables());
-    tables.addAll(routing.tables().keySet());
+    Map<String, RecordedTable> recordedTables = new TreeMap<>();
+    Map<String, TableWitness.LastRecord> records = new TreeMap<>();
+    for (TableRecords table : readAllRecords(repository.listTables())) {
+      table.table().unreadableObjects().forEach(unreadableObjects);
+      recordedTables.put(table.table().name(), table.table());
+      if (table.lastRecord() != null) {
+        records.put(table.table().name(), table.lastRecord());
+      }
+    }
+    Map<String, Set<BuildId>> knownBuilds = StateRestorer.getKnownBuilds(routing, records.values());
+    knownBuilds
+        .keySet()
+        .forEach(
+            table -> recordedTables.putIfAbsent(table, new RecordedTable(table, 0, 0, List.of())));
     List<TableWitness> witnesses = new ArrayList<>();
-    for (TableRecords records : readAllRecords(tables)) {
-      String table = records.table().name();
-      records.table().unreadableObjects().forEach(unreadableObjects);
-      TreeMap<Long, BuildId> buildIds = new TreeMap<>();
-      if (records.lastRecord() != null) {
-        buildIds.put(records.lastRecord().version(), records.lastRecord().buildId());
-      }
-      TableRouting served = routing.tables().get(table);
-      if (served != null) {
-        served.versions().forEach(version -> buildIds.put(version.version(), version.buildId()));
-      }
-      Map<Long, BuildDescription> builds = new TreeMap<>();
-      for (Map.Entry<Long, BuildId> entry : buildIds.entrySet()) {
-        readIfIntact(() -> repository.readManifest(table, entry.getValue()), unreadableObjects)
+    for (RecordedTable recorded : recordedTables.values()) {
+      String table = recorded.name();
+      Map<BuildId, BuildDescription> builds = new TreeMap<>();
+      for (BuildId buildId : knownBuilds.getOrDefault(table, Set.of())) {
+        readIfIntact(() -> repository.readManifest(table, buildId), unreadableObjects)
             .map(BuildChecker::describeBuild)
-            .ifPresent(build -> builds.put(entry.getKey(), build));
+            .ifPresent(build -> builds.put(buildId, build));
       }
-      long highestVersion =
-          Math.max(records.table().highestVersion(), buildIds.isEmpty() ? 0 : buildIds.lastKey());
-      if (highestVersion > 0) {
-        boolean isDropped = records.table().droppedVersion() >= highestVersion;
-        witnesses.add(new TableWitness(table, highestVersion, isDropped ? Map.of() : builds));
-      }
+      witnesses.add(
+          new TableWitness(
+              table,
+              recorded.highestVersion(),
+              recorded.droppedVersion(),
+              settings.readSettings(table, unreadableObjects),
+              records.get(table),
+              builds));
     }
     return witnesses;
   }
@@ -141,15 +129,8 @@ public final class BucketWitness {
   }
 
   /** Creates the record unless the version has one, and returns the build that the record names. */
-  BuildId writePublishRecord(Publication publication, long zxid) throws IOException {
-    PublishRecord record =
-        new PublishRecord(
-            publication.table(),
-            publication.version(),
-            publication.build().buildId(),
-            Instant.now(),
-            Map.of(ZXID_ATTRIBUTE, Long.toString(zxid)));
-    return repository.createPublishRecord(record).buildId();
+  BuildId writePublishRecord(UnwrittenRecord record, long zxid) throws IOException {
+    return repository.createPublishRecord(PublishRecordCodec.encodeRecord(record, zxid)).buildId();
   }
 
   /**
@@ -172,7 +153,7 @@ public final class BucketWitness {
         getDropKey(table), Json.toBytes(new DropRecord(FORMAT_VERSION, highestVersion, zxid)));
   }
 
-  private long readDroppedVersion(String table) throws IOException {
+  long readDroppedVersion(String table) throws IOException {
     return readIfIntact(() -> readDropRecord(table), _ -> {})
         .map(DropRecord::highestVersion)
         .orElse(0L);
@@ -207,32 +188,20 @@ public final class BucketWitness {
     try {
       List<String> errors = new ArrayList<>();
       long version = repository.listVersions(table).stream().reduce(0L, Math::max);
-      Optional<PublishRecord> last =
+      Optional<PublishRecordCodec.DecodedRecord> last =
           version == 0
               ? Optional.empty()
-              : readIfIntact(() -> repository.readPublishRecord(table, version), errors::add);
+              : readIfIntact(
+                  () -> PublishRecordCodec.readRecord(repository, table, version), errors::add);
       Optional<DropRecord> drop = readIfIntact(() -> readDropRecord(table), errors::add);
-      long publishZxid =
-          last.isEmpty() ? 0 : readIfIntact(() -> parseZxid(last.get()), errors::add).orElse(0L);
+      long publishZxid = last.map(PublishRecordCodec.DecodedRecord::zxid).orElse(0L);
       return new TableRecords(
           new RecordedTable(
               table, version, drop.map(DropRecord::highestVersion).orElse(0L), errors),
-          last.orElse(null),
+          last.map(PublishRecordCodec.DecodedRecord::record).orElse(null),
           Math.max(publishZxid, drop.map(DropRecord::zxid).orElse(0L)));
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
-    }
-  }
-
-  private static Optional<Long> parseZxid(PublishRecord record) throws IOException {
-    try {
-      return Optional.ofNullable(record.attributes().get(ZXID_ATTRIBUTE)).map(Long::valueOf);
-    } catch (NumberFormatException e) {
-      throw new UnreadableRecordException(
-          "Publish record "
-              + BucketLayout.getPublishRecordKey(record.table(), record.version())
-              + " has an invalid zxid",
-          e);
     }
   }
 

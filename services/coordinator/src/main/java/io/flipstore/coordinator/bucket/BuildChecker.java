@@ -8,6 +8,7 @@ import io.flipstore.blobstore.ConditionalWriteIgnoredException;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.state.ColumnSummary;
 import io.flipstore.service.Errors;
 import io.flipstore.storage.CorruptFileException;
 import io.flipstore.storage.Manifest;
@@ -80,7 +81,13 @@ final class BuildChecker {
         manifest.createdAt().toEpochMilli(),
         manifest.keyColumn(),
         manifest.valueColumns(),
-        manifest.partitions().stream().map(PartitionInfo::sizeBytes).toList());
+        manifest.partitions().stream().map(PartitionInfo::sizeBytes).toList(),
+        manifest.getContentDigest().stream().boxed().findAny().orElse(null),
+        manifest.valueStatistics().stream()
+            .map(column ->
+                new ColumnSummary(
+                    column.name(), column.type(), column.nullCount(), column.rowCount()))
+            .toList());
   }
 
   private Manifest readManifest(String table, BuildId buildId) throws IOException {

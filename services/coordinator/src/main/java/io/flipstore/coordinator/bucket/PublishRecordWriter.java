@@ -3,6 +3,7 @@ package io.flipstore.coordinator.bucket;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.service.Errors;
 import io.flipstore.service.RepeatedErrorLog;
@@ -21,7 +22,7 @@ public final class PublishRecordWriter implements LeaderLoop.CommitListener, Aut
       new RepeatedErrorLog(LoggerFactory.getLogger(PublishRecordWriter.class));
   private final LeaderLoop loop;
   private final BucketWitness bucket;
-  private volatile Set<Publication> unwrittenRecords = Set.of();
+  private volatile Set<UnwrittenRecord> unwrittenRecords = Set.of();
 
   public PublishRecordWriter(LeaderLoop loop, BucketWitness bucket) {
     this.loop = loop;
@@ -29,10 +30,10 @@ public final class PublishRecordWriter implements LeaderLoop.CommitListener, Aut
   }
 
   @Override
-  public void onCommit(long zxid, List<Publication> records) {
-    Set<Publication> startedRecords = unwrittenRecords;
+  public void onCommit(long zxid, List<UnwrittenRecord> records) {
+    Set<UnwrittenRecord> startedRecords = unwrittenRecords;
     unwrittenRecords = Set.copyOf(records);
-    for (Publication record : records) {
+    for (UnwrittenRecord record : records) {
       if (!startedRecords.contains(record)) {
         Thread.ofVirtual().name("publish-record").start(() -> writeUntilConfirmed(record, zxid));
       }
@@ -44,16 +45,20 @@ public final class PublishRecordWriter implements LeaderLoop.CommitListener, Aut
     unwrittenRecords = Set.of();
   }
 
-  private void writeUntilConfirmed(Publication record, long zxid) {
+  private void writeUntilConfirmed(UnwrittenRecord record, long zxid) {
     while (unwrittenRecords.contains(record)) {
       try {
         BuildId storedBuildId = bucket.writePublishRecord(record, zxid);
-        loop.runCommand(reconciler -> reportRecord(reconciler, record, storedBuildId));
+        loop.runCommand(
+            reconciler -> reportRecord(reconciler, record.publication(), storedBuildId));
         return;
       } catch (IOException | RuntimeException e) {
         errorLog.warn(
             "The publish record of version %d of table %s is not confirmed yet: %s"
-                .formatted(record.version(), record.table(), Errors.describe(e)));
+                .formatted(
+                    record.publication().version(),
+                    record.publication().table(),
+                    Errors.describe(e)));
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
     }

@@ -1,32 +1,42 @@
 package io.flipstore.coordinator.bucket;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.admin.StageRequest;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.service.Errors;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
- * Handles publishes and rollbacks for one term. It reads the bucket on other threads than the
- * leader's, and answers WAITING while that is slow. Thread-safe.
+ * Handles publishes, rollbacks and stage requests for one term. It reads the bucket on other
+ * threads than the leader's, and answers WAITING while that is slow. Thread-safe.
  */
 public final class PublishService {
   private static final Duration CHECK_LIFETIME = Duration.ofSeconds(30);
   private static final Duration ROLLBACK_RECORD_TIMEOUT = Duration.ofMillis(500);
 
-  private record CheckKey(String table, BuildId buildId, String idempotencyKey) {}
+  private record CheckKey(NavigableMap<String, BuildId> builds, String idempotencyKey) {}
 
-  private record CheckedBuild(long claimSequence, BuildDescription description) {}
+  private record CheckedBuilds(long claimSequence, Map<String, BuildDescription> descriptions) {}
 
-  private final BackgroundCalls<CheckKey, CheckedBuild> checks =
+  private final BackgroundCalls<CheckKey, CheckedBuilds> checks =
       new BackgroundCalls<>(CHECK_LIFETIME);
   private final LeaderLoop loop;
   private final BuildChecker checker;
@@ -39,30 +49,42 @@ public final class PublishService {
   }
 
   public Optional<PublishResult> findPublish(String table, String idempotencyKey) {
-    return findDecision(table, idempotencyKey).map(this::deferUntilWitnessed);
+    return findDecision(Set.of(table), idempotencyKey).map(this::deferUntilWitnessed);
   }
 
-  public PublishResult publishBuild(PublishRequest request) {
-    CheckKey key = new CheckKey(request.table(), request.buildId(), request.idempotencyKey());
-    return findDecision(request.table(), request.idempotencyKey())
+  public PublishResult publishBuilds(DatasetPublishRequest request) {
+    CheckKey key = new CheckKey(request.builds(), request.idempotencyKey());
+    return findDecision(request.builds().keySet(), request.idempotencyKey())
         .or(() ->
             decideAfterCheck(
                 key,
-                (reconciler, build) ->
+                (reconciler, builds) ->
                     loop.isBucketChecked()
-                        ? reconciler.publish(request, build)
-                        : createResult(
-                            key,
+                        ? reconciler.publishBuilds(request, builds)
+                        : request.createResult(
                             PublishResult.State.WAITING,
-                            "the leader has not yet compared its state with the bucket's records")))
+                            "the leader has not yet compared its state with the bucket's records"),
+                reason ->
+                    loop.runCommand(reconciler -> reconciler.recordRejection(request, reason))))
+        .orElseGet(() -> createWaitingResult(key));
+  }
+
+  public PublishResult stageBuild(StageRequest request) {
+    CheckKey key = new CheckKey(new TreeMap<>(Map.of(request.table(), request.buildId())), "");
+    return decideAfterCheck(
+            key,
+            (reconciler, builds) ->
+                reconciler.stageBuild(request.table(), requireNonNull(builds.get(request.table()))),
+            _ -> {})
         .orElseGet(() -> createWaitingResult(key));
   }
 
   /** Returns empty while the build is being checked. */
-  public Optional<PublishResult> planPublish(PublishRequest request) {
+  public Optional<PublishResult> planPublish(DatasetPublishRequest request) {
     return decideAfterCheck(
-        new CheckKey(request.table(), request.buildId(), request.idempotencyKey()),
-        (reconciler, build) -> reconciler.dryRunPublish(request, build));
+        new CheckKey(request.builds(), request.idempotencyKey()),
+        (reconciler, builds) -> reconciler.dryRunPublish(request, builds),
+        _ -> {});
   }
 
   /** Needs the bucket only if the servers no longer hold the target's files. */
@@ -72,16 +94,14 @@ public final class PublishService {
     // With a healthy blob store, the bucket witnesses the rollback before it is acknowledged.
     boolean isRecordDue = result.state() == PublishResult.State.PUBLISHED;
     while (isRecordDue && System.nanoTime() - startNanos < ROLLBACK_RECORD_TIMEOUT.toNanos()) {
-      isRecordDue =
-          loop.callReconciler(Reconciler::getUnwrittenPublishRecords).stream()
-              .anyMatch(record -> record.table().equals(request.table()));
+      isRecordDue = !hasPublishRecord(result.table(), requireNonNull(result.version()));
     }
     return deferUntilWitnessed(result);
   }
 
-  private Optional<PublishResult> findDecision(String table, String idempotencyKey) {
+  private Optional<PublishResult> findDecision(Set<String> tables, String idempotencyKey) {
     return loop.callReconciler(
-        reconciler -> Optional.ofNullable(reconciler.findPublish(table, idempotencyKey)));
+        reconciler -> Optional.ofNullable(reconciler.findPublish(tables, idempotencyKey)));
   }
 
   /**
@@ -108,35 +128,44 @@ public final class PublishService {
 
   private boolean hasPublishRecord(String table, long version) {
     return loop.callReconciler(Reconciler::getUnwrittenPublishRecords).stream()
+        .map(UnwrittenRecord::publication)
         .noneMatch(record -> record.version() == version && record.table().equals(table));
   }
 
   private PublishResult decideRollback(RollbackRequest request) {
-    Optional<BuildId> buildToLoad =
-        loop.callReconciler(
-            reconciler -> Optional.ofNullable(reconciler.findRollbackBuildToLoad(request)));
-    if (buildToLoad.isEmpty()) {
-      return loop.callReconciler(reconciler -> reconciler.rollback(request, null));
+    CheckKey key =
+        new CheckKey(
+            loop.callReconciler(reconciler -> reconciler.getRollbackBuildsToLoad(request)),
+            request.idempotencyKey());
+    if (key.builds().isEmpty()) {
+      return loop.callReconciler(reconciler -> reconciler.rollBack(request, Map.of()));
     }
-    CheckKey key = new CheckKey(request.table(), buildToLoad.get(), request.idempotencyKey());
-    return decideAfterCheck(key, (reconciler, build) -> reconciler.rollback(request, build))
+    return decideAfterCheck(
+            key, (reconciler, builds) -> reconciler.rollBack(request, builds), _ -> {})
         .orElseGet(() -> createWaitingResult(key));
   }
 
+  private CheckedBuilds checkBuilds(CheckKey key) throws IOException {
+    long claimSequence = claims.getSequence();
+    Map<String, BuildDescription> descriptions = new TreeMap<>();
+    for (Map.Entry<String, BuildId> build : key.builds().entrySet()) {
+      descriptions.put(build.getKey(), checker.checkBuild(build.getKey(), build.getValue()));
+    }
+    return new CheckedBuilds(claimSequence, descriptions);
+  }
+
   private Optional<PublishResult> decideAfterCheck(
-      CheckKey key, BiFunction<Reconciler, BuildDescription, PublishResult> decision) {
-    Optional<CheckedBuild> build;
+      CheckKey key,
+      BiFunction<Reconciler, Map<String, BuildDescription>, PublishResult> decision,
+      Consumer<String> onFailedCheck) {
+    Optional<CheckedBuilds> build;
     try {
-      build =
-          checks.pollResult(
-              key,
-              () ->
-                  new CheckedBuild(
-                      claims.getSequence(), checker.checkBuild(key.table(), key.buildId())));
+      build = checks.pollResult(key, () -> checkBuilds(key));
     } catch (AdminException e) {
       if (e.getCode() != AdminException.Code.REJECTED) {
         throw e;
       }
+      onFailedCheck.accept(Errors.describe(e));
       return Optional.of(createResult(key, PublishResult.State.REJECTED, Errors.describe(e)));
     }
     if (build.isEmpty()) {
@@ -145,8 +174,11 @@ public final class PublishService {
     Optional<PublishResult> result =
         loop.callReconciler(reconciler ->
             build
-                .filter(checked -> !claims.wasClaimedSince(key.buildId(), checked.claimSequence()))
-                .map(checked -> decision.apply(reconciler, checked.description())));
+                .filter(checked ->
+                    key.builds().values().stream()
+                        .noneMatch(
+                            buildId -> claims.wasClaimedSince(buildId, checked.claimSequence())))
+                .map(checked -> decision.apply(reconciler, checked.descriptions())));
     if (result.isEmpty() || result.get().state() != PublishResult.State.WAITING) {
       checks.discardResult(key);
     }
@@ -159,6 +191,7 @@ public final class PublishService {
 
   private static PublishResult createResult(
       CheckKey key, PublishResult.State state, String reason) {
-    return new PublishResult(key.table(), key.buildId(), state, null, reason, 0, 0, 0);
+    return PublishResult.create(
+        key.builds().firstKey(), key.builds().firstEntry().getValue(), state, reason);
   }
 }

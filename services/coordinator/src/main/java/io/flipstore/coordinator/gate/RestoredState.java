@@ -39,10 +39,7 @@ record RestoredState(ClusterState state, long highestEpoch, List<String> unreada
     List<TableWitness> tables = bucket.readTables(routing, unreadableObjects::add);
     long bucketEpoch = engine.getEpoch(bucket.readHighestZxid());
     ClusterState state =
-        StateRestorer.restoreState(
-            hasRouting ? bucket.removeDroppedTables(routing) : null,
-            tables,
-            System.currentTimeMillis());
+        StateRestorer.restoreState(hasRouting ? routing : null, tables, System.currentTimeMillis());
     // Otherwise the start gate would wait for the servers that a forced restore did without.
     List<ServerRecord> servers =
         state.servers().stream()

@@ -11,8 +11,8 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.ReconcilerClock;
 import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.reconciler.state.Publication;
 import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -52,7 +52,7 @@ public final class LeaderLoop {
   /** Learns, on the loop's thread, which publish records are due after each commit. */
   @FunctionalInterface
   public interface CommitListener {
-    void onCommit(long zxid, List<Publication> unwrittenRecords);
+    void onCommit(long zxid, List<UnwrittenRecord> unwrittenRecords);
   }
 
   private final BlockingQueue<PendingCall<?>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CALLS);

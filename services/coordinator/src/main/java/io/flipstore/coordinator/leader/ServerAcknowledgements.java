@@ -18,7 +18,7 @@ final class ServerAcknowledgements {
   void recordRouting(Routing committed) {
     routing = committed;
     for (TableRouting table : committed.tables().values()) {
-      if (!table.versions().isEmpty()) {
+      if (table.hasPublishedVersion()) {
         newestVersionsByTable.merge(
             table.name(),
             new NewestVersion(table.versions().getLast().version(), committed.revision()),

@@ -31,9 +31,8 @@ final class StaleStateDetector {
 
   void checkDrop(String table, long droppedVersion) {
     TableRecord known = tables.get(table);
-    if (droppedVersion > 0
-        && known != null
-        && !known.isDropped()
+    if (known != null
+        && droppedVersion > known.droppedVersion()
         && droppedVersion >= known.highestVersion()) {
       recordConflict(
           "the bucket records a drop of table '%s' at version %d".formatted(table, droppedVersion));

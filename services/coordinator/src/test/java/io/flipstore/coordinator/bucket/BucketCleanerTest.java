@@ -217,7 +217,9 @@ class BucketCleanerTest {
     PublishService service = new PublishService(running.loop, store, cleaner);
     PublishRequest request = PublishRequest.create(TABLE, buildId);
     return await()
-        .until(() -> service.publishBuild(request), result -> !result.reason().contains("checked"));
+        .until(
+            () -> service.publishBuilds(request.toDatasetRequest()),
+            result -> !result.reason().contains("checked"));
   }
 
   private List<BuildId> cleanAfter(Duration elapsedTime) throws IOException {

@@ -61,6 +61,17 @@ class ConsoleRoutesTest {
 
   private static TableStatus createTable(String name) {
     return new TableStatus(
-        name, false, false, TablePolicy.DEFAULTS, Map.of(), null, List.of(), List.of(), List.of());
+        name,
+        null,
+        false,
+        false,
+        TablePolicy.DEFAULTS,
+        Map.of(),
+        null,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        List.of());
   }
 }

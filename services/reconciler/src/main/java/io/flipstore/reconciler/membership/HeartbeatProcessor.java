@@ -146,7 +146,7 @@ public final class HeartbeatProcessor {
         continue;
       }
       reports.put(version, report);
-      version.expiry.addWitness(server.sentAfterMillis + report.leaseRemainingMillis());
+      version.datasetVersion.expiry.addWitness(server.sentAfterMillis + report.leaseRemainingMillis());
       if (isFirstReport) {
         addExpiryEstimate(version, heartbeat, report);
       }
@@ -164,7 +164,7 @@ public final class HeartbeatProcessor {
             .filter(Objects::nonNull)
             .min(Long::compare)
             .map(downloadMillis -> downloadMillis + cluster.timing.stagingMarginMillis);
-    version.expiry.addEstimate(
+    version.datasetVersion.expiry.addEstimate(
         cluster.nowMillis + Math.max(report.leaseRemainingMillis(), estimateMillis.orElse(0L)),
         estimateMillis.isPresent());
   }

@@ -10,18 +10,23 @@ import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.ReplicaGroup;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
-import io.flipstore.reconciler.rollout.Table;
-import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.rollout.Dataset;
+import io.flipstore.reconciler.rollout.DatasetVersion;
 import io.flipstore.service.ByteSize;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds disk space for a build, and estimates how long downloads take. */
 public final class CapacityPlanner {
@@ -33,37 +38,57 @@ public final class CapacityPlanner {
     this.turns = turns;
   }
 
-  /** Plans a copy for every group, evicting as few retained versions as that needs. */
-  public CapacityPlan planBuild(String table, BuildDescription build) {
-    Placement placement = cluster.placements.get(build.buildId());
-    if (placement == null) {
-      placement =
-          new Placement(table, build.buildId(), build.formatVersion(), build.partitionBytes());
-    }
-    List<Version> evictable = getEvictableVersions(placement);
-    CapacityPlan best = planWithEvictions(placement, List.of());
-    for (int count = 1; count <= evictable.size() && !best.fullGroups().isEmpty(); count++) {
-      CapacityPlan plan = planWithEvictions(placement, evictable.subList(0, count));
-      if (plan.fullGroups().size() < best.fullGroups().size()) {
+  /**
+   * Plans a copy of each build for every group, evicting as few retained versions as that needs.
+   *
+   * @param builds by table name
+   * @param keptBuilds the builds that the request needs, whose disk space never counts as free
+   * @param replacedBuilds the builds that the request removes from the servers
+   */
+  public CapacityPlan planBuilds(
+      NavigableMap<String, BuildDescription> builds,
+      Set<BuildId> keptBuilds,
+      Set<BuildId> replacedBuilds) {
+    List<Placement> placements = new ArrayList<>();
+    builds.forEach((table, build) ->
+        placements.add(
+            Objects.requireNonNullElseGet(
+                cluster.placements.get(build.buildId()),
+                () ->
+                    new Placement(
+                        table, build.buildId(), build.formatVersion(), build.partitionBytes()))));
+    List<DatasetVersion> evictable =
+        getEvictableVersions(cluster.findDataset(builds.firstKey()), keptBuilds);
+    Set<BuildId> freedBuilds = new HashSet<>(replacedBuilds);
+    freedBuilds.removeAll(keptBuilds);
+    CapacityPlan best = planWithEvictions(placements, List.of(), freedBuilds);
+    for (int count = 1; count <= evictable.size() && !best.getFullGroups().isEmpty(); count++) {
+      List<DatasetVersion> evicted = evictable.subList(0, count);
+      freedBuilds.addAll(getExclusiveBuilds(evicted));
+      freedBuilds.removeAll(keptBuilds);
+      CapacityPlan plan = planWithEvictions(placements, evicted, freedBuilds);
+      if (plan.getFullGroups().size() < best.getFullGroups().size()) {
         best = plan;
       }
     }
     return best;
   }
 
-  /** Applies a plan. The caller must then reserve a version for the build. */
+  /** Applies a plan. The caller must then reserve a version for the builds, or stage them. */
   public void applyPlan(CapacityPlan plan) {
-    for (Version version : plan.evictedVersions()) {
-      version.setStage(VersionStage.REMOVED);
+    for (DatasetVersion version : plan.evictedVersions()) {
+      version.evictFiles();
       cluster.events.addInfo("Evicted the files of %s to free disk space", version);
     }
-    for (ReplicaGroup group : plan.fullGroups()) {
-      cluster.events.addWarning(
-          "Build %s of table %s does not fit in %s",
-          plan.placement().buildId, plan.placement().table, group);
+    for (CapacityPlan.Build build : plan.builds()) {
+      Placement placement = build.placement();
+      for (ReplicaGroup group : build.fullGroups()) {
+        cluster.events.addWarning(
+            "Build %s of table %s does not fit in %s", placement.buildId, placement.table, group);
+      }
+      build.copies().forEach(placement::addCopy);
+      cluster.placements.put(placement.buildId, placement);
     }
-    plan.copies().forEach(plan.placement()::addCopy);
-    cluster.placements.put(plan.placement().buildId, plan.placement());
   }
 
   /** Returns the time that the slowest zone needs, given the time that each server needs. */
@@ -97,27 +122,66 @@ public final class CapacityPlanner {
         + cluster.settings.drainTime().toMillis();
   }
 
-  /** Returns the retained versions, the table's own first and then the oldest. */
-  private List<Version> getEvictableVersions(Placement placement) {
-    return cluster.tables.values().stream()
-        .flatMap(table -> table.getVersionsInStage(VersionStage.RETAINED).stream())
-        .filter(version ->
-            !version.buildId.equals(placement.buildId)
-                && isOnlyRetained(cluster.getPlacement(version)))
+  /**
+   * Returns the retained versions that free space, those of {@code dataset} first and then the
+   * oldest.
+   */
+  private List<DatasetVersion> getEvictableVersions(
+      @Nullable Dataset dataset, Set<BuildId> keptBuilds) {
+    return cluster.datasets.values().stream()
+        .flatMap(other -> other.getVersionsInStage(VersionStage.RETAINED).stream())
+        .filter(version -> !keptBuilds.containsAll(getExclusiveBuilds(List.of(version))))
         .sorted(
-            Comparator.<Version, Boolean>comparing(
-                    version -> !version.table.name.equals(placement.table))
-                .thenComparingLong(version -> version.publication.build().builtAtMillis()))
+            Comparator.<DatasetVersion, Boolean>comparing(
+                    version -> !version.getDataset().equals(dataset))
+                .thenComparingLong(version ->
+                    version.getTableVersions().getFirst().publication.build().builtAtMillis()))
         .toList();
+  }
+
+  /** Returns the builds of {@code versions} that are not staged and that no other version uses. */
+  private static Set<BuildId> getExclusiveBuilds(List<DatasetVersion> versions) {
+    return versions.stream()
+        .flatMap(version -> version.getTableVersions().stream())
+        .filter(version ->
+            !version.table.isStaged(version.buildId)
+                && version.table.getPlacedVersions().stream()
+                    .noneMatch(other ->
+                        other.buildId.equals(version.buildId)
+                            && !versions.contains(other.datasetVersion)))
+        .map(version -> version.buildId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a placed build belongs to no version. */
+  public boolean isOnlyStaged(BuildId buildId) {
+    return cluster
+        .getTable(requireNonNull(cluster.placements.get(buildId)).table)
+        .getPlacedVersions()
+        .stream()
+        .noneMatch(version -> version.buildId.equals(buildId));
   }
 
   private static boolean isOnlyRetained(Placement placement) {
     return !placement.getRole().isServed() && !placement.getRole().isNewest();
   }
 
-  private CapacityPlan planWithEvictions(Placement placement, List<Version> evictedVersions) {
-    Set<BuildId> freedBuilds = new HashSet<>(getSupersededBuilds(placement.table));
-    evictedVersions.forEach(version -> freedBuilds.add(version.buildId));
+  private CapacityPlan planWithEvictions(
+      List<Placement> placements, List<DatasetVersion> evictedVersions, Set<BuildId> freedBuilds) {
+    Map<Server, Long> plannedBytes = new HashMap<>();
+    List<CapacityPlan.Build> builds = new ArrayList<>();
+    String shortage = null;
+    for (Placement placement : placements) {
+      CapacityPlan.Build build = planCopies(placement, freedBuilds, plannedBytes);
+      build.addBytesTo(plannedBytes);
+      builds.add(build);
+      shortage = shortage != null ? shortage : findShortage(build, placements);
+    }
+    return new CapacityPlan(builds, evictedVersions, shortage);
+  }
+
+  private CapacityPlan.Build planCopies(
+      Placement placement, Set<BuildId> freedBuilds, Map<Server, Long> plannedBytes) {
     Map<ReplicaGroup, List<Server>> copies = new LinkedHashMap<>();
     Placement predecessor =
         PlacementPlanner.findPredecessor(placement, cluster.placements.values());
@@ -126,7 +190,7 @@ public final class CapacityPlanner {
       for (ReplicaGroup group : zone.getGroups()) {
         if (!placement.hasCopy(group) && !group.getPlacementTargets().isEmpty()) {
           List<Server> owners =
-              PlacementPlanner.planCopy(placement, predecessor, group, freedBuilds);
+              PlacementPlanner.planCopy(placement, predecessor, group, freedBuilds, plannedBytes);
           if (owners == null) {
             fullGroups.add(group);
           } else {
@@ -135,31 +199,29 @@ public final class CapacityPlanner {
         }
       }
     }
-    String shortage =
-        fullGroups.stream()
-            .filter(full ->
-                full.zone.getGroups().stream()
-                    .noneMatch(group -> copies.containsKey(group) || placement.hasCopy(group)))
-            .findFirst()
-            .map(group -> describeShortage(placement, group))
-            .orElse(null);
-    return new CapacityPlan(placement, copies, evictedVersions, fullGroups, shortage);
+    return new CapacityPlan.Build(placement, copies, fullGroups);
   }
 
-  /** Returns the builds that a new version of {@code tableName} would remove from servers. */
-  public Set<BuildId> getSupersededBuilds(String tableName) {
-    Table table = cluster.tables.get(tableName);
-    Version staged = table == null ? null : table.findNewest(VersionStage.STAGING);
-    boolean isOnlyStaged =
-        staged != null
-            && staged.table.getPlacedVersions().stream()
-                    .filter(version -> version.buildId.equals(staged.buildId))
-                    .count()
-                == 1;
-    return isOnlyStaged ? Set.of(requireNonNull(staged).buildId) : Set.of();
+  private @Nullable String findShortage(CapacityPlan.Build build, List<Placement> placements) {
+    return build.fullGroups().stream()
+        .filter(full ->
+            full.zone.getGroups().stream()
+                .noneMatch(
+                    group -> build.copies().containsKey(group) || build.placement().hasCopy(group)))
+        .findFirst()
+        .map(group -> describeShortage(placements, group))
+        .orElse(null);
   }
 
-  private static String describeShortage(Placement placement, ReplicaGroup group) {
+  /** Returns the builds that a new version of the dataset would remove from servers. */
+  public Set<BuildId> getSupersededBuilds(String datasetName) {
+    Dataset dataset = cluster.findDataset(datasetName);
+    return dataset == null
+        ? Set.of()
+        : getExclusiveBuilds(dataset.getVersionsInStage(VersionStage.STAGING));
+  }
+
+  private String describeShortage(List<Placement> placements, ReplicaGroup group) {
     long freeBytes = 0;
     for (Server server : group.getPlacementTargets()) {
       long retainedBytes =
@@ -169,12 +231,27 @@ public final class CapacityPlanner {
               .sum();
       freeBytes += Math.max(0, server.getUnassignedBytes() + retainedBytes);
     }
-    long sizeBytes = placement.partitionBytes.stream().mapToLong(Long::longValue).sum();
-    return "not enough disk space: a copy needs %s in %d partitions, and %s has %s free beside the live versions"
+    LongSummaryStatistics sizes =
+        placements.stream()
+            .filter(placement -> !placement.hasCopy(group))
+            .flatMap(placement -> placement.partitionBytes.stream())
+            .mapToLong(Long::longValue)
+            .summaryStatistics();
+    List<String> stagedTables =
+        cluster.tables.values().stream()
+            .filter(table -> table.findStagedBuild() != null)
+            .map(table -> table.name)
+            .toList();
+    return "not enough disk space: a copy needs %s in %d partitions, and %s has %s free beside the live versions%s"
         .formatted(
-            ByteSize.format(sizeBytes),
-            placement.getPartitionCount(),
+            ByteSize.format(sizes.getSum()),
+            sizes.getCount(),
             group,
-            ByteSize.format(freeBytes));
+            ByteSize.format(freeBytes),
+            stagedTables.isEmpty()
+                ? ""
+                : " and the staged builds of "
+                    + String.join(", ", stagedTables)
+                    + "; 'flipstore unstage TABLE' removes one");
   }
 }

@@ -68,15 +68,18 @@ final class PlacementPlanner {
    * Returns the owner of each partition, or null if the copy does not fit in the group.
    *
    * @param evictedBuilds the builds whose disk space counts as free
+   * @param plannedBytes what the other builds of the same plan add to each server
    */
   static @Nullable List<Server> planCopy(
       Placement placement,
       @Nullable Placement predecessor,
       ReplicaGroup group,
-      Set<BuildId> evictedBuilds) {
+      Set<BuildId> evictedBuilds,
+      Map<Server, Long> plannedBytes) {
     Map<Server, Target> targetsByServer = new LinkedHashMap<>();
     for (Server server : group.getPlacementTargets()) {
-      targetsByServer.put(server, createTarget(server, placement.table, evictedBuilds));
+      targetsByServer.put(
+          server, createTarget(server, placement.table, evictedBuilds, plannedBytes));
     }
     Server[] owners = new Server[placement.getPartitionCount()];
     if (predecessor != null && predecessor.hasCopy(group)) {
@@ -115,9 +118,10 @@ final class PlacementPlanner {
     return List.of(owners);
   }
 
-  private static Target createTarget(Server server, String table, Set<BuildId> evictedBuilds) {
-    long loadBytes = server.allocations.getLoadBytes();
-    long freeBytes = server.getUnassignedBytes();
+  private static Target createTarget(
+      Server server, String table, Set<BuildId> evictedBuilds, Map<Server, Long> plannedBytes) {
+    long loadBytes = server.allocations.getLoadBytes() + plannedBytes.getOrDefault(server, 0L);
+    long freeBytes = server.getUnassignedBytes() - plannedBytes.getOrDefault(server, 0L);
     for (Allocation allocation : server.allocations.getAll()) {
       if (allocation.placement.getRole().isNewest() && allocation.placement.table.equals(table)) {
         loadBytes -= allocation.getProjectedBytes();

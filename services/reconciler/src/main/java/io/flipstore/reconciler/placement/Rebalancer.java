@@ -8,6 +8,7 @@ import io.flipstore.reconciler.membership.Zone;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,8 @@ public final class Rebalancer {
       if (placement.getRole().isServed() && !placement.hasCopy(group)) {
         Placement predecessor =
             PlacementPlanner.findPredecessor(placement, cluster.placements.values());
-        List<Server> owners = PlacementPlanner.planCopy(placement, predecessor, group, Set.of());
+        List<Server> owners =
+            PlacementPlanner.planCopy(placement, predecessor, group, Set.of(), Map.of());
         if (owners != null) {
           placement.addCopy(group, owners);
           cluster.events.addInfo("Placed a copy of table %s in %s", placement.table, group);

@@ -1,8 +1,11 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.admin.PublishRequest;
+import static java.util.Objects.requireNonNullElse;
+
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.PublishResult.State;
+import io.flipstore.control.status.VersionKind;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
@@ -12,10 +15,13 @@ import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.CapacityPlan;
 import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.service.ByteSize;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,80 +46,125 @@ final class Admission {
    * @param earlierRequests the answers to the requests that have waited longer than this one
    */
   Decision decideAdmission(
-      PublishRequest request, BuildDescription build, List<PublishResult> earlierRequests) {
-    String rejection = PublishChecks.findRejection(cluster, request, build);
+      DatasetPublishRequest request,
+      NavigableMap<String, BuildDescription> builds,
+      List<PublishResult> earlierRequests) {
+    String rejection = PublishChecks.findRejection(cluster, request, builds);
     String reason = rejection != null ? rejection : findFleetWait();
     if (reason != null) {
       return new Decision(
-          new PublishResult(
-              request.table(),
-              build.buildId(),
-              rejection != null ? State.REJECTED : State.WAITING,
-              null,
-              reason,
-              0,
-              0,
-              0),
-          null);
+          request.createResult(rejection != null ? State.REJECTED : State.WAITING, reason), null);
     }
-    CapacityPlan plan = capacity.planBuild(request.table(), build);
+    Set<BuildId> buildIds = Set.copyOf(request.builds().values());
+    Set<BuildId> supersededBuilds = capacity.getSupersededBuilds(request.dataset());
+    CapacityPlan plan = capacity.planBuilds(builds, buildIds, supersededBuilds);
     Map<Server, Long> addedBytes = plan.computeAddedBytes();
     LongSummaryStatistics sizes =
         addedBytes.values().stream().mapToLong(Long::longValue).summaryStatistics();
     long bytesPerServer = Math.max(0, sizes.getMax());
-    Set<BuildId> supersededBuilds = capacity.getSupersededBuilds(request.table());
+
+    // Servers download staged builds last, so those take no bandwidth from a swap.
+    Set<BuildId> ignoredBuilds = new HashSet<>(supersededBuilds);
+    cluster.placements.keySet().stream().filter(capacity::isOnlyStaged).forEach(ignoredBuilds::add);
+    ignoredBuilds.removeAll(buildIds);
     long aloneMillis = estimateMillis(server -> addedBytes.getOrDefault(server, 0L));
     long totalMillis =
         estimateMillis(server ->
-            addedBytes.getOrDefault(server, 0L) + getCompetingBytes(server, supersededBuilds));
+            addedBytes.getOrDefault(server, 0L) + getCompetingBytes(server, ignoredBuilds));
+    boolean needsDownload =
+        aloneMillis > 0 || estimateMillis(server -> getPendingBytes(server, buildIds)) > 0;
     long budgetMillis = cluster.timing.getTransferBudgetMillis(cluster.timing.leaseMillis);
     Evaluation evaluation =
         aloneMillis > budgetMillis
             ? new Evaluation(
                 State.REJECTED,
-                "downloading %s per server takes about %d s at the servers' transfer rate, but the swap deadline allows %d s; add servers, or raise the rate or swap.deadline"
+                "downloading %s per server takes about %d s at the servers' transfer rate, but the swap deadline allows %d s; stage the build first, add servers, or raise the rate or swap.deadline"
                     .formatted(
                         ByteSize.format(bytesPerServer), aloneMillis / 1000, budgetMillis / 1000))
-            : evaluatePlan(plan, aloneMillis, totalMillis, earlierRequests);
+            : evaluatePlan(
+                request, plan, aloneMillis, needsDownload ? totalMillis : 0, earlierRequests);
     return new Decision(
         new PublishResult(
-            request.table(),
-            build.buildId(),
+            builds.firstKey(),
+            builds.firstEntry().getValue().buildId(),
             evaluation.state(),
             null,
             evaluation.reason(),
             sizes.getSum(),
             bytesPerServer,
-            totalMillis + capacity.estimateFlipMillis()),
+            (needsDownload ? totalMillis : 0) + capacity.estimateFlipMillis()),
+        plan);
+  }
+
+  /** Evaluates a stage request, which has no deadline and so needs only disk space. */
+  Decision decideStaging(String table, BuildDescription build, Set<BuildId> replacedBuilds) {
+    String rejection = PublishChecks.findPlacementRejection(cluster, table, build);
+    String reason = rejection != null ? rejection : findFleetWait();
+    if (reason != null) {
+      return new Decision(
+          PublishResult.create(
+              table, build.buildId(), rejection != null ? State.REJECTED : State.WAITING, reason),
+          null);
+    }
+    CapacityPlan plan =
+        capacity.planBuilds(
+            new TreeMap<>(Map.of(table, build)), Set.of(build.buildId()), replacedBuilds);
+    Evaluation evaluation =
+        requireNonNullElse(evaluateSpace(plan, null), new Evaluation(State.STAGED, null));
+    return new Decision(
+        PublishResult.create(table, build.buildId(), evaluation.state(), evaluation.reason()),
         plan);
   }
 
   private Evaluation evaluatePlan(
-      CapacityPlan plan, long aloneMillis, long totalMillis, List<PublishResult> earlierRequests) {
-    String table = plan.placement().table;
-    String wait = findTableWait(table, totalMillis);
-    if (wait == null && !plan.fullGroups().isEmpty() && mayGainSpace(plan)) {
-      wait = "waiting for disk space in " + plan.fullGroups().getFirst();
-    }
-    if (wait == null && plan.shortage() != null) {
-      return new Evaluation(State.REJECTED, plan.shortage());
-    }
-    if (wait == null
-        && aloneMillis > 0
-        && totalMillis > cluster.timing.getTransferBudgetMillis(cluster.timing.leaseMillis)) {
-      wait =
-          "waiting for bandwidth: with the downloads in progress it would take about %d s"
-              .formatted(totalMillis / 1000);
-    }
-    for (PublishResult earlier : earlierRequests) {
-      // A build that takes less than a turn cannot starve an earlier request of another table.
-      if (wait == null
-          && (earlier.table().equals(table)
-              || (aloneMillis > cluster.timing.turnMillis && !isSwapping(earlier.table())))) {
-        wait = "waiting behind an earlier publish of table " + earlier.table();
+      DatasetPublishRequest request,
+      CapacityPlan plan,
+      long aloneMillis,
+      long totalMillis,
+      List<PublishResult> earlierRequests) {
+    Dataset dataset = cluster.findDataset(request.dataset());
+    for (DatasetVersion version :
+        dataset == null ? List.<DatasetVersion>of() : dataset.getPlacedVersions().reversed()) {
+      if (version.isPending() && !canSupersede(version, request, totalMillis)) {
+        return new Evaluation(
+            State.WAITING, "waiting for the swap to version " + version.number + " to finish");
       }
     }
-    return new Evaluation(wait == null ? State.ADMISSIBLE : State.WAITING, wait);
+    Evaluation space = evaluateSpace(plan, dataset);
+    if (space != null) {
+      return space;
+    }
+    if (totalMillis > cluster.timing.getTransferBudgetMillis(cluster.timing.leaseMillis)) {
+      return new Evaluation(
+          State.WAITING,
+          "waiting for bandwidth: with the downloads in progress it would take about %d s"
+              .formatted(totalMillis / 1000));
+    }
+    for (PublishResult earlier : earlierRequests) {
+      Dataset other = cluster.findDataset(earlier.table());
+      boolean isSameDataset =
+          other == null ? earlier.table().equals(request.dataset()) : other.equals(dataset);
+      // A build that takes less than a turn cannot starve an earlier request of another dataset.
+      if (isSameDataset
+          || (aloneMillis > cluster.timing.turnMillis
+              && (other == null || !other.hasPendingVersion()))) {
+        return new Evaluation(
+            State.WAITING, "waiting behind an earlier publish of table " + earlier.table());
+      }
+    }
+    return new Evaluation(State.ADMISSIBLE, null);
+  }
+
+  /**
+   * Returns null if the plan can be applied. The swap of {@code supersededDataset} frees no space.
+   */
+  private @Nullable Evaluation evaluateSpace(
+      CapacityPlan plan, @Nullable Dataset supersededDataset) {
+    if (!plan.getFullGroups().isEmpty() && mayGainSpace(plan, supersededDataset)) {
+      return new Evaluation(
+          State.WAITING, "waiting for disk space in " + plan.getFullGroups().getFirst());
+    }
+    return plan.shortage() == null ? null : new Evaluation(State.REJECTED, plan.shortage());
   }
 
   private @Nullable String findFleetWait() {
@@ -127,32 +178,27 @@ final class Admission {
         : "waiting for servers to finish joining";
   }
 
-  private @Nullable String findTableWait(String tableName, long totalMillis) {
-    Table table = cluster.tables.get(tableName);
-    if (table == null) {
-      return null;
-    }
-    for (Version version : table.getPlacedVersions().reversed()) {
-      if (version.isPending() && !canSupersede(version, totalMillis)) {
-        return "waiting for the swap to version " + version.number + " to finish";
-      }
-    }
-    return null;
-  }
-
-  private boolean canSupersede(Version version, long totalMillis) {
+  private boolean canSupersede(
+      DatasetVersion version, DatasetPublishRequest request, long totalMillis) {
     return switch (version.getStage()) {
+      // A request that omits a table of the pending publish would discard that table's new build.
       case STAGING ->
           !version.isRollback()
+              && version.kind != VersionKind.JOIN
+              && version.getTableVersions().stream()
+                  .allMatch(pending ->
+                      pending.publication.isCarried()
+                          || request.builds().containsKey(pending.table.name))
               && totalMillis + capacity.estimateFlipMillis()
                   <= cluster.timing.getTransferBudgetMillis(
                       LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis);
-      // A swap that waits only for unreachable zones must not block the table until its deadline.
+      // A swap that waits only for unreachable zones must not block publishes until its deadline.
       case ACTIVE -> {
         List<Zone> laggingZones =
             cluster.fleet.getZones().stream()
                 .filter(zone ->
-                    version.table.getActiveVersions().getOrDefault(zone.name, 0L) < version.number)
+                    version.getDataset().getActiveVersions(zone).stream()
+                        .allMatch(active -> active.number < version.number))
                 .toList();
         yield !laggingZones.isEmpty() && laggingZones.stream().noneMatch(zone -> zone.isReachable);
       }
@@ -164,30 +210,29 @@ final class Admission {
    * Space returns when a swap retires its old version, or when an unresponsive server reports
    * again.
    */
-  private boolean mayGainSpace(CapacityPlan plan) {
-    return cluster.tables.keySet().stream()
-            .anyMatch(table -> !table.equals(plan.placement().table) && isSwapping(table))
+  private boolean mayGainSpace(CapacityPlan plan, @Nullable Dataset supersededDataset) {
+    return cluster.datasets.values().stream()
+            .anyMatch(dataset -> !dataset.equals(supersededDataset) && dataset.hasPendingVersion())
         || (plan.shortage() != null
-            && plan.fullGroups().stream()
+            && plan.getFullGroups().stream()
                 .anyMatch(group ->
                     group.zone.isReachable
                         && group.servers.stream()
                             .anyMatch(server -> server.isExpected() && !server.isEligible())));
   }
 
-  private boolean isSwapping(String tableName) {
-    Table table = cluster.tables.get(tableName);
-    return table != null && table.hasPendingVersion();
-  }
-
-  private static long getCompetingBytes(Server server, Set<BuildId> supersededBuilds) {
+  private static long getCompetingBytes(Server server, Set<BuildId> ignoredBuilds) {
     if (server.progress.isStraggler) {
       return 0; // Other servers have been given its work.
     }
-    long bytes = server.allocations.getAdmittedBytes();
-    for (BuildId buildId : supersededBuilds) {
+    return server.allocations.getAdmittedBytes() - getPendingBytes(server, ignoredBuilds);
+  }
+
+  private static long getPendingBytes(Server server, Set<BuildId> builds) {
+    long bytes = 0;
+    for (BuildId buildId : builds) {
       Allocation allocation = server.allocations.findAllocation(buildId);
-      bytes -= allocation == null ? 0 : allocation.getPendingBytes();
+      bytes += allocation == null ? 0 : allocation.getPendingBytes();
     }
     return bytes;
   }

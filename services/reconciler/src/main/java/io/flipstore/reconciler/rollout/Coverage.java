@@ -6,9 +6,11 @@ import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.PartitionAssignment;
 import io.flipstore.reconciler.placement.Placement;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Which partitions of one version one zone can answer. A replica counts only if its server is live
@@ -21,10 +23,32 @@ public final class Coverage {
   private final Predicate<Server> hasLease;
 
   public Coverage(Cluster cluster, Version version, Zone zone) {
+    this(cluster.getPlacement(version), zone, server -> server.hasLease(version));
+  }
+
+  /** Counts verified files, with or without a lease. */
+  public Coverage(Placement placement, Zone zone) {
+    this(placement, zone, _ -> true);
+  }
+
+  private Coverage(Placement placement, Zone zone, Predicate<Server> hasLease) {
+    this.placement = placement;
     this.zone = zone;
-    placement = cluster.getPlacement(version);
+    this.hasLease = hasLease;
     copies = placement.getCopies(zone);
-    hasLease = server -> server.hasLease(version);
+  }
+
+  /** Returns the coverage of each table of {@code version}. */
+  static Stream<Coverage> streamTables(Cluster cluster, DatasetVersion version, Zone zone) {
+    return version.getTableVersions().stream().map(table -> new Coverage(cluster, table, zone));
+  }
+
+  /** Returns whether each partition has a verified file on a serving server of any zone. */
+  static boolean hasEveryPartition(Placement placement, Collection<Zone> zones) {
+    List<Coverage> coverages = zones.stream().map(zone -> new Coverage(placement, zone)).toList();
+    return IntStream.range(0, placement.getPartitionCount())
+        .allMatch(partition ->
+            coverages.stream().anyMatch(coverage -> coverage.countReplicas(partition) > 0));
   }
 
   /** Returns whether the version is assigned to any group of the zone. */
@@ -47,7 +71,7 @@ public final class Coverage {
   }
 
   /** Returns whether a healthy server is about to supply a replica that its group lacks. */
-  boolean isGrowing() {
+  public boolean isGrowing() {
     for (Server server : zone.getServers()) {
       Allocation allocation = placement.findAllocation(server);
       if (allocation == null || !server.isEligible() || server.progress.isStraggler) {

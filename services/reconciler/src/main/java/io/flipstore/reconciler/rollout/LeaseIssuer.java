@@ -5,6 +5,7 @@ import io.flipstore.control.heartbeat.Lease;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,25 +26,45 @@ public final class LeaseIssuer {
 
   public List<Lease> createLeases(Heartbeat heartbeat) {
     List<Lease> leases = new ArrayList<>();
-    for (Table table : cluster.tables.values()) {
-      for (Version version : table.getPlacedVersions()) {
-        if (!version.isServed()) {
-          continue;
-        }
-        long durationMillis = getDurationMillis(version, heartbeat);
-        // An expired lease sends clients to the successor, so none is issued before the deadline.
-        if (durationMillis > 0 || cluster.nowMillis >= version.expiry.getEstimatedMillis()) {
-          leases.add(
-              new Lease(table.name, version.number, durationMillis, findDownloadMillis(version)));
+    for (Dataset dataset : cluster.datasets.values()) {
+      for (DatasetVersion version : dataset.getPlacedVersions()) {
+        if (version.isServed()) {
+          addLeases(version, heartbeat, leases);
         }
       }
     }
     return leases;
   }
 
+  /** Adds the same lease for each table of {@code version}. */
+  private void addLeases(DatasetVersion version, Heartbeat heartbeat, List<Lease> leases) {
+    List<Version> tableVersions = version.getTableVersions();
+    long durationMillis = getDurationMillis(tableVersions.getFirst(), heartbeat);
+    // An expired lease sends clients to the successor, so none is issued before the deadline.
+    if (durationMillis > 0 || cluster.nowMillis >= version.expiry.getEstimatedMillis()) {
+      Long downloadMillis = findDownloadMillis(version);
+      boolean isIncomplete = isIncomplete(version);
+      for (Version tableVersion : tableVersions) {
+        leases.add(
+            new Lease(
+                tableVersion.table.name,
+                version.number,
+                durationMillis,
+                downloadMillis,
+                isIncomplete));
+      }
+    }
+  }
+
+  private static boolean isIncomplete(DatasetVersion version) {
+    return version.getStage() == VersionStage.STAGING
+        && !version.hasFlag(Flag.FULLY_STAGED)
+        && !Staging.prefersErrorsToStaleData(version);
+  }
+
   private long getDurationMillis(Version version, Heartbeat heartbeat) {
     long leaseMillis = cluster.timing.leaseMillis;
-    long durationMillis = version.expiry.getSafeMillis() - cluster.nowMillis;
+    long durationMillis = version.datasetVersion.expiry.getSafeMillis() - cluster.nowMillis;
     if (durationMillis < leaseMillis) {
       // A new leader may not know the expiry yet, but the server can keep the lease that it has.
       for (VersionReport report : heartbeat.versions()) {
@@ -55,7 +76,7 @@ public final class LeaseIssuer {
     return Math.clamp(durationMillis, 0, leaseMillis);
   }
 
-  private @Nullable Long findDownloadMillis(Version version) {
+  private @Nullable Long findDownloadMillis(DatasetVersion version) {
     if (!version.isPending()) {
       return null;
     }
@@ -65,9 +86,9 @@ public final class LeaseIssuer {
   }
 
   /** Returns when the active version that {@code pendingVersion} replaces loses its leases. */
-  public static long estimateSwapExpiryMillis(Version pendingVersion) {
+  public static long estimateSwapExpiryMillis(DatasetVersion pendingVersion) {
     long expiryMillis = pendingVersion.initialDeadlineMillis;
-    for (Version older : pendingVersion.table.getPlacedVersions()) {
+    for (DatasetVersion older : pendingVersion.getDataset().getPlacedVersions()) {
       if (older.number < pendingVersion.number && older.getStage() == VersionStage.ACTIVE) {
         expiryMillis = older.expiry.getEstimatedMillis();
       }

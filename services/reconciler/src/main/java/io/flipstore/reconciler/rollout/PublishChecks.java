@@ -1,27 +1,65 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.status.VersionStage;
+import io.flipstore.protocol.PrintableText;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.placement.Placement;
-import io.flipstore.reconciler.state.BuildSummary;
+import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that refuse a build whatever the cluster's capacity. */
 final class PublishChecks {
   private static final String FORCE_HINT = "; use --force to publish it regardless";
 
+  /** How far the clock of a publisher may be ahead of the leader's. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = Duration.ofMinutes(5).toMillis();
+
   private PublishChecks() {}
 
-  /** Returns why the build must not be published, or null if it may be. */
+  /** Returns why one of the builds must not be published, or null if all may be. */
   static @Nullable String findRejection(
-      Cluster cluster, PublishRequest request, BuildDescription build) {
+      Cluster cluster,
+      DatasetPublishRequest request,
+      NavigableMap<String, BuildDescription> builds) {
+    if (Set.copyOf(request.builds().values()).size() < builds.size()) {
+      return "two tables have the same build id";
+    }
+    for (Map.Entry<String, BuildDescription> entry : builds.entrySet()) {
+      BuildDescription build = entry.getValue();
+      Table table = cluster.tables.get(entry.getKey());
+      String rejection = findPlacementRejection(cluster, entry.getKey(), build);
+      if (rejection == null && table != null) {
+        rejection = findTableRejection(table, request, build);
+      }
+      if (rejection == null && build.recordCount() == 0 && !request.isForced()) {
+        rejection = "the build is empty (0 records)" + FORCE_HINT;
+      }
+      if (rejection != null) {
+        return table == null ? rejection : table.qualifyReason(rejection);
+      }
+    }
+    Long dataTimeMillis = request.dataTimeMillis();
+    long epochMillis = cluster.clock.getEpochMillis();
+    return dataTimeMillis != null && dataTimeMillis > epochMillis + MAX_CLOCK_SKEW_MILLIS
+        ? "its data time %s is in the future; the coordinator's time is %s"
+            .formatted(Instant.ofEpochMilli(dataTimeMillis), Instant.ofEpochMilli(epochMillis))
+        : null;
+  }
+
+  /** Returns why servers must not hold the build, published or staged, or null if they may. */
+  static @Nullable String findPlacementRejection(
+      Cluster cluster, String tableName, BuildDescription build) {
     for (Server server : cluster.fleet.getServers()) {
       if (server.heartbeat != null
           && server.isExpected()
@@ -32,72 +70,92 @@ final class PublishChecks {
       }
     }
     Placement placement = cluster.placements.get(build.buildId());
-    if (placement != null && !placement.table.equals(request.table())) {
+    if (placement != null && !placement.table.equals(tableName)) {
       return "build id %s is in use by table %s".formatted(build.buildId(), placement.table);
     }
-    Table table = cluster.tables.get(request.table());
-    String rejection = table == null ? null : findTableRejection(table, request, build);
-    if (rejection == null && build.recordCount() == 0 && !request.isForced()) {
-      return "the build is empty (0 records)" + FORCE_HINT;
-    }
-    return rejection;
+    Table table = cluster.tables.get(tableName);
+    boolean isPurged =
+        table != null
+            && table.getVersions().stream()
+                .anyMatch(version ->
+                    version.buildId.equals(build.buildId()) && version.hasFlag(Flag.PURGED));
+    return isPurged ? "build " + build.buildId() + " was purged" : null;
+  }
+
+  /** Returns the latest data time that a current version of {@code table} has or inherited. */
+  static @Nullable Long findLatestDataTimeMillis(Table table) {
+    return getCurrentVersions(table).stream()
+        .flatMap(version -> Stream.ofNullable(findMinDataTimeMillis(version.publication)))
+        .max(Long::compare)
+        .orElse(null);
   }
 
   private static @Nullable String findTableRejection(
-      Table table, PublishRequest request, BuildDescription build) {
+      Table table, DatasetPublishRequest request, BuildDescription build) {
     if (table.isFrozen()) {
       return "the table is frozen; run 'flipstore unfreeze " + table.name + "' to allow publishes";
     }
-    if (table.getVersions().stream()
-        .anyMatch(
-            version -> version.buildId.equals(build.buildId()) && version.hasFlag(Flag.PURGED))) {
-      return "build " + build.buildId() + " was purged";
-    }
-
-    for (Version version : table.getPlacedVersions()) {
-      Long dataTimeMillis = version.publication.dataTimeMillis();
-      boolean isCurrent =
-          version.getStage() != VersionStage.RETAINED && !version.hasFlag(Flag.ABANDONED);
-      if (isCurrent
-          && dataTimeMillis != null
-          && request.dataTimeMillis() != null
-          && request.dataTimeMillis() < dataTimeMillis) {
-        return "its data time %s is before %s, the data time of version %d"
-            .formatted(
-                Instant.ofEpochMilli(request.dataTimeMillis()),
-                Instant.ofEpochMilli(dataTimeMillis),
-                version.number);
+    for (Version version : getCurrentVersions(table)) {
+      String rejection = findTimeRejection(version.publication, request, build);
+      if (rejection != null) {
+        return rejection;
       }
     }
-    Version staged = table.findNewest(VersionStage.STAGING);
-    Version live = table.findNewest(VersionStage.ACTIVE);
-    Version reference = live == null || (staged != null && staged.isRollback()) ? staged : live;
+    Version reference = table.findCurrentVersion();
     String difference =
-        reference == null || request.isForced() ? null : findDifference(reference, build);
-    return difference == null ? null : difference + FORCE_HINT;
+        reference == null || request.isForced()
+            ? null
+            : BuildComparison.findDifference(reference, build);
+    return difference == null ? null : PrintableText.escapeControls(difference) + FORCE_HINT;
   }
 
-  private static @Nullable String findDifference(Version reference, BuildDescription build) {
-    BuildSummary previous = reference.publication.build();
-    long minRecordCount =
-        (long)
-            Math.ceil(previous.recordCount() * reference.table.getPolicy().minRecordCountRatio());
-    if (build.recordCount() > 0 && build.recordCount() < minRecordCount) {
-      return "the record count fell from %d in version %d to %d, below the minimum of %d"
-          .formatted(previous.recordCount(), reference.number, build.recordCount(), minRecordCount);
+  /** Data times order two builds if both have one and they differ. Otherwise build times do. */
+  private static @Nullable String findTimeRejection(
+      Publication current, DatasetPublishRequest request, BuildDescription build) {
+    Long dataTimeMillis = request.dataTimeMillis();
+    Long minDataTimeMillis = findMinDataTimeMillis(current);
+    if (dataTimeMillis != null && minDataTimeMillis != null) {
+      if (dataTimeMillis < minDataTimeMillis) {
+        return "its data time %s is before %s, the %s version %d"
+            .formatted(
+                Instant.ofEpochMilli(dataTimeMillis),
+                Instant.ofEpochMilli(minDataTimeMillis),
+                current.dataTimeMillis() == null
+                    ? "last data time published before"
+                    : "data time of",
+                current.version());
+      }
+      if (current.dataTimeMillis() != null && dataTimeMillis > minDataTimeMillis) {
+        return null;
+      }
     }
-    if (!previous.keyColumn().equalsIgnoreCase(build.keyColumn())) {
-      return "the key column changed from '%s' in version %d to '%s'"
-          .formatted(previous.keyColumn(), reference.number, build.keyColumn());
-    }
-    if (!normalizeColumns(previous.valueColumns()).equals(normalizeColumns(build.valueColumns()))) {
-      return "the value columns changed from %s in version %d to %s"
-          .formatted(previous.valueColumns(), reference.number, build.valueColumns());
-    }
-    return null;
+    // A build precedes its publish, whatever the builder's clock said.
+    long builtAtMillis = Math.min(current.build().builtAtMillis(), current.requestedAtMillis());
+    return build.builtAtMillis() < builtAtMillis && !request.isForced()
+        ? "it was built at %s, before the build of version %d at %s%s"
+            .formatted(
+                Instant.ofEpochMilli(build.builtAtMillis()),
+                current.version(),
+                Instant.ofEpochMilli(builtAtMillis),
+                FORCE_HINT)
+        : null;
   }
 
-  private static List<String> normalizeColumns(List<String> columns) {
-    return columns.stream().map(column -> column.toLowerCase(Locale.ROOT)).sorted().toList();
+  /** Ignores a data time in the future, which state format 1 can hold. */
+  private static @Nullable Long findMinDataTimeMillis(Publication publication) {
+    Long millis =
+        publication.dataTimeMillis() != null
+            ? publication.dataTimeMillis()
+            : publication.earlierDataTimeMillis();
+    return millis == null || millis > publication.requestedAtMillis() + MAX_CLOCK_SKEW_MILLIS
+        ? null
+        : millis;
+  }
+
+  private static List<Version> getCurrentVersions(Table table) {
+    return table.getPlacedVersions().stream()
+        .filter(version ->
+            version.getStage() != VersionStage.RETAINED && !version.hasFlag(Flag.ABANDONED))
+        .toList();
   }
 }

@@ -1,24 +1,34 @@
 package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.DatasetPublishRequest;
+import io.flipstore.control.status.PublishRejection;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.PublishResult.State;
 import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStage;
-import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.status.SwapProgress;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +38,13 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
   private static final long REQUEST_TIMEOUT_MILLIS = 15_000;
 
-  private record RequestKey(String table, String idempotencyKey) {}
+  private record RequestKey(Set<String> tables, String idempotencyKey) {}
 
   private record WaitingRequest(
-      PublishResult result, long requestedAtMillis, long lastSeenMillis) {}
+      PublishResult result,
+      Collection<BuildId> builds,
+      long requestedAtMillis,
+      long lastSeenMillis) {}
 
   private final Cluster cluster;
   private final CapacityPlanner capacity;
@@ -46,50 +59,120 @@ public final class Publisher {
     admission = new Admission(cluster, capacity);
   }
 
-  public PublishResult publishBuild(PublishRequest request, BuildDescription build) {
-    RequestKey key =
-        new RequestKey(Limits.checkTableName(request.table()), request.idempotencyKey());
-    Version existing = findExistingVersion(request);
+  public PublishResult publishBuilds(
+      DatasetPublishRequest request, NavigableMap<String, BuildDescription> builds) {
+    checkMembership(request);
+    RequestKey key = new RequestKey(builds.keySet(), request.idempotencyKey());
+    Version existing = findByIdempotencyKey(builds.navigableKeySet(), request.idempotencyKey());
+    existing = existing != null ? existing : findNewestWithBuilds(request);
     if (existing != null) {
       queue.remove(key);
       return describeVersion(existing);
     }
-    Admission.Decision decision = admission.decideAdmission(request, build, getRequestsBefore(key));
+    Admission.Decision decision =
+        admission.decideAdmission(request, builds, getRequestsBefore(key));
     WaitingRequest waiting = queue.get(key);
     long requestedAtMillis =
         waiting != null ? waiting.requestedAtMillis() : cluster.clock.getEpochMillis();
     PublishResult result = decision.result();
     if (result.state() == State.WAITING) {
-      queue.put(key, new WaitingRequest(result, requestedAtMillis, cluster.nowMillis));
+      queue.put(
+          key,
+          new WaitingRequest(
+              result, request.builds().values(), requestedAtMillis, cluster.nowMillis));
       return result;
     }
     queue.remove(key);
     if (result.state() == State.REJECTED) {
-      cluster.events.addWarning(
-          "Refused build %s of table %s: %s",
-          build.buildId(), request.table(), requireNonNull(result.reason()));
+      recordRejection(request, requireNonNull(result.reason()));
       return result;
     }
     capacity.applyPlan(requireNonNull(decision.plan()));
-    Table table = cluster.getOrCreateTable(request.table());
-    Version version =
-        table.reserveVersion(
-            new Publication(
-                table.name,
-                table.getNextVersionNumber(),
-                build.toSummary(),
-                VersionKind.PUBLISH,
-                request.idempotencyKey(),
-                request.isForced(),
-                request.dataTimeMillis(),
-                requestedAtMillis));
+    Table firstTable = cluster.getOrCreateTable(builds.firstKey());
+    Dataset dataset = firstTable.getDataset();
+    DatasetVersion version =
+        dataset.reserveVersion(createPublications(dataset, request, builds, requestedAtMillis));
     version.initialDeadlineMillis = cluster.nowMillis + cluster.timing.leaseMillis;
     cluster.updatePlacementRoles();
-    return describeVersion(version);
+    return describeVersion(firstTable.getVersion(version.number));
   }
 
-  public PublishResult dryRunPublish(PublishRequest request, BuildDescription build) {
-    return admission.decideAdmission(request, build, getWaitingRequests()).result();
+  /** Throws unless each table of the request is in its dataset, or is a new lone table. */
+  public void checkMembership(DatasetPublishRequest request) {
+    for (String table : request.builds().keySet()) {
+      if (table.equals(request.dataset()) && cluster.findDataset(table) == null) {
+        continue;
+      }
+      Dataset dataset = cluster.getDataset(request.dataset());
+      if (!dataset.getTableNames().contains(table)) {
+        throw new AdminException(
+            AdminException.Code.REJECTED,
+            "Dataset '%s' has no table '%s'; 'flipstore dataset create' adds tables"
+                .formatted(dataset.name, table));
+      }
+    }
+  }
+
+  /** Marks the last swap of the request's existing tables as failed. */
+  public void recordRejection(DatasetPublishRequest request, String reason) {
+    request
+        .builds()
+        .forEach((name, buildId) -> {
+          cluster.events.addWarning("Refused build %s of table %s: %s", buildId, name, reason);
+          Table table = cluster.tables.get(name);
+          if (table != null) {
+            table.setLastRejection(
+                new PublishRejection(buildId, reason, cluster.clock.getEpochMillis()));
+          }
+        });
+  }
+
+  private List<Publication> createPublications(
+      Dataset dataset,
+      DatasetPublishRequest request,
+      Map<String, BuildDescription> builds,
+      long requestedAtMillis) {
+    long number = dataset.getNextVersionNumber();
+    List<Publication> publications = new ArrayList<>();
+    builds.forEach((name, build) -> {
+      Table table = cluster.getTable(name);
+      publications.add(
+          new Publication(
+              name,
+              number,
+              build.toSummary(),
+              VersionKind.PUBLISH,
+              request.idempotencyKey(),
+              request.isForced(),
+              request.dataTimeMillis(),
+              requestedAtMillis,
+              dataset.findExplicitName(),
+              false,
+              table.isStaged(build.buildId())
+                  ? requireNonNull(table.findStagedBuild()).requestedAtMillis()
+                  : null,
+              request.dataTimeMillis() == null
+                  ? PublishChecks.findLatestDataTimeMillis(table)
+                  : null));
+    });
+    for (Version live : dataset.getLiveVersions()) {
+      if (!builds.containsKey(live.table.name)) {
+        publications.add(
+            live.publication.copyToVersion(
+                dataset.findExplicitName(), number, VersionKind.PUBLISH, "", requestedAtMillis));
+      }
+    }
+    return publications;
+  }
+
+  public PublishResult dryRunPublish(
+      DatasetPublishRequest request, NavigableMap<String, BuildDescription> builds) {
+    checkMembership(request);
+    return admission.decideAdmission(request, builds, getWaitingRequests()).result();
+  }
+
+  List<BuildId> getWaitingBuilds() {
+    return queue.values().stream().flatMap(request -> request.builds().stream()).toList();
   }
 
   public List<PublishResult> getWaitingRequests() {
@@ -103,46 +186,68 @@ public final class Publisher {
   }
 
   public PublishResult describeVersion(Version version) {
+    DatasetVersion shared = version.datasetVersion;
     boolean isRemoved = version.getStage() == VersionStage.REMOVED;
-    if (isRemoved && !version.wasPublished()) {
-      return new PublishResult(
+    if (isRemoved && !shared.wasPublished()) {
+      return PublishResult.create(
           version.table.name,
           version.buildId,
           State.REJECTED,
-          null,
-          version.toRecord().reason(),
-          0,
-          0,
-          0);
+          requireNonNullElse(version.toRecord().reason(), "the table was dropped"));
     }
-    Collection<Allocation> allocations =
-        isRemoved ? List.of() : cluster.getPlacement(version).getAllocations();
+    Map<Server, Long> bytesByServer = new HashMap<>();
+    for (Version placed : isRemoved ? List.<Version>of() : shared.getTableVersions()) {
+      for (Allocation allocation : cluster.getPlacement(placed).getAllocations()) {
+        bytesByServer.merge(allocation.server, allocation.getAssignedBytes(), Long::sum);
+      }
+    }
     LongSummaryStatistics sizes =
-        allocations.stream().mapToLong(Allocation::getAssignedBytes).summaryStatistics();
+        bytesByServer.values().stream().mapToLong(Long::longValue).summaryStatistics();
     return new PublishResult(
         version.table.name,
         version.buildId,
-        version.wasPublished() ? State.PUBLISHED : State.RESERVED,
+        shared.wasPublished() ? State.PUBLISHED : State.RESERVED,
         version.number,
         null,
         sizes.getSum(),
         Math.max(0, sizes.getMax()),
-        version.isPending() ? progress.estimateRemainingMillis(version) : 0);
+        version.isPending() ? progress.estimateRemainingMillis(shared) : 0);
   }
 
-  /** Returns the version that this request made, or the newest one if it has the same build. */
-  private @Nullable Version findExistingVersion(PublishRequest request) {
-    Table table = cluster.tables.get(request.table());
-    if (table == null) {
+  /** Returns the first table's part of the version that an earlier request with this key made. */
+  public @Nullable Version findByIdempotencyKey(
+      NavigableSet<String> tables, String idempotencyKey) {
+    List<Version> versions =
+        tables.stream()
+            .flatMap(name -> Stream.ofNullable(cluster.tables.get(name)))
+            .flatMap(table -> Stream.ofNullable(table.findByIdempotencyKey(idempotencyKey)))
+            .toList();
+    if (versions.isEmpty()) {
       return null;
     }
-    Version version = table.findByIdempotencyKey(request.idempotencyKey());
-    List<Version> placed = table.getPlacedVersions();
-    return version == null
-            && !placed.isEmpty()
-            && placed.getLast().buildId.equals(request.buildId())
-        ? placed.getLast()
-        : version;
+    Version first = versions.getFirst();
+    if (versions.stream()
+            .filter(version -> version.datasetVersion.equals(first.datasetVersion))
+            .count()
+        < tables.size()) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "The idempotency key belongs to " + first + ", whose publish named other tables");
+    }
+    return first;
+  }
+
+  /** Returns the first table's part of the newest version, if that has all requested builds. */
+  private @Nullable Version findNewestWithBuilds(DatasetPublishRequest request) {
+    Dataset dataset = cluster.findDataset(request.dataset());
+    if (dataset == null || dataset.getPlacedVersions().isEmpty()) {
+      return null;
+    }
+    List<Version> matches =
+        dataset.getPlacedVersions().getLast().getTableVersions().stream()
+            .filter(version -> version.buildId.equals(request.builds().get(version.table.name)))
+            .toList();
+    return matches.size() == request.builds().size() ? matches.getFirst() : null;
   }
 
   private List<PublishResult> getRequestsBefore(RequestKey key) {

@@ -27,12 +27,17 @@ public final class Retention {
 
   public Set<BuildId> getBuildsToKeep() {
     Set<BuildId> builds = new TreeSet<>(cluster.placements.keySet());
-    publisher.getWaitingRequests().forEach(request -> builds.add(request.buildId()));
-    for (Table table : cluster.tables.values()) {
-      Version rollbackTarget = table.isDropped() ? null : Rollbacks.findDefaultTarget(table);
-      if (rollbackTarget != null && !rollbackTarget.hasFlag(Flag.PURGED)) {
-        builds.add(rollbackTarget.buildId);
+    builds.addAll(publisher.getWaitingBuilds());
+    for (Dataset dataset : cluster.datasets.values()) {
+      DatasetVersion target = Rollbacks.findDefaultTarget(dataset);
+      if (target != null
+          && target.getTableVersions().stream()
+              .noneMatch(version -> version.hasFlag(Flag.PURGED))) {
+        builds.addAll(target.getBuildIds());
       }
+    }
+    for (Table table : cluster.tables.values()) {
+
       TablePolicy policy = table.getPolicy();
       table.getVersions().reversed().stream()
           .filter(version -> !version.hasFlag(Flag.PURGED) && !version.hasFlag(Flag.BUILD_DELETED))
@@ -76,7 +81,9 @@ public final class Retention {
     for (Version version : table.getVersions()) {
       if (!buildsInUse.contains(version.buildId)) {
         version.addFlag(Flag.PURGED);
-        version.setStage(VersionStage.REMOVED);
+        if (version.getStage() == VersionStage.RETAINED) {
+          version.datasetVersion.evictFiles();
+        }
         purgedBuilds.add(version.buildId);
       }
     }

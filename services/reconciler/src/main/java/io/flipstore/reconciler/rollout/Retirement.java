@@ -10,6 +10,8 @@ import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Retires the versions that no zone asks for, keeps one for rollback, and completes the swap. */
 public final class Retirement {
@@ -19,53 +21,84 @@ public final class Retirement {
     this.cluster = cluster;
   }
 
-  public void retireOlderVersions(Version newest) {
-    Table table = newest.table;
-    List<Version> activeVersions = table.getVersionsInStage(VersionStage.ACTIVE);
-    if ((activeVersions.size() == 1 && !newest.isPending()) || !hasDrained(table)) {
+  public void retireOlderVersions(DatasetVersion newest) {
+    Dataset dataset = newest.getDataset();
+    List<DatasetVersion> activeVersions = dataset.getVersionsInStage(VersionStage.ACTIVE);
+    if ((activeVersions.size() == 1 && !newest.isPending()) || !hasDrained(dataset)) {
       return;
     }
-    for (Version version : activeVersions) {
+    for (DatasetVersion version : activeVersions) {
       if (version.number < newest.number
-          && !table.getActiveVersions().containsValue(version.number)) {
-        version.finishSwap(
-            SwapOutcome.SUPERSEDED,
-            "superseded by version " + newest.number + " before every zone had flipped",
-            cluster.clock.getEpochMillis());
-        version.setStage(VersionStage.RETAINED);
-        removeSurplusVersions(newest);
-        cluster.events.addInfo("Retired %s", version);
+          && cluster.fleet.getZones().stream().noneMatch(version::isActiveIn)) {
+        retireVersion(version, newest);
       }
     }
-    if (newest.isPending() && table.getVersionsInStage(VersionStage.ACTIVE).size() == 1) {
-      newest.finishSwap(SwapOutcome.LIVE, null, cluster.clock.getEpochMillis());
+    if (newest.isPending() && dataset.getVersionsInStage(VersionStage.ACTIVE).size() == 1) {
+      newest.finishSwap(
+          SwapOutcome.LIVE,
+          newest.isRollback() ? describeUnreachableZones() : null,
+          cluster.clock.getEpochMillis());
       cluster.events.addInfo("Finished the swap to %s", newest);
     }
   }
 
   /** Clients get routing from servers, so the drain starts once every live server has the flip. */
-  private boolean hasDrained(Table table) {
-    if (table.flipAcknowledgedMillis == Timing.DISTANT_FUTURE
+  boolean hasDrained(Dataset dataset) {
+    if (dataset.flipAcknowledgedMillis == Timing.DISTANT_FUTURE
         && cluster.fleet.getServers().stream()
             .noneMatch(server ->
                 server.isLive()
                     && requireNonNull(server.heartbeat).routingRevision()
-                        < table.lastFlipRevision)) {
-      table.flipAcknowledgedMillis = cluster.nowMillis;
+                        < dataset.lastFlipRevision)) {
+      dataset.flipAcknowledgedMillis = cluster.nowMillis;
     }
-    return cluster.nowMillis - table.flipAcknowledgedMillis
+    return cluster.nowMillis - dataset.flipAcknowledgedMillis
         >= cluster.settings.drainTime().toMillis();
   }
 
-  /** Keeps the newest retained version of another build, preferring one that no rollback left. */
-  private static void removeSurplusVersions(Version newest) {
-    List<Version> surplus = new ArrayList<>(newest.table.getVersionsInStage(VersionStage.RETAINED));
+  private void retireVersion(DatasetVersion version, DatasetVersion newest) {
+    version.finishSwap(
+        SwapOutcome.SUPERSEDED,
+        "superseded by version " + newest.number + " before every zone had flipped",
+        cluster.clock.getEpochMillis());
+    version.markRetired();
+    removeSurplusVersions(newest);
+    if (newest.hasExplicitDataset() && !version.hasExplicitDataset()) {
+      // The next routing names the table's dataset, and DatasetJoins waits until servers have it.
+      newest.getDataset().recordFlip(cluster.nowMillis, cluster.revision + 1);
+    }
+    cluster.events.addInfo("Retired %s", version);
+  }
+
+  private @Nullable String describeUnreachableZones() {
+    List<String> zones =
+        cluster.fleet.getZones().stream()
+            .filter(zone -> !zone.isReachable)
+            .map(zone -> zone.name)
+            .toList();
+    return zones.isEmpty()
+        ? null
+        : "zone %s was unreachable; if it is still running, it serves its previous version until it reconnects or the swap deadline passes"
+            .formatted(String.join(", ", zones));
+  }
+
+  /**
+   * Keeps the newest retained version with other data in the same tables, preferring one that no
+   * rollback left.
+   */
+  private static void removeSurplusVersions(DatasetVersion newest) {
+    Map<String, Long> contentIds = newest.getContentIds();
+    List<DatasetVersion> surplus =
+        new ArrayList<>(newest.getDataset().getVersionsInStage(VersionStage.RETAINED));
     surplus.stream()
-        .filter(version -> !version.buildId.equals(newest.buildId))
+        .filter(version ->
+            !version.getContentIds().equals(contentIds)
+                && version.getContentIds().keySet().equals(contentIds.keySet()))
         .max(
-            Comparator.<Version, Boolean>comparing(version -> !version.hasFlag(Flag.ABANDONED))
+            Comparator.<DatasetVersion, Boolean>comparing(
+                    version -> !version.hasFlag(Flag.ABANDONED))
                 .thenComparingLong(version -> version.number))
         .ifPresent(surplus::remove);
-    surplus.forEach(version -> version.setStage(VersionStage.REMOVED));
+    surplus.forEach(DatasetVersion::evictFiles);
   }
 }

@@ -10,16 +10,19 @@ import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.placement.CapacityPlan;
 import io.flipstore.reconciler.placement.CapacityPlanner;
-import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Publishes an earlier build under a new number. A rollback is committed at once and its publish
- * record follows, so it works while the blob store is down.
- */
+/** Chooses an earlier version of a dataset, and publishes its builds under a new number. */
 public final class Rollbacks {
   private final Cluster cluster;
   private final VersionLedger ledger;
@@ -32,127 +35,181 @@ public final class Rollbacks {
   }
 
   /**
-   * Returns the newest version that was once active, whose build is neither the one published last
-   * nor one that a rollback has left since.
+   * Returns the newest version that was once active, whose data is neither that published last nor
+   * data that a rollback has left since.
    */
-  static @Nullable Version findDefaultTarget(Table table) {
-    Set<BuildId> excludedBuilds = new HashSet<>();
-    for (Version version : table.getVersions().reversed()) {
-      if (version.wasPublished() && (excludedBuilds.isEmpty() || version.hasFlag(Flag.ABANDONED))) {
-        excludedBuilds.add(version.buildId);
-      } else if (version.wasActivated() && !excludedBuilds.contains(version.buildId)) {
+  static @Nullable DatasetVersion findDefaultTarget(Dataset dataset) {
+    Set<Map<String, Long>> excludedContents = new HashSet<>();
+    for (DatasetVersion version : dataset.getVersions().reversed()) {
+      if (version.wasPublished()
+          && (excludedContents.isEmpty() || version.hasFlag(Flag.ABANDONED))) {
+        excludedContents.add(version.getContentIds());
+      } else if (findUnsuitability(version) == null
+          && !excludedContents.contains(version.getContentIds())) {
         return version;
       }
     }
     return null;
   }
 
-  public @Nullable BuildId findBuildToLoad(RollbackRequest request) {
-    if (cluster.getTable(request.table()).findByIdempotencyKey(request.idempotencyKey()) != null) {
-      return null;
-    }
-    BuildId buildId = getTarget(request).buildId;
-    return cluster.placements.containsKey(buildId) ? null : buildId;
+  /** Returns, by table, the builds of the target that servers no longer hold. */
+  public NavigableMap<String, BuildId> getBuildsToLoad(RollbackRequest request) {
+    return findExistingVersion(request) != null
+        ? new TreeMap<>()
+        : getMissingBuilds(getTarget(request));
   }
 
-  public Version rollBack(RollbackRequest request, @Nullable BuildDescription build) {
-    Table table = cluster.getTable(request.table());
-    Version existing = table.findByIdempotencyKey(request.idempotencyKey());
+  public DatasetVersion rollBack(RollbackRequest request, Map<String, BuildDescription> builds) {
+    DatasetVersion existing = findExistingVersion(request);
     if (existing != null) {
       return existing;
     }
-    Version target = getTarget(request);
-    if (!cluster.placements.containsKey(target.buildId)) {
-      if (build == null || !build.buildId().equals(target.buildId)) {
-        throw createRejection(
-            table, "its versions changed during the request; run the command again");
-      }
-      CapacityPlan plan = capacity.planBuild(table.name, build);
+    DatasetVersion target = getTarget(request);
+    Dataset dataset = target.getDataset();
+    NavigableMap<String, BuildDescription> missingBuilds = new TreeMap<>();
+    getMissingBuilds(target)
+        .forEach((table, buildId) -> {
+          BuildDescription build = builds.get(table);
+          if (build == null || !build.buildId().equals(buildId)) {
+            throw createRejection(
+                dataset, "its versions changed during the request; run the command again");
+          }
+          missingBuilds.put(table, build);
+        });
+    if (!missingBuilds.isEmpty()) {
+      CapacityPlan plan =
+          capacity.planBuilds(
+              missingBuilds, target.getBuildIds(), capacity.getSupersededBuilds(dataset.name));
       if (plan.shortage() != null) {
-        throw createRejection(table, plan.shortage());
+        throw createRejection(dataset, plan.shortage());
       }
       capacity.applyPlan(plan);
     }
-    return republishBuild(
-        target, VersionKind.ROLLBACK, request.idempotencyKey(), "an operator requested a rollback");
+    return republishBuilds(
+        target.getTableVersions(),
+        VersionKind.ROLLBACK,
+        request.idempotencyKey(),
+        "an operator requested a rollback");
   }
 
-  void rollBackAutomatically(Version target, String reason) {
-    republishBuild(target, VersionKind.AUTOMATIC_ROLLBACK, "", reason);
+  void rollBackAutomatically(List<Version> targets, String reason) {
+    republishBuilds(targets, VersionKind.AUTOMATIC_ROLLBACK, "", reason);
   }
 
-  private Version republishBuild(
-      Version target, VersionKind kind, String idempotencyKey, String cause) {
-    Table table = target.table;
-    long epochMillis = cluster.clock.getEpochMillis();
-    long number = table.getNextVersionNumber();
+  private DatasetVersion republishBuilds(
+      List<Version> targets, VersionKind kind, String idempotencyKey, String cause) {
+    Dataset dataset = targets.getFirst().table.getDataset();
+    long targetNumber = targets.stream().mapToLong(target -> target.number).max().orElseThrow();
+    Set<BuildId> targetBuilds =
+        targets.stream().map(target -> target.buildId).collect(Collectors.toSet());
     String reason =
-        "%s; the build of version %d was published again as version %d"
-            .formatted(cause, target.number, number);
-    for (Version version : table.getPlacedVersions()) {
+        "%s; the %s of version %d %s published again as version %d"
+            .formatted(
+                cause,
+                targets.size() == 1 ? "build" : "builds",
+                targetNumber,
+                targets.size() == 1 ? "was" : "were",
+                dataset.getNextVersionNumber());
+    for (DatasetVersion version : dataset.getVersions()) {
       // A build that failed to stage was never judged, so a later rollback may still choose it.
       boolean isAbandoned =
-          kind == VersionKind.ROLLBACK
-              ? version.isServed()
-              : version.getStage() == VersionStage.ACTIVE;
+          version.wasActivated() || (kind == VersionKind.ROLLBACK && version.isServed());
       if (isAbandoned
-          && version.number > target.number
-          && !version.buildId.equals(target.buildId)) {
+          && version.number > targetNumber
+          && !targetBuilds.containsAll(version.getBuildIds())) {
         version.addFlag(Flag.ABANDONED);
-        version.finishSwap(SwapOutcome.ROLLED_BACK, reason, epochMillis);
+        version.finishSwap(SwapOutcome.ROLLED_BACK, reason, cluster.clock.getEpochMillis());
       }
     }
-    cluster.events.addWarning("Rolled back table %s: %s", table.name, reason);
-    Version version =
-        table.reserveVersion(
-            new Publication(
-                table.name,
-                number,
-                target.publication.build(),
-                kind,
-                idempotencyKey,
-                false,
-                target.publication.dataTimeMillis(),
-                epochMillis));
-    ledger.commitVersion(version, SwapOutcome.ROLLED_BACK, reason);
-    return version;
+    cluster.events.addWarning("Rolled back %s: %s", dataset, reason);
+    return ledger.republishBuilds(targets, kind, idempotencyKey, reason);
   }
 
-  private Version getTarget(RollbackRequest request) {
-    Table table = cluster.getTable(request.table());
-    if (table.isDropped()) {
-      throw createRejection(table, "it was dropped");
+  private @Nullable DatasetVersion findExistingVersion(RollbackRequest request) {
+    return cluster.getDataset(request.table()).getTables().stream()
+        .flatMap(table -> Stream.ofNullable(table.findByIdempotencyKey(request.idempotencyKey())))
+        .map(version -> version.datasetVersion)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private NavigableMap<String, BuildId> getMissingBuilds(DatasetVersion target) {
+    NavigableMap<String, BuildId> builds = target.getBuilds();
+    builds.values().removeIf(cluster.placements::containsKey);
+    return builds;
+  }
+
+  private DatasetVersion getTarget(RollbackRequest request) {
+    Dataset dataset = cluster.getDataset(request.table());
+    if (dataset.getTables().stream().allMatch(Table::isDropped)) {
+      throw createRejection(dataset, "it was dropped");
     }
-    Version target =
+    DatasetVersion target =
         request.targetVersion() == null
-            ? findDefaultTarget(table)
-            : table.getVersion(request.targetVersion());
+            ? findDefaultTarget(dataset)
+            : getVersion(dataset, request.targetVersion());
     if (target == null) {
       throw createRejection(
-          table,
-          "it has no earlier build that was live and that no rollback has left; name one with --to");
+          dataset,
+          "it has no earlier build with different data that was live and that no rollback or drop has left; name a version with --to");
     }
-    if (!target.wasActivated()) {
+    String unsuitability = findUnsuitability(target);
+    if (unsuitability != null) {
       throw createRejection(
-          table,
-          "version %d was never live; use 'flipstore publish %s %s'"
-              .formatted(target.number, table.name, target.buildId));
+          dataset,
+          "version %d %s; to serve a build again, publish it"
+              .formatted(target.number, unsuitability));
     }
-    if (!cluster.placements.containsKey(target.buildId)
-        && (target.hasFlag(Flag.PURGED) || target.hasFlag(Flag.BUILD_DELETED))) {
-      throw createRejection(
-          table,
-          "build %s of version %d was %s"
-              .formatted(
-                  target.buildId,
-                  target.number,
-                  target.hasFlag(Flag.PURGED) ? "purged" : "deleted by retention"));
+    for (Version version : target.getTableVersions()) {
+      Placement placement = cluster.placements.get(version.buildId);
+      String subject = "build %s of version %d".formatted(version.buildId, target.number);
+      if (version.hasFlag(Flag.PURGED)) {
+        throw createRejection(dataset, subject + " was purged");
+      } else if (placement == null && version.hasFlag(Flag.BUILD_DELETED)) {
+        throw createRejection(dataset, subject + " was deleted by retention");
+      } else if (placement != null && !placement.table.equals(version.table.name)) {
+        throw createRejection(
+            dataset, subject + " has an id that is in use by table " + placement.table);
+      }
     }
     return target;
   }
 
-  private static AdminException createRejection(Table table, String reason) {
+  /** Returns why no rollback may choose {@code version}, or null if one may. */
+  private static @Nullable String findUnsuitability(DatasetVersion version) {
+    Set<String> tables = version.getContentIds().keySet();
+    if (!version.wasActivated()) {
+      return "was never live";
+    }
+    if (tables.isEmpty()) {
+      return "was dropped";
+    }
+    // Only a pending version can be cancelled although it gives a table its first build.
+    DatasetVersion newest = version.getDataset().findNewest(VersionStage.ACTIVE);
+    return version
+        .getDataset()
+        .getLiveVersionsBelow(
+            newest != null && newest.isPending() && !newest.isRollback()
+                ? newest.number
+                : Long.MAX_VALUE)
+        .stream()
+        .filter(live -> !tables.contains(live.table.name))
+        .map(live -> "has no build of table " + live.table.name)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static DatasetVersion getVersion(Dataset dataset, long number) {
+    return dataset.getVersions().stream()
+        .filter(version -> version.number == number)
+        .findFirst()
+        .orElseThrow(() ->
+            new AdminException(
+                AdminException.Code.NOT_FOUND, "There is no version " + number + " of " + dataset));
+  }
+
+  private static AdminException createRejection(Dataset dataset, String reason) {
     return new AdminException(
-        AdminException.Code.REJECTED, "Cannot roll back table '" + table.name + "': " + reason);
+        AdminException.Code.REJECTED, "Cannot roll back " + dataset + ": " + reason);
   }
 }

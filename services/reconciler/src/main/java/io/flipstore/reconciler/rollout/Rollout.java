@@ -10,6 +10,10 @@ import java.util.List;
 public final class Rollout {
   /** How long past the soak time a swap waits for canary results that are due. */
   private static final long MAX_RESULT_DELAY_MILLIS = 10_000;
+  /**
+   * The heartbeat intervals that a zone gets to report a rollback's version before it is flipped.
+   */
+  private static final int ROLLBACK_HEARTBEAT_COUNT = 3;
 
   private final Cluster cluster;
   private final Rollbacks rollbacks;
@@ -19,82 +23,108 @@ public final class Rollout {
     this.rollbacks = rollbacks;
   }
 
-  void flipZone(Version version, Zone zone) {
+  void flipZone(DatasetVersion version, Zone zone) {
+    Dataset dataset = version.getDataset();
     version.markActivated(zone.name, cluster.clock.getEpochMillis());
-    version.table.setActiveVersion(zone.name, version.number);
-    version.table.recordFlip(cluster.nowMillis, cluster.revision + 1);
+    dataset.getTables().forEach(table -> table.setActiveVersion(zone.name, version.number));
+    dataset.recordFlip(cluster.nowMillis, cluster.revision + 1);
     cluster.events.addInfo("Zone %s flipped to %s", zone.name, version);
   }
 
   /** Flips the next zone to {@code version}, if the zones before it are healthy on it. */
-  public void advanceRollout(Version version) {
+  public void advanceRollout(DatasetVersion version) {
     checkCanary(version);
+    boolean isRollbackDue =
+        !version.hasFlag(Flag.ABANDONED)
+            && cluster.nowMillis - version.getDataset().lastFlipMillis
+                >= ROLLBACK_HEARTBEAT_COUNT * cluster.settings.heartbeatInterval().toMillis();
     for (Zone zone : cluster.fleet.getZones()) {
-      Version current = version.table.findActiveVersion(zone);
-      if (current == null || current.number == version.number) {
+      List<Version> current =
+          version.isActiveIn(zone) ? List.of() : version.getDataset().getActiveVersions(zone);
+      if (current.isEmpty()) {
         continue;
       }
-      if (isExpiring(current)) {
-        cluster.events.addWarning("The leases on %s end in zone %s", current, zone.name);
+      if (current.stream().anyMatch(active -> isExpiring(active.datasetVersion))) {
+        cluster.events.addWarning(
+            "The leases on %s end in zone %s", current.getFirst().datasetVersion, zone.name);
+        flipZone(version, zone);
+      } else if (isRollbackDue && hasAbandonedBuild(current, version)) {
+        // The zone's clients would otherwise read the abandoned build, also from other zones.
+        cluster.events.addWarning(
+            "Zone %s does not cover %s, which its clients now read from other zones",
+            zone.name, version);
         flipZone(version, zone);
       } else if (!version.hasFlag(Flag.ABANDONED)
           && !isObserving(version)
-          && (!mayBeServing(current, zone) || new Coverage(cluster, version, zone).isComplete())) {
+          && (!mayBeServing(current, zone) || isCovered(version, zone))) {
         flipZone(version, zone);
       }
     }
   }
 
   /** Returns whether the effect of the last flip to {@code version} is still being measured. */
-  public boolean isObserving(Version version) {
-    if (cluster.nowMillis - version.table.lastFlipMillis < cluster.getRoundTripMillis()) {
+  public boolean isObserving(DatasetVersion version) {
+    if (cluster.nowMillis - version.getDataset().lastFlipMillis < cluster.getRoundTripMillis()) {
       return !version.isRollback();
     }
-    long soakMillis = version.table.getPolicy().soakMillis();
-    boolean isSoaking =
-        version.soakStartMillis != null && cluster.nowMillis - version.soakStartMillis < soakMillis;
-    boolean isAwaitingResults =
-        version.isAwaitingCanaryResults
-            && cluster.nowMillis - version.table.lastFlipMillis
-                < soakMillis + MAX_RESULT_DELAY_MILLIS;
-    return (isSoaking || isAwaitingResults)
+    return version.getTableVersions().stream().anyMatch(this::isSoaking)
         && cluster.nowMillis
             < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.rollbackMarginMillis;
   }
 
-  /** Returns whether servers of {@code zone} may be answering from {@code version}. */
-  boolean mayBeServing(Version version, Zone zone) {
+  boolean isCovered(DatasetVersion version, Zone zone) {
+    return Coverage.streamTables(cluster, version, zone).allMatch(Coverage::isComplete);
+  }
+
+  /** Returns whether servers of {@code zone} may be answering from one of {@code versions}. */
+  boolean mayBeServing(List<Version> versions, Zone zone) {
     return cluster.nowMillis - zone.lastHeartbeatMillis <= cluster.timing.leaseMillis
-        && new Coverage(cluster, version, zone).isPlaced();
+        && versions.stream().anyMatch(version -> new Coverage(cluster, version, zone).isPlaced());
   }
 
   /** Returns whether zones must leave {@code version} now, whatever they cover of its successor. */
-  boolean isExpiring(Version version) {
+  boolean isExpiring(DatasetVersion version) {
     // An estimate from lease reports is already early, so it needs no margin.
     long marginMillis = version.expiry.isInherited() ? 0 : cluster.timing.flipMarginMillis;
     return cluster.nowMillis >= version.expiry.getEstimatedMillis() - marginMillis;
   }
 
-  private void checkCanary(Version version) {
-    version.isAwaitingCanaryResults = false;
+  private static boolean hasAbandonedBuild(List<Version> current, DatasetVersion next) {
+    return current.stream()
+        .anyMatch(active ->
+            active.hasFlag(Flag.ABANDONED) && !next.getBuildIds().contains(active.buildId));
+  }
+
+private boolean isSoaking(Version version) {
+    long soakMillis = version.table.getPolicy().soakMillis();
+    return (version.soakStartMillis != null && cluster.nowMillis - version.soakStartMillis < soakMillis)
+        || (version.isAwaitingCanaryResults && cluster.nowMillis - version.table.getDataset().lastFlipMillis < soakMillis + MAX_RESULT_DELAY_MILLIS);
+  }
+
+  /** Judges each table whose build changes by its own policy. One failure rolls all tables back. */
+  private void checkCanary(DatasetVersion version) {
+version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
     if (!version.isPending()
         || version.isRollback()
-        || version.table.findNewest(VersionStage.STAGING) != null) {
+        || version.getDataset().findNewest(VersionStage.STAGING) != null) {
       return;
     }
-    List<Version> activeVersions = version.table.getVersionsInStage(VersionStage.ACTIVE);
-    if (activeVersions.size() < 2) {
-      return;
-    }
-    Version previous = activeVersions.get(activeVersions.size() - 2);
-    CanaryCheck check = new CanaryCheck(cluster, previous, version);
-    if (version.soakStartMillis == null && check.hasEnoughTraffic()) {
-      version.soakStartMillis = cluster.nowMillis;
-    }
-    version.isAwaitingCanaryResults = check.isAwaitingResults();
-    String failure = check.findFailure();
-    if (failure != null) {
-      rollbacks.rollBackAutomatically(previous, failure);
+    List<Version> predecessors = version.getDataset().getLiveVersionsBelow(version.number);
+    for (Version previous : predecessors) {
+      Version next = previous.table.findVersion(version.number);
+      if (next == null || next.buildId.equals(previous.buildId)) {
+        continue;
+      }
+      CanaryCheck check = new CanaryCheck(cluster, previous, next);
+      if (next.soakStartMillis == null && check.hasEnoughTraffic()) {
+        next.soakStartMillis = cluster.nowMillis;
+      }
+      next.isAwaitingCanaryResults = check.isAwaitingResults();
+String failure = check.findFailure();
+      if (failure != null) {
+        rollbacks.rollBackAutomatically(predecessors, next.table.qualifyReason(failure));
+        return;
+      }
     }
   }
 }

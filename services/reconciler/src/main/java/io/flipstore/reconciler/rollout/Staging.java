@@ -3,8 +3,10 @@ package io.flipstore.reconciler.rollout;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStage;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a staged version gets its first flip, and what happens if it is not ready in time.
+ * Decides when a staging version gets its first flip, and what happens if it is not ready in time.
  */
 public final class Staging {
   private final Cluster cluster;
@@ -28,8 +30,9 @@ public final class Staging {
     this.progress = progress;
   }
 
-  public void advanceStaging(Version version) {
-    Version live = version.table.findNewest(VersionStage.ACTIVE);
+  public void advanceStaging(DatasetVersion version) {
+
+    DatasetVersion live = version.getDataset().findNewest(VersionStage.ACTIVE);
     long remainingMillis =
         (live == null ? version.initialDeadlineMillis : live.expiry.getSafeMillis())
             - cluster.nowMillis;
@@ -37,12 +40,14 @@ public final class Staging {
     boolean mayWaitForCopies =
         !version.isRollback() && remainingMillis > cluster.timing.stagingMarginMillis;
     if (mayWaitForCopies
-        && getReachableZones().anyMatch(zone -> new Coverage(cluster, version, zone).isGrowing())) {
+        && getReachableZones()
+            .anyMatch(zone ->
+                Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing))) {
       return;
     }
     Zone firstZone =
         getReachableZones()
-            .filter(zone -> new Coverage(cluster, version, zone).isComplete())
+            .filter(zone -> rollout.isCovered(version, zone))
             .findFirst()
             .orElse(null);
     if (firstZone != null
@@ -55,43 +60,72 @@ public final class Staging {
     }
   }
 
-  private boolean isBlocking(Zone zone, Version version) {
-    Version current = version.table.findActiveVersion(zone);
-    return rollout.mayBeServing(current != null ? current : version, zone)
-        && !new Coverage(cluster, version, zone).isComplete();
+  /** Returns whether the policy of every table that the publish named prefers errors. */
+  static boolean prefersErrorsToStaleData(DatasetVersion version) {
+    return version.getTableVersions().stream()
+        .allMatch(named ->
+            named.publication.isCarried() || named.table.getPolicy().prefersErrorsToStaleData());
   }
 
-  private void handleDeadline(Version version, @Nullable Version live, long remainingMillis) {
+  /** Allows servers to send clients to {@code version} once every new file has been verified. */
+  public void recordIfFullyStaged(DatasetVersion version) {
+    if (!version.hasFlag(Flag.FULLY_STAGED)
+        && getChangedVersions(version)
+            .allMatch(changed ->
+                Coverage.hasEveryPartition(
+                    cluster.getPlacement(changed), cluster.fleet.getZones()))) {
+      version.addFlag(Flag.FULLY_STAGED);
+    }
+  }
+
+  /** Returns the tables' versions whose builds are not live yet. */
+  private static Stream<Version> getChangedVersions(DatasetVersion version) {
+    List<BuildId> liveBuilds =
+        version.getDataset().getLiveVersions().stream().map(live -> live.buildId).toList();
+    return version.getTableVersions().stream().filter(next -> !liveBuilds.contains(next.buildId));
+  }
+
+  private boolean isBlocking(Zone zone, DatasetVersion version) {
+    List<Version> current = version.getDataset().getActiveVersions(zone);
+    return rollout.mayBeServing(current.isEmpty() ? version.getTableVersions() : current, zone)
+        && !rollout.isCovered(version, zone);
+  }
+
+  private void handleDeadline(
+      DatasetVersion version, @Nullable DatasetVersion live, long remainingMillis) {
+    Dataset dataset = version.getDataset();
     if (live == null) {
       String reason = describeFailure(version);
       version.abortSwap(SwapOutcome.REJECTED, reason, cluster.clock.getEpochMillis());
       cluster.events.addWarning("Rejected %s: %s", version, reason);
-    } else if (version.publication.kind() != VersionKind.AUTOMATIC_ROLLBACK
-        && !version.buildId.equals(live.buildId)
-        && !version.table.getPolicy().prefersErrorsToStaleData()) {
-      rollbacks.rollBackAutomatically(live, describeFailure(version));
+    } else if (version.kind != VersionKind.AUTOMATIC_ROLLBACK
+        && getChangedVersions(version).findAny().isPresent()
+        && !prefersErrorsToStaleData(version)) {
+      rollbacks.rollBackAutomatically(dataset.getLiveVersions(), describeFailure(version));
     } else if (remainingMillis <= cluster.timing.flipMarginMillis) {
       // Without leases on the live version, a partly covered successor is all that can be served.
       getReachableZones()
-          .filter(zone -> rollout.isExpiring(live) || !mayHoldLeases(version.table, zone))
+          .filter(zone -> rollout.isExpiring(live) || !mayHoldLeases(dataset, zone))
           .max(
-              Comparator.comparingInt(
-                  zone -> new Coverage(cluster, version, zone).countCoveredPartitions()))
+              Comparator.comparingInt(zone ->
+                  Coverage.streamTables(cluster, version, zone)
+                      .mapToInt(Coverage::countCoveredPartitions)
+                      .sum()))
           .ifPresent(zone -> rollout.flipZone(version, zone));
     }
   }
 
   /** A server that this leader cannot hear may still answer under a lease from an earlier one. */
-  private static boolean mayHoldLeases(Table table, Zone zone) {
-    Version current = table.findActiveVersion(zone);
-    return current != null
-        && zone.getServers().stream()
-            .anyMatch(server ->
-                (!server.isLive() || server.hasLease(current))
-                    && server.allocations.findAllocation(current.buildId) != null);
+  private static boolean mayHoldLeases(Dataset dataset, Zone zone) {
+    return dataset.getActiveVersions(zone).stream()
+        .anyMatch(current ->
+            zone.getServers().stream()
+                .anyMatch(server ->
+                    (!server.isLive() || server.hasLease(current))
+                        && server.allocations.findAllocation(current.buildId) != null));
   }
 
-  private String describeFailure(Version version) {
+  private String describeFailure(DatasetVersion version) {
     boolean isDeadlineUnknown =
         LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis
             > cluster.timing.stagingMarginMillis;

@@ -1,17 +1,14 @@
 package io.flipstore.reconciler.rollout;
 
 import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.PublishRejection;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.control.status.VersionStage;
-import io.flipstore.reconciler.Timing;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.membership.Zone;
-import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.TableRecord;
-import io.flipstore.reconciler.state.VersionRecord;
-import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,52 +22,52 @@ public final class Table {
 
   public final String name;
 
-  /** When a zone last flipped, and the routing revision that announces it. */
-  long lastFlipMillis = Timing.DISTANT_PAST;
-
-  long lastFlipRevision;
-
-  /** When every live server was first known to hold {@link #lastFlipRevision}. */
-  long flipAcknowledgedMillis = Timing.DISTANT_FUTURE;
-
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
   private final Map<String, Long> activeVersions;
+  private Dataset dataset;
   private long highestVersion;
+  private long droppedVersion;
   private boolean isFrozen;
   private boolean isDropped;
   private TablePolicy policy;
+  private @Nullable StagedBuildRecord stagedBuild;
+  private @Nullable PublishRejection lastRejection;
   private @Nullable TableRecord cachedRecord;
   private @Nullable List<Version> cachedPlacedVersions;
 
-  /**
-   * Loads a table from the durable state.
-   *
-   * @param latestExpiryMillis the latest time at which an inherited deadline can end a lease
-   */
-  public Table(TableRecord record, long latestExpiryMillis) {
+  /** Loads a table from the durable state, without its versions, which {@code dataset} adds. */
+  Table(TableRecord record, Dataset dataset) {
+    this.dataset = dataset;
     name = record.name();
     highestVersion = record.highestVersion();
+    droppedVersion = record.droppedVersion();
     isFrozen = record.isFrozen();
     isDropped = record.isDropped();
     policy = record.policy();
+    stagedBuild = record.stagedBuild();
+    lastRejection = record.lastRejection();
     activeVersions = new TreeMap<>(record.activeVersions());
-    cachedRecord = record;
-    boolean hasSuccessor = false;
-    for (VersionRecord versionRecord : record.versions().reversed()) {
-      Version version = new Version(this, versionRecord);
-      version.initialDeadlineMillis = latestExpiryMillis;
-      if (hasSuccessor) {
-        version.expiry.markInherited(latestExpiryMillis);
-      }
-      hasSuccessor |= version.wasPublished();
-      versions.put(version.number, version);
-    }
   }
 
-  public static Table createEmpty(String name) {
-    return new Table(
-        new TableRecord(name, 0, false, false, TablePolicy.DEFAULTS, Map.of(), List.of()),
-        Timing.DISTANT_FUTURE);
+  public Dataset getDataset() {
+    return dataset;
+  }
+
+  /** Adds the table's name to {@code reason} if its dataset has other tables. */
+  public String qualifyReason(String reason) {
+    return dataset.getTables().size() == 1 ? reason : "table " + name + ": " + reason;
+  }
+
+  void setDataset(Dataset newDataset) {
+    dataset = newDataset;
+    markChanged();
+  }
+
+  /** Returns whether the table still serves a version number that its dataset did not issue. */
+  public boolean isJoining() {
+    return dataset.findExplicitName() != null
+        && getPlacedVersions().stream()
+            .anyMatch(version -> version.isServed() && version.publication.dataset() == null);
   }
 
   /** Returns the history in ascending order. */
@@ -115,10 +112,6 @@ public final class Table {
         .toList();
   }
 
-  public List<Version> getVersionsInStage(VersionStage stage) {
-    return getPlacedVersions().stream().filter(version -> version.getStage() == stage).toList();
-  }
-
   /** Returns the highest version in {@code stage}. At most one is reserved and one is staging. */
   public @Nullable Version findNewest(VersionStage stage) {
     Version newest = null;
@@ -130,8 +123,13 @@ public final class Table {
     return newest;
   }
 
-  public boolean hasPendingVersion() {
-    return getPlacedVersions().stream().anyMatch(Version::isPending);
+  /** Returns the newest active version, or the rollback that is about to replace it. */
+  public @Nullable Version findCurrentVersion() {
+    Version staging = findNewest(VersionStage.STAGING);
+    Version live = findNewest(VersionStage.ACTIVE);
+    return live == null || (staging != null && staging.datasetVersion.isRollback())
+        ? staging
+        : live;
   }
 
   public @Nullable Version findActiveVersion(Zone zone) {
@@ -147,57 +145,68 @@ public final class Table {
     return activeVersions.getOrDefault(zone.name, 0L) == version.number;
   }
 
+  /** Flips a zone. If the table has no build in version {@code number}, the zone has none. */
   void setActiveVersion(String zone, long number) {
-    activeVersions.put(zone, number);
+    if (number > droppedVersion && versions.containsKey(number)) {
+      activeVersions.put(zone, number);
+    } else {
+      activeVersions.remove(zone);
+    }
     markChanged();
   }
 
-  /** Forgets zones that no longer exist, and starts new zones on the oldest active version. */
-  public void updateZones(Set<String> zones) {
-    if (!activeVersions.isEmpty() && !zones.isEmpty() && !activeVersions.keySet().equals(zones)) {
-      Long oldestNumber = Collections.min(activeVersions.values());
-      zones.forEach(zone -> activeVersions.putIfAbsent(zone, oldestNumber));
-      activeVersions.keySet().retainAll(zones);
-      markChanged();
-    }
+  void retainZones(Set<String> zones) {
+    activeVersions.keySet().retainAll(zones);
+    markChanged();
   }
 
-  public void recordFlip(long nowMillis, long revision) {
-    lastFlipMillis = nowMillis;
-    lastFlipRevision = revision;
-    flipAcknowledgedMillis = Timing.DISTANT_FUTURE;
+  public long getHighestVersion() {
+    return highestVersion;
   }
 
-  public long getNextVersionNumber() {
-    return highestVersion + 1;
-  }
-
-  /** Adds a reserved version whose number is {@link #getNextVersionNumber()}. */
-  Version reserveVersion(Publication publication) {
-    Version version =
-        new Version(
-            this,
-            new VersionRecord(
-                publication,
-                VersionStage.RESERVED,
-                SwapOutcome.PENDING,
-                null,
-                List.of(),
-                null,
-                Map.of(),
-                null));
-    highestVersion = version.number;
-    isDropped = false;
+  void addVersion(Version version) {
     versions.put(version.number, version);
-    for (Iterator<Version> history = versions.values().iterator();
-        versions.size() > MAX_HISTORY_LENGTH && history.hasNext(); ) {
-      Version oldest = history.next();
-      if (oldest.getStage() == VersionStage.REMOVED && oldest.hasFlag(Flag.RECORDED)) {
-        history.remove();
+    if (version.number > highestVersion) {
+      highestVersion = version.number;
+      isDropped = false;
+    }
+    markChanged();
+  }
+
+  void removeVersion(Version version) {
+    versions.remove(version.number);
+    markChanged();
+  }
+
+  void trimHistory() {
+    for (Version version : getVersions()) {
+      if (versions.size() > MAX_HISTORY_LENGTH) {
+        version.datasetVersion.deleteIfObsolete();
       }
     }
+  }
+
+  public @Nullable StagedBuildRecord findStagedBuild() {
+    return stagedBuild;
+  }
+
+  public boolean isStaged(BuildId buildId) {
+    return stagedBuild != null && stagedBuild.build().buildId().equals(buildId);
+  }
+
+  void setStagedBuild(@Nullable StagedBuildRecord build) {
+    stagedBuild = build;
+    isDropped &= build == null;
     markChanged();
-    return version;
+  }
+
+  public @Nullable PublishRejection findLastRejection() {
+    return lastRejection;
+  }
+
+  void setLastRejection(@Nullable PublishRejection rejection) {
+    lastRejection = rejection;
+    markChanged();
   }
 
   public TablePolicy getPolicy() {
@@ -222,18 +231,34 @@ public final class Table {
     return isDropped;
   }
 
-  public void dropVersions(long epochMillis) {
-    for (Version version : getPlacedVersions()) {
-      version.abortSwap(SwapOutcome.REJECTED, "the table was dropped", epochMillis);
-    }
+  long getDroppedVersion() {
+    return droppedVersion;
+  }
+
+  void markDropped() {
     activeVersions.clear();
+    lastRejection = null;
+    droppedVersion = highestVersion;
     isDropped = true;
     markChanged();
+  }
+
+  /** Adopts the bucket's record of a drop, which state format 1 forgot at the next publish. */
+  public void recordEarlierDrop(long highestDroppedVersion) {
+    if (getPlacedVersions().stream().allMatch(version -> version.number > highestDroppedVersion)) {
+      droppedVersion = Math.clamp(highestDroppedVersion, droppedVersion, highestVersion);
+      markChanged();
+    }
+  }
+
+  void markStored(TableRecord record) {
+    cachedRecord = record;
   }
 
   void markChanged() {
     cachedRecord = null;
     cachedPlacedVersions = null;
+    dataset.markChanged();
   }
 
   public TableRecord toRecord() {
@@ -246,7 +271,11 @@ public final class Table {
               isDropped,
               policy,
               Collections.unmodifiableMap(new TreeMap<>(activeVersions)),
-              versions.values().stream().map(Version::toRecord).toList());
+              versions.values().stream().map(Version::toRecord).toList(),
+              dataset.findExplicitName(),
+              droppedVersion,
+              stagedBuild,
+              lastRejection);
     }
     return cachedRecord;
   }

@@ -1,11 +1,14 @@
 package io.flipstore.reconciler.rollout;
 
 import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStage;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
-import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.List;
+import java.util.Map;
 
 /** Commits reserved version numbers, and tracks which publish records the bucket still lacks. */
 public final class VersionLedger {
@@ -16,55 +19,101 @@ public final class VersionLedger {
   }
 
   /**
+   * Publishes the builds of {@code sources} under the dataset's next number. The version is
+   * committed at once and its publish records follow, so this works while the blob store is down.
+   *
+   * @param reason given to pending versions that no zone has activated, which are cancelled
+   */
+  DatasetVersion republishBuilds(
+      List<Version> sources, VersionKind kind, String idempotencyKey, String reason) {
+    Dataset dataset = sources.getFirst().table.getDataset();
+    long number = dataset.getNextVersionNumber();
+    long epochMillis = cluster.clock.getEpochMillis();
+    DatasetVersion version =
+        dataset.reserveVersion(
+            sources.stream()
+                .map(source ->
+                    source.publication.copyToVersion(
+                        dataset.findExplicitName(), number, kind, idempotencyKey, epochMillis))
+                .toList());
+    commitVersion(version, SwapOutcome.ROLLED_BACK, reason);
+    return version;
+  }
+
+  /**
    * Starts a reserved version's swap and its deadline.
    *
    * @param outcome given, with {@code reason}, to older versions that no zone has activated
    */
-  void commitVersion(Version version, SwapOutcome outcome, String reason) {
+  private void commitVersion(DatasetVersion version, SwapOutcome outcome, String reason) {
     long epochMillis = cluster.clock.getEpochMillis();
     long expiryMillis = cluster.nowMillis + cluster.timing.leaseMillis;
-    for (Version older : version.table.getPlacedVersions()) {
+    for (DatasetVersion older : version.getDataset().getPlacedVersions()) {
       if (older.getStage() == VersionStage.ACTIVE) {
         older.expiry.limitTo(expiryMillis);
       } else if (older.number < version.number && older.getStage() != VersionStage.RETAINED) {
         older.abortSwap(outcome, reason, epochMillis);
       }
     }
+    for (Version tableVersion : version.getTableVersions()) {
+      boolean isNamed =
+          version.kind == VersionKind.PUBLISH && !tableVersion.publication.isCarried();
+      if (isNamed || version.kind == VersionKind.ROLLBACK) {
+        tableVersion.table.setLastRejection(null);
+      }
+      if (tableVersion.table.isStaged(tableVersion.buildId)) {
+        tableVersion.table.setStagedBuild(null);
+      }
+    }
     version.initialDeadlineMillis = expiryMillis;
     version.markPublished(epochMillis);
     cluster.updatePlacementRoles();
-    cluster.events.addInfo("Published build %s as %s", version.buildId, version);
+    version
+        .getTableVersions()
+        .forEach(published ->
+            cluster.events.addInfo("Published build %s as %s", published.buildId, published));
   }
 
-  public List<Publication> getUnwrittenRecords() {
+  public List<UnwrittenRecord> getUnwrittenRecords() {
     return cluster.tables.values().stream()
         .flatMap(table -> table.getVersions().stream())
         .filter(version -> !version.hasFlag(Flag.RECORDED))
-        .map(version -> version.publication)
+        .map(VersionLedger::createRecord)
         .toList();
   }
 
-  public void confirmRecord(Version version) {
-    version.addFlag(Flag.RECORDED);
-    if (version.getStage() == VersionStage.RESERVED) {
+  private static UnwrittenRecord createRecord(Version version) {
+    Map<String, BuildId> builds = version.datasetVersion.getBuilds();
+    builds.put(version.table.name, version.buildId); // The table may have been dropped.
+    return new UnwrittenRecord(version.publication, builds);
+  }
+
+  /** Notes one table's publish record. The last record of a reserved version commits it. */
+  public void confirmRecord(Version tableVersion) {
+    tableVersion.addFlag(Flag.RECORDED);
+    DatasetVersion version = tableVersion.datasetVersion;
+    if (version.getStage() == VersionStage.RESERVED
+        && version.getTableVersions().stream().allMatch(other -> other.hasFlag(Flag.RECORDED))) {
       commitVersion(version, SwapOutcome.SUPERSEDED, "superseded by version " + version.number);
     }
   }
 
   /** Abandons a publish record. A reserved version is rejected; its number is never reused. */
-  public void rejectRecord(Version version, String reason) {
-    version.addFlag(Flag.RECORDED);
-    if (version.getStage() == VersionStage.RESERVED) {
-      version.abortSwap(SwapOutcome.REJECTED, reason, cluster.clock.getEpochMillis());
+  public void rejectRecord(Version tableVersion, String reason) {
+    tableVersion.addFlag(Flag.RECORDED);
+    if (tableVersion.datasetVersion.getStage() == VersionStage.RESERVED) {
+      tableVersion.datasetVersion.abortSwap(
+          SwapOutcome.REJECTED, reason, cluster.clock.getEpochMillis());
       cluster.updatePlacementRoles();
     }
-    cluster.events.addWarning("No publish record was written for %s: %s", version, reason);
+    cluster.events.addWarning("No publish record was written for %s: %s", tableVersion, reason);
   }
 
-  public void expireReservation(Version version) {
+  public void expireReservation(DatasetVersion version) {
     if (cluster.nowMillis >= version.initialDeadlineMillis) {
       rejectRecord(
-          version, "the blob store did not accept the publish record within the swap deadline");
+          version.getTableVersions().getFirst(),
+          "the blob store did not accept the publish record within the swap deadline");
     }
   }
 }

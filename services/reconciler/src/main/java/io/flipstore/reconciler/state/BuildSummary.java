@@ -2,8 +2,15 @@ package io.flipstore.reconciler.state;
 
 import io.flipstore.protocol.BuildId;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The facts of a build's manifest that are kept with each version. */
+/**
+ * The facts of a build's manifest that are kept with each version.
+ *
+ * @param contentDigest equal for builds with equal records; null if the manifest has none
+ * @param valueStatistics empty if the manifest has none
+ */
 public record BuildSummary(
     BuildId buildId,
     long hashSeed,
@@ -13,4 +20,11 @@ public record BuildSummary(
     int partitionCount,
     long builtAtMillis,
     String keyColumn,
-    List<String> valueColumns) {}
+    List<String> valueColumns,
+    @Nullable Long contentDigest,
+    List<ColumnSummary> valueStatistics) {
+  public BuildSummary {
+    valueStatistics =
+        Objects.requireNonNullElse(valueStatistics, List.of()); // Absent in state format 1.
+  }
+}

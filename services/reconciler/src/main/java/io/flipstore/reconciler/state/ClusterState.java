@@ -11,4 +11,21 @@ import java.util.List;
 public record ClusterState(
     List<ServerRecord> servers, List<TableRecord> tables, List<PlacementRecord> placements) {
   public static final ClusterState EMPTY = new ClusterState(List.of(), List.of(), List.of());
+
+  /**
+   * Returns the tables of the dataset that has, or whose table has, {@code name}; else only {@code
+   * name}.
+   */
+  public List<String> getDatasetTables(String name) {
+    return tables.stream()
+        .filter(table -> name.equals(table.name()) || name.equals(table.dataset()))
+        .findFirst()
+        .map(TableRecord::dataset)
+        .map(dataset ->
+            tables.stream()
+                .filter(table -> dataset.equals(table.dataset()))
+                .map(TableRecord::name)
+                .toList())
+        .orElse(List.of(name));
+  }
 }

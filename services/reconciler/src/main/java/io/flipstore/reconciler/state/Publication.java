@@ -4,10 +4,16 @@ import io.flipstore.control.status.VersionKind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The facts of a version that never change.
+ * The facts of one table's version that never change.
  *
  * @param dataTimeMillis the publisher's timestamp of the data, in epoch milliseconds
  * @param requestedAtMillis when the publish was first requested, in epoch milliseconds
+ * @param dataset the dataset that issued the number; null for a lone table
+ * @param isCarried whether the publish did not name this table, which therefore kept its build
+ * @param stagedAtMillis when {@code stage} was requested for the build, if it was staged at the
+ *     publish
+ * @param earlierDataTimeMillis without {@code dataTimeMillis}, the data time of the last dated
+ *     version before it
  */
 public record Publication(
     String table,
@@ -17,4 +23,30 @@ public record Publication(
     String idempotencyKey,
     boolean isForced,
     @Nullable Long dataTimeMillis,
-    long requestedAtMillis) {}
+    long requestedAtMillis,
+    @Nullable String dataset,
+    boolean isCarried,
+    @Nullable Long stagedAtMillis,
+    @Nullable Long earlierDataTimeMillis) {
+  /** Returns the facts of a later version with the same build and data time. */
+  public Publication copyToVersion(
+      @Nullable String newDataset,
+      long newVersion,
+      VersionKind newKind,
+      String newIdempotencyKey,
+      long newRequestedAtMillis) {
+    return new Publication(
+        table,
+        newVersion,
+        build,
+        newKind,
+        newIdempotencyKey,
+        false,
+        dataTimeMillis,
+        newRequestedAtMillis,
+        newDataset,
+        newKind == VersionKind.PUBLISH,
+        null,
+        earlierDataTimeMillis);
+  }
+}

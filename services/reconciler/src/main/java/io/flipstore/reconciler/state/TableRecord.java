@@ -1,8 +1,10 @@
 package io.flipstore.reconciler.state;
 
+import io.flipstore.control.status.PublishRejection;
 import io.flipstore.control.status.TablePolicy;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of one table. It outlives a drop, so that version numbers are never reused.
@@ -10,6 +12,8 @@ import java.util.Map;
  * @param highestVersion the highest number ever issued
  * @param activeVersions for each zone, the version that its clients ask for
  * @param versions the recent history, in ascending order
+ * @param dataset null for a lone table
+ * @param droppedVersion the highest number at the table's last drop, or 0
  */
 public record TableRecord(
     String name,
@@ -18,4 +22,35 @@ public record TableRecord(
     boolean isDropped,
     TablePolicy policy,
     Map<String, Long> activeVersions,
-    List<VersionRecord> versions) {}
+    List<VersionRecord> versions,
+    @Nullable String dataset,
+    long droppedVersion,
+    @Nullable StagedBuildRecord stagedBuild,
+    @Nullable PublishRejection lastRejection) {
+  public TableRecord {
+    droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
+  }
+
+  /** Creates the record of a lone table without a staged build. */
+  public TableRecord(
+      String name,
+      long highestVersion,
+      boolean isFrozen,
+      boolean isDropped,
+      TablePolicy policy,
+      Map<String, Long> activeVersions,
+      List<VersionRecord> versions) {
+    this(
+        name,
+        highestVersion,
+        isFrozen,
+        isDropped,
+        policy,
+        activeVersions,
+        versions,
+        null,
+        0,
+        null,
+        null);
+  }
+}

@@ -6,7 +6,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The durable state of one version. Times are epoch milliseconds, for display only. */
+/**
+ * The durable state of one version of a table. The tables of a dataset store the same life cycle
+ * for a version, and differ only in {@code publication} and the flags that are not shared. Times
+ * are epoch milliseconds, for display only.
+ */
 public record VersionRecord(
     Publication publication,
     VersionStage stage,
@@ -25,6 +29,13 @@ public record VersionRecord(
     /** Its build is no longer in the bucket. */
     BUILD_DELETED,
     /** Its build must be deleted everywhere and can never be published again. */
-    PURGED
+    PURGED,
+    /** Each partition of each table has been verified by some server. */
+    FULLY_STAGED;
+
+    /** Returns whether the flag applies to all tables of a dataset's version. */
+    public boolean isShared() {
+      return this == ABANDONED || this == FULLY_STAGED;
+    }
   }
 }

@@ -6,9 +6,11 @@ import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.Replacement;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.ServerStatus;
 import io.flipstore.control.status.SwapBlocker;
+import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.TableStatus;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.control.status.VersionStatus;
@@ -30,7 +32,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the status records from the model. It changes nothing. */
@@ -86,6 +90,7 @@ public final class StatusReporter {
     }
     return new TableStatus(
         table.name,
+        table.getDataset().findExplicitName(),
         table.isFrozen(),
         table.isDropped(),
         table.getPolicy(),
@@ -93,6 +98,8 @@ public final class StatusReporter {
         dataAgeMillis,
         coverage,
         versions.stream().map(this::getVersionStatus).toList(),
+        progress.findStagedBuildStatus(table),
+        table.findLastRejection(),
         retention.getPurgePendingServerIds(table));
   }
 
@@ -101,15 +108,18 @@ public final class StatusReporter {
     BuildSummary build = version.publication.build();
     boolean isPending = version.isPending();
     List<SwapBlocker> blockers =
-        isPending && version.isServed() ? progress.getBlockers(version) : List.of();
+        isPending && version.isServed() ? progress.getBlockers(version.datasetVersion) : List.of();
     return new VersionStatus(
         version.table.name,
         version.number,
         version.buildId,
+        version.publication.dataset(),
+        version.publication.dataset() == null ? Map.of() : version.datasetVersion.getBuilds(),
         version.publication.kind(),
         record.stage(),
         record.outcome(),
-        isPending ? progress.describeWait(version, blockers) : record.reason(),
+        isPending ? progress.describeWait(version.datasetVersion, blockers) : record.reason(),
+        record.outcome() == SwapOutcome.LIVE ? findReplacement(version) : null,
         build.recordCount(),
         build.sizeBytes(),
         build.partitionCount(),
@@ -178,11 +188,33 @@ public final class StatusReporter {
         Math.max(0, cluster.settings.groupsPerZone() - copyCount));
   }
 
+  /** Compares the builds that the version's publish named with those that the tables have now. */
+  private static @Nullable Replacement findReplacement(Version version) {
+    if (version.isDropped()) {
+      return new Replacement(
+          SwapOutcome.DROPPED, "the table was dropped after the version went live");
+    }
+    for (Version named : version.datasetVersion.getTableVersions()) {
+      Version current = named.table.findCurrentVersion();
+      if ((named.equals(version) || !named.publication.isCarried())
+          && current != null
+          && !current.buildId.equals(named.buildId)) {
+        return new Replacement(
+            version.hasFlag(VersionRecord.Flag.ABANDONED)
+                ? SwapOutcome.ROLLED_BACK
+                : SwapOutcome.REPLACED,
+            "it went live, but table %s now has version %d (build %s)"
+                .formatted(named.table.name, current.number, current.buildId));
+      }
+    }
+    return null;
+  }
+
   private static List<Version> getCurrentVersions(Table table) {
     return table.getVersions().stream()
         .filter(version ->
             version.getStage() != VersionStage.REMOVED
-                || version.number + 1 == table.getNextVersionNumber())
+                || version.number == table.getHighestVersion())
         .toList();
   }
 
@@ -211,16 +243,20 @@ public final class StatusReporter {
   private VersionTimings getTimings(Version version, VersionRecord record) {
     Timing timing = cluster.timing;
     Long publishedAtMillis = record.publishedAtMillis();
-    Long deadlineRemainingMillis = progress.findDeadlineRemainingMillis(version);
+    Long deadlineRemainingMillis = progress.findDeadlineRemainingMillis(version.datasetVersion);
     return new VersionTimings(
         version.publication.build().builtAtMillis(),
-        version.publication.requestedAtMillis(),
+        version.datasetVersion.getTableVersions().stream()
+            .flatMap(other -> Stream.ofNullable(other.publication.stagedAtMillis()))
+            .reduce(version.publication.requestedAtMillis(), Math::min),
         publishedAtMillis,
         publishedAtMillis == null ? null : publishedAtMillis + timing.deadlineMillis,
         record.activatedAtMillis(),
         record.finishedAtMillis(),
         deadlineRemainingMillis,
-        deadlineRemainingMillis == null ? null : progress.estimateRemainingMillis(version));
+        deadlineRemainingMillis == null
+            ? null
+            : progress.estimateRemainingMillis(version.datasetVersion));
   }
 
   private @Nullable Long findShortestLease(Version version) {

@@ -3,6 +3,7 @@ package io.flipstore.reconciler.status;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.control.status.StagedBuildStatus;
 import io.flipstore.control.status.SwapBlocker;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.control.status.ZoneProgress;
@@ -15,11 +16,16 @@ import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.placement.TurnScheduler;
 import io.flipstore.reconciler.rollout.Coverage;
+import io.flipstore.reconciler.rollout.DatasetVersion;
 import io.flipstore.reconciler.rollout.LeaseIssuer;
+import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.state.BuildSummary;
+import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.service.ByteSize;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Explains how far a pending version has come and what it waits for. */
@@ -37,7 +43,15 @@ public final class SwapProgress {
   }
 
   ZoneProgress getZoneProgress(Version version, Zone zone) {
-    Placement placement = cluster.getPlacement(version);
+    return getZoneProgress(
+        cluster.getPlacement(version),
+        zone,
+        version.table.isActiveIn(version, zone),
+        new Coverage(cluster, version, zone));
+  }
+
+  private static ZoneProgress getZoneProgress(
+      Placement placement, Zone zone, boolean isActive, Coverage coverage) {
     long totalBytes = 0;
     long remainingBytes = 0;
     for (Server server : zone.getServers()) {
@@ -47,20 +61,53 @@ public final class SwapProgress {
         remainingBytes += allocation.getExpectedDownloadBytes();
       }
     }
-    int coveredCount = new Coverage(cluster, version, zone).countCoveredPartitions();
     return new ZoneProgress(
         zone.name,
-        version.table.isActiveIn(version, zone),
+        isActive,
         totalBytes - remainingBytes,
         totalBytes,
-        coveredCount);
+        coverage.countCoveredPartitions());
   }
 
-  List<SwapBlocker> getBlockers(Version version) {
-    return cluster.getPlacement(version).getAllocations().stream()
+  @Nullable StagedBuildStatus findStagedBuildStatus(Table table) {
+    StagedBuildRecord staged = table.findStagedBuild();
+    if (staged == null) {
+      return null;
+    }
+    BuildSummary build = staged.build();
+    Placement placement = requireNonNull(cluster.placements.get(build.buildId()));
+    List<Coverage> reachable =
+        cluster.fleet.getZones().stream()
+            .filter(zone -> zone.isReachable)
+            .map(zone -> new Coverage(placement, zone))
+            .toList();
+    return new StagedBuildStatus(
+        table.name,
+        build.buildId(),
+        build.recordCount(),
+        build.sizeBytes(),
+        staged.requestedAtMillis(),
+        staged.replacedBuildId(),
+        cluster.isSoftStateRebuilt
+            && !reachable.isEmpty()
+            && reachable.stream()
+                .allMatch(coverage -> coverage.isComplete() && !coverage.isGrowing()),
+        cluster.fleet.getZones().stream()
+            .map(zone -> getZoneProgress(placement, zone, false, new Coverage(placement, zone)))
+            .toList(),
+        getBlockers(List.of(placement), _ -> false));
+  }
+
+  List<SwapBlocker> getBlockers(DatasetVersion version) {
+    return getBlockers(getPlacements(version), version::isActiveIn);
+  }
+
+  private List<SwapBlocker> getBlockers(List<Placement> placements, Predicate<Zone> isFlipped) {
+    return placements.stream()
+        .flatMap(placement -> placement.getAllocations().stream())
         .filter(allocation ->
             (!allocation.getPendingPartitions().isEmpty() || !allocation.server.isLive())
-                && !version.table.isActiveIn(version, allocation.server.zone))
+                && !isFlipped.test(allocation.server.zone))
         .sorted(
             Comparator.comparing(SwapProgress::isFaulty)
                 .thenComparingLong(Allocation::getRemainingBytes)
@@ -72,16 +119,18 @@ public final class SwapProgress {
                 allocation.server.zone.name,
                 allocation.getRemainingBytes(),
                 isFaulty(allocation),
-                describeAllocation(allocation)))
+                cluster
+                    .getTable(allocation.placement.table)
+                    .qualifyReason(describeAllocation(allocation))))
         .toList();
   }
 
-  public String describeWait(Version version) {
+  public String describeWait(DatasetVersion version) {
     return describeWait(version, getBlockers(version));
   }
 
   /** {@code blockers} is the result of {@link #getBlockers}. */
-  public String describeWait(Version version, List<SwapBlocker> blockers) {
+  public String describeWait(DatasetVersion version, List<SwapBlocker> blockers) {
     if (version.getStage() == VersionStage.RESERVED) {
       return "writing the publish record to the blob store";
     }
@@ -89,21 +138,22 @@ public final class SwapProgress {
       return "server " + blockers.getFirst().serverId() + ": " + blockers.getFirst().reason();
     }
     for (Zone zone : cluster.fleet.getZones()) {
-      Coverage coverage = new Coverage(cluster, version, zone);
-      if (!version.table.isActiveIn(version, zone) && !coverage.isComplete()) {
-        return coverage.isPlaced()
-            ? "waiting for the servers of zone " + zone.name + " to report the version"
-            : "zone " + zone.name + " has no replica group with disk space for a copy";
+      for (Version tableVersion : version.getTableVersions()) {
+        Coverage coverage = new Coverage(cluster, tableVersion, zone);
+        if (!version.isActiveIn(zone) && !coverage.isComplete()) {
+          return coverage.isPlaced()
+              ? "waiting for the servers of zone " + zone.name + " to report the version"
+              : "zone " + zone.name + " has no replica group with disk space for a copy";
+        }
       }
     }
-    return cluster.fleet.getZones().stream()
-            .allMatch(zone -> version.table.isActiveIn(version, zone))
+    return cluster.fleet.getZones().stream().allMatch(version::isActiveIn)
         ? "draining the previous version"
         : "checking error and hit rates before the next zone flips";
   }
 
   /** Returns null unless the version is pending and its deadline has started. */
-  @Nullable Long findDeadlineRemainingMillis(Version version) {
+  @Nullable Long findDeadlineRemainingMillis(DatasetVersion version) {
     if (!version.isPending() || !version.wasPublished()) {
       return null;
     }
@@ -114,12 +164,20 @@ public final class SwapProgress {
   }
 
   /** Returns at most the time until the deadline, which ends a swap whatever its progress. */
-  public long estimateRemainingMillis(Version version) {
-    Placement placement = cluster.getPlacement(version);
+  public long estimateRemainingMillis(DatasetVersion version) {
+    List<Placement> placements = getPlacements(version);
     return Math.min(
         capacity.estimateFlipMillis()
-            + capacity.estimateTransferMillis(server -> estimateServerMillis(placement, server)),
+            + capacity.estimateTransferMillis(server ->
+                placements.stream()
+                    .mapToLong(placement -> estimateServerMillis(placement, server))
+                    .max()
+                    .orElse(0)),
         requireNonNullElse(findDeadlineRemainingMillis(version), cluster.timing.deadlineMillis));
+  }
+
+  private List<Placement> getPlacements(DatasetVersion version) {
+    return version.getTableVersions().stream().map(cluster::getPlacement).toList();
   }
 
   /** Assumes that a server divides its rate evenly between the builds that it is downloading. */

@@ -26,9 +26,9 @@ public final class LeaseTable {
   // NTP slews each of the two clocks by at most 500 ppm, so a lease is shortened by 1 part in 1000.
   private static final long CLOCK_DRIFT_DIVISOR = 1000;
 
-  private record Term(long expiryNanos, @Nullable Long deadlineNanos) {}
+  private record Term(long expiryNanos, @Nullable Long deadlineNanos, boolean isIncomplete) {}
 
-  private static final Term NO_TERM = new Term(NO_LEASE, null);
+  private static final Term NO_TERM = new Term(NO_LEASE, null, false);
 
   private final Map<String, NavigableMap<Long, Term>> termsByTable;
   private final long overrideExpiryNanos;
@@ -51,7 +51,8 @@ public final class LeaseTable {
       Term term =
           new Term(
               sentNanos + durationNanos - durationNanos / CLOCK_DRIFT_DIVISOR,
-              deadlineMillis == null ? null : sentNanos + MILLISECONDS.toNanos(deadlineMillis));
+              deadlineMillis == null ? null : sentNanos + MILLISECONDS.toNanos(deadlineMillis),
+              lease.isIncomplete());
       termsByTable.computeIfAbsent(lease.table(), _ -> new TreeMap<>()).put(lease.version(), term);
     }
     return new LeaseTable(termsByTable, NO_LEASE);
@@ -76,8 +77,9 @@ public final class LeaseTable {
 
   /**
    * Returns the version to name in the expiry error of {@code version}, or 0 if there is none. It
-   * is the lowest higher version with a longer lease: only the deadline of a newer publish makes
-   * one lease shorter than another, so clients move to it no earlier than that deadline requires.
+   * is the lowest higher version that is fully staged and has a longer lease: only the deadline of
+   * a newer publish makes one lease shorter than another, so clients move to it no earlier than
+   * that deadline requires.
    */
   public long getSuccessorVersion(String table, long version) {
     if (!getTerms(table).containsKey(version)) {
@@ -85,7 +87,7 @@ public final class LeaseTable {
     }
     long expiryNanos = getExpiryNanos(table, version);
     for (Map.Entry<Long, Term> newer : getTerms(table).tailMap(version, false).entrySet()) {
-      if (newer.getValue().expiryNanos() > expiryNanos) {
+      if (newer.getValue().expiryNanos() > expiryNanos && !newer.getValue().isIncomplete()) {
         return newer.getKey();
       }
     }

@@ -117,6 +117,9 @@ public final class ServingState {
   private void installCatalog(ClusterView nextView, Inventory nextInventory) {
     List<ServedVersion> catalog = new ArrayList<>();
     for (ServerAssignment.AssignedVersion version : nextView.assignment().getVersions()) {
+      if (!version.routing().isPublished()) {
+        continue; // Not even a lease override may expose a staged build.
+      }
       String table = version.build().table();
       VersionRouting routing = version.routing();
       catalog.add(

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.cli.Main;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.TestCluster;
@@ -16,12 +15,9 @@ import io.flipstore.local.LocalCluster;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -64,6 +60,26 @@ class AdminCommandsTest {
     assertThat(getField(first, "outcome")).isEqualTo("live");
     assertThat(retry.assertSuccess().stdout()).isEqualTo(first.stdout());
     assertThat(listBuilds("retried")).hasSize(1);
+  }
+
+  @Test
+  void retriedPushAndWaitReportWhatBecameOfTheVersion() throws Exception {
+    pushValue("outcomes", "good", "--idempotency-key", "run-1").assertSuccess();
+    pushValue("outcomes", "bad", "--idempotency-key", "run-2").assertSuccess();
+    assertThat(getField(pushValue("outcomes", "good", "--idempotency-key", "run-1"), "outcome"))
+        .isEqualTo("replaced");
+
+    pushValue("outcomes", "bad").assertSuccess();
+    runCommand("rollback outcomes --wait").assertSuccess();
+    assertThat(readValue("outcomes")).isEqualTo("good");
+    assertFailure(pushValue("outcomes", "bad", "--idempotency-key", "run-2"), "now has version 4");
+    assertFailure(runCommand("wait outcomes 3"), "now has version 4");
+
+    runCommand("drop outcomes --yes").assertSuccess();
+    assertFailure(pushValue("outcomes", "good", "--idempotency-key", "run-1"), "was dropped");
+    assertFailure(runCommand("wait outcomes"), "was dropped");
+    pushValue("outcomes", "new").assertSuccess();
+    assertFailure(runCommand("rollback outcomes"), "no earlier build");
   }
 
   @Test
@@ -213,6 +229,10 @@ class AdminCommandsTest {
             "flipstore_coordinator_lease_remaining_seconds{table=\"measured\"}",
             "flipstore_coordinator_build_age_seconds{table=\"measured\"}",
             "flipstore_coordinator_server_disk_free_ratio{zone=\"a\"}");
+
+    runCommand("publish measured", new BuildId(7)).assertExitCode(1);
+    assertThat(CLUSTER.fetchMetrics(COORDINATOR))
+        .contains("flipstore_coordinator_last_swap_failed{table=\"measured\"} 1");
   }
 
   @Test
@@ -267,17 +287,6 @@ class AdminCommandsTest {
 
   /** Runs the space-separated {@code command}, followed by {@code extraArguments}. */
   private static CommandResult runCommand(String command, Object... extraArguments) {
-    List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
-    Stream.of(extraArguments).map(String::valueOf).forEach(arguments::add);
-    arguments.add("--config=" + CLUSTER.getLocalCluster().getConfigFile());
-    String[] array = arguments.toArray(String[]::new);
-    StringWriter stdout = new StringWriter();
-    StringWriter stderr = new StringWriter();
-    int exitCode =
-        Main.createCommandLine(array)
-            .setOut(new PrintWriter(stdout))
-            .setErr(new PrintWriter(stderr))
-            .execute(array);
-    return new CommandResult(arguments, exitCode, stdout.toString(), stderr.toString());
+    return CLUSTER.runInProcess(command, extraArguments);
   }
 }

@@ -2,6 +2,7 @@ package io.flipstore.integration.support;
 
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.cli.Main;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreClientBuilder;
 import io.flipstore.local.LocalCluster;
@@ -9,12 +10,17 @@ import io.flipstore.local.LocalClusterOptions;
 import io.flipstore.service.http.ServiceClient;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -69,6 +75,25 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, A
   /** Runs {@code flipstore ARGUMENTS} against this cluster. */
   public CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
     return startCommand(arguments).waitForResult();
+  }
+
+  /**
+   * Runs the space-separated {@code command} and {@code extraArguments} in this JVM, which is
+   * faster than a process.
+   */
+  public CommandResult runInProcess(String command, Object... extraArguments) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
+    Stream.of(extraArguments).map(String::valueOf).forEach(arguments::add);
+    arguments.add("--config=" + cluster.getConfigFile());
+    String[] array = arguments.toArray(String[]::new);
+    StringWriter stdout = new StringWriter();
+    StringWriter stderr = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(array)
+            .setOut(new PrintWriter(stdout))
+            .setErr(new PrintWriter(stderr))
+            .execute(array);
+    return new CommandResult(arguments, exitCode, stdout.toString(), stderr.toString());
   }
 
   /** Writes a new CSV file with the columns {@code key} and {@code value}. */

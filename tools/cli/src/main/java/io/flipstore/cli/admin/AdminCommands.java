@@ -8,7 +8,10 @@ public final class AdminCommands {
       List.of(
           PushCommand.class,
           PublishCommand.class,
+          StageCommand.class,
+          UnstageCommand.class,
           RollbackCommand.class,
+          DatasetCommand.class,
           WaitCommand.class,
           StatusCommand.class,
           VersionsCommand.class,

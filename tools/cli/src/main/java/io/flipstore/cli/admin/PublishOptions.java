@@ -1,9 +1,11 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.IdempotencyKey;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.protocol.BuildId;
 import java.time.Instant;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -11,7 +13,8 @@ import picocli.CommandLine.Option;
 final class PublishOptions {
   @Option(
       names = "--force",
-      description = "Skip the checks on record count and columns, never those on integrity.")
+      description =
+          "Skip the checks on record count, columns and build time, never those on integrity.")
   private boolean isForced;
 
   @Option(
@@ -22,7 +25,17 @@ final class PublishOptions {
   private @Nullable Instant dataTime;
 
   PublishRequest createRequest(IdempotencyKey key, BuildId buildId) {
-    Long dataTimeMillis = dataTime == null ? null : dataTime.toEpochMilli();
-    return new PublishRequest(key.table(), buildId, isForced, key.idempotencyKey(), dataTimeMillis);
+    return new PublishRequest(
+        key.table(), buildId, isForced, key.idempotencyKey(), findDataTimeMillis());
+  }
+
+  DatasetPublishRequest createDatasetRequest(
+      IdempotencyKey key, NavigableMap<String, BuildId> builds) {
+    return new DatasetPublishRequest(
+        key.table(), builds, isForced, key.idempotencyKey(), findDataTimeMillis());
+  }
+
+  private @Nullable Long findDataTimeMillis() {
+    return dataTime == null ? null : dataTime.toEpochMilli();
   }
 }

@@ -85,7 +85,9 @@ final class StatusFormatter {
               .filter(version -> table.activeVersions().containsValue(version.version()))
               .findFirst();
       text.addRow(
-          table.name() + (table.isFrozen() ? " (frozen)" : ""),
+          table.name()
+              + (table.dataset() == null ? "" : " (dataset " + table.dataset() + ")")
+              + (table.isFrozen() ? " (frozen)" : ""),
           formatActiveVersions(table.activeVersions()),
           active.map(version -> Formats.formatCount(version.recordCount())).orElse("-"),
           active.map(version -> ByteSize.format(version.sizeBytes())).orElse("-"),
@@ -125,6 +127,15 @@ final class StatusFormatter {
   private static String formatSwaps(ClusterStatus status) {
     List<String> lines = new ArrayList<>();
     for (TableStatus table : status.tables()) {
+      if (table.stagedBuild() != null) {
+        lines.add(SwapFormatter.formatStagedBuild(table.stagedBuild()));
+      }
+      if (table.lastRejection() != null) {
+        lines.add(
+            "%s build %s was rejected: %s"
+                .formatted(
+                    table.name(), table.lastRejection().buildId(), table.lastRejection().reason()));
+      }
       for (VersionStatus version : table.versions()) {
         if (version.outcome() == SwapOutcome.PENDING) {
           lines.add(SwapFormatter.formatProgress(version));

@@ -1,5 +1,6 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.control.status.StagedBuildStatus;
 import io.flipstore.control.status.SwapBlocker;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.control.status.VersionTimings;
@@ -19,10 +20,7 @@ final class SwapFormatter {
   static String formatProgress(VersionStatus version) {
     List<String> parts = new ArrayList<>();
     if (!version.zones().isEmpty()) {
-      parts.add(
-          version.zones().stream()
-              .map(SwapFormatter::formatZone)
-              .collect(Collectors.joining(", ")));
+      parts.add(formatZones(version.zones()));
     }
     VersionTimings timings = version.timings();
     Long estimatedMillis = timings.estimatedRemainingMillis();
@@ -40,17 +38,35 @@ final class SwapFormatter {
         && version.blockers().stream().noneMatch(blocker -> reason.endsWith(blocker.reason()))) {
       parts.add(reason);
     }
-    List<SwapBlocker> faulty = version.blockers().stream().filter(SwapBlocker::isFaulty).toList();
-    Stream<SwapBlocker> blockers =
-        faulty.isEmpty()
-            ? version.blockers().stream().limit(1)
-            : faulty.stream().limit(MAX_BLOCKER_COUNT);
     return "%s version %d: %s%s"
         .formatted(
             version.table(),
             version.version(),
             String.join("; ", parts),
-            blockers.map(SwapFormatter::formatBlocker).collect(Collectors.joining()));
+            formatBlockers(version.blockers()));
+  }
+
+  static String formatStagedBuild(StagedBuildStatus staged) {
+    return "%s staged build %s (%s, since %s): %s"
+        .formatted(
+            staged.table(),
+            staged.buildId(),
+            ByteSize.format(staged.sizeBytes()),
+            Formats.formatTime(staged.requestedAtMillis()),
+            staged.isReady()
+                ? "ready to publish"
+                : formatZones(staged.zones()) + formatBlockers(staged.blockers()));
+  }
+
+  private static String formatZones(List<ZoneProgress> zones) {
+    return zones.stream().map(SwapFormatter::formatZone).collect(Collectors.joining(", "));
+  }
+
+  private static String formatBlockers(List<SwapBlocker> blockers) {
+    List<SwapBlocker> faulty = blockers.stream().filter(SwapBlocker::isFaulty).toList();
+    Stream<SwapBlocker> shown =
+        faulty.isEmpty() ? blockers.stream().limit(1) : faulty.stream().limit(MAX_BLOCKER_COUNT);
+    return shown.map(SwapFormatter::formatBlocker).collect(Collectors.joining());
   }
 
   private static String formatZone(ZoneProgress zone) {

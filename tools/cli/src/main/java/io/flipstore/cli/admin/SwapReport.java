@@ -1,35 +1,55 @@
 package io.flipstore.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.control.SwapWaiter;
 import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.Replacement;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of {@code publish}, {@code push}, {@code rollback} and {@code wait}.
  *
  * @param version null if the request has not taken a version number
+ * @param builds the build of every table, for a version of a dataset
  */
 record SwapReport(
     String table,
     BuildId buildId,
     @Nullable Long version,
     SwapOutcome outcome,
-    @Nullable String reason) {
+    @Nullable String reason,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dataset,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BuildId> builds) {
   static SwapReport fromResult(PublishResult result) {
     SwapOutcome outcome =
         result.state() == PublishResult.State.REJECTED ? SwapOutcome.REJECTED : SwapOutcome.PENDING;
     return new SwapReport(
-        result.table(), result.buildId(), result.version(), outcome, result.reason());
+        result.table(),
+        result.buildId(),
+        result.version(),
+        outcome,
+        result.reason(),
+        null,
+        Map.of());
   }
 
   static SwapReport fromStatus(VersionStatus status) {
+    Replacement replacement = status.replacement();
     return new SwapReport(
-        status.table(), status.buildId(), status.version(), status.outcome(), status.reason());
+        status.table(),
+        status.buildId(),
+        status.version(),
+        replacement == null ? status.outcome() : replacement.outcome(),
+        replacement == null ? status.reason() : replacement.reason(),
+        status.dataset(),
+        status.datasetBuilds());
   }
 
   /** Waits, with progress messages, until the version's outcome is decided or the timeout ends. */
@@ -40,24 +60,39 @@ record SwapReport(
             table, version, status -> timeout.printProgress(SwapFormatter.formatProgress(status))));
   }
 
-  /** Prints the report, and throws unless the version is live or is allowed to be pending. */
+  /** Prints the report, and throws unless the swap succeeded or is allowed to be pending. */
   void printAndCheck(OutputOptions output, boolean isPendingExpected) {
-    String subject =
-        version == null
-            ? "Build %s of table %s".formatted(buildId, table)
-            : "Version %d of table %s (build %s)".formatted(version, table, buildId);
-    if (outcome == SwapOutcome.LIVE || (outcome == SwapOutcome.PENDING && isPendingExpected)) {
-      output.printResult(
-          this, () -> subject + (outcome == SwapOutcome.LIVE ? " is live" : " is published"));
-      return;
+    String detail = reason == null ? "" : ": " + reason;
+    String text =
+        formatSubject()
+            + switch (outcome) {
+              case LIVE -> " is live" + detail;
+              case PENDING ->
+                  isPendingExpected ? " is published" : " is still pending at the timeout" + detail;
+              default -> " was " + EnumNames.formatName(outcome) + detail;
+            };
+    boolean isSuccess =
+        outcome == SwapOutcome.LIVE
+            || outcome == SwapOutcome.REPLACED
+            || (outcome == SwapOutcome.PENDING && isPendingExpected);
+    if (isSuccess || output.isJson()) {
+      output.printResult(this, () -> text);
     }
-    if (output.isJson()) {
-      output.printResult(this, () -> "");
+    if (!isSuccess) {
+      throw AdminCommand.createFailure(text);
     }
-    String predicate =
-        outcome == SwapOutcome.PENDING
-            ? " is still pending at the timeout"
-            : " was " + EnumNames.formatName(outcome);
-    throw AdminCommand.createFailure(subject + predicate + (reason == null ? "" : ": " + reason));
+  }
+
+  private String formatSubject() {
+    if (dataset != null) {
+      return "Version %d of dataset %s (%s)"
+          .formatted(
+              version,
+              dataset,
+              builds.entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")));
+    }
+    return version == null
+        ? "Build %s of table %s".formatted(buildId, table)
+        : "Version %d of table %s (build %s)".formatted(version, table, buildId);
   }
 }

@@ -40,6 +40,10 @@ final class VersionsCommand extends TableCommand {
           version.reason());
     }
     return text
+        + (status.dataset() == null ? "" : "\nThe table belongs to dataset " + status.dataset())
+        + (status.stagedBuild() == null
+            ? ""
+            : "\n" + SwapFormatter.formatStagedBuild(status.stagedBuild()))
         + (status.isDropped() ? "\nThe table is dropped" : "")
         + (status.isFrozen() ? "\nThe table is frozen" : "");
   }

@@ -1,8 +1,8 @@
 package io.flipstore.cli.admin;
 
 import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStatus;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +18,7 @@ final class WaitCommand extends TableCommand {
       index = "1",
       arity = "0..1",
       paramLabel = "VERSION",
-      description = "Default: the table's newest version.")
+      description = "Default: the table's newest version that is not an automatic rollback.")
   private @Nullable Long version;
 
   @Override
@@ -28,11 +28,12 @@ final class WaitCommand extends TableCommand {
         .printAndCheck(output, false);
   }
 
+  /** An automatic rollback goes live, but the caller waits for the swap that it ended. */
   private long findNewestVersion(CoordinatorClient client) {
-    List<VersionStatus> versions = client.getTableStatus(table).versions();
-    if (versions.isEmpty()) {
-      throw createFailure("Table '" + table + "' has no version");
-    }
-    return versions.getLast().version();
+    return client.getTableStatus(table).versions().stream()
+        .filter(status -> status.kind() != VersionKind.AUTOMATIC_ROLLBACK)
+        .mapToLong(VersionStatus::version)
+        .max()
+        .orElseThrow(() -> createFailure("Table '" + table + "' has no version"));
   }
 }

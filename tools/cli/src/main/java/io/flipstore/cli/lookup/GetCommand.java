@@ -1,5 +1,8 @@
 package io.flipstore.cli.lookup;
 
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.TableNameConverter;
@@ -11,11 +14,16 @@ import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.ResultDocument;
 import io.flipstore.gateway.ResultDocument.Encoding;
 import io.flipstore.gateway.ResultDocument.KeyResult;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.service.Configuration;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,23 +67,68 @@ final class GetCommand implements Callable<Integer> {
   @Option(names = "--base64", description = "Take keys and print values in Base64.")
   private boolean isBase64;
 
+  @Option(
+      names = "--build",
+      paramLabel = "BUILD_ID",
+      description = "Read this build, published or not, from the bucket.")
+  private @Nullable BuildId buildId;
+
+  private record BuildDocument(String table, BuildId buildId, List<KeyResult> results) {}
+
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     checkArgumentDecoding();
-    ResultDocument document;
-    try (FlipstoreClient client = ClusterClient.connect(loadSettings())) {
-      document = lookUpKeys(client);
+    if (buildId != null) {
+      List<KeyResult> results = readBuild(buildId);
+      printResults(new BuildDocument(table, buildId, results), "build " + buildId, results);
+      return 0;
     }
+    try (FlipstoreClient client = ClusterClient.connect(loadSettings())) {
+      ResultDocument document = lookUpKeys(client);
+      printResults(document, "version " + document.version(), document.results());
+    }
+    return 0;
+  }
+
+  private void printResults(Object document, String source, List<KeyResult> results) {
     if (!outputOptions.isJson()) {
-      outputOptions.printProgress("Table " + table + ", version " + document.version());
+      outputOptions.printProgress("Table " + table + ", " + source);
     }
     outputOptions.printResult(
         document,
-        () ->
-            document.results().stream()
-                .map(GetCommand::formatResult)
-                .collect(Collectors.joining("\n")));
-    return 0;
+        () -> results.stream().map(GetCommand::formatResult).collect(Collectors.joining("\n")));
+  }
+
+  private List<KeyResult> readBuild(BuildId build) throws IOException {
+    if (zone != null || minVersion != 0) {
+      throw new UsageException("--build cannot be combined with --zone or --min-version");
+    }
+    List<byte[]> keyBytes = decodeKeys();
+    try (BlobStore store = BlobStore.open(configOptions.loadStoreSettings())) {
+      Manifest manifest =
+          new BuildRepository(store)
+              .readManifest(table, build)
+              .orElseThrow(
+                  () -> new IOException("Table " + table + " has no finished build " + build));
+      List<Optional<byte[]>> values = new BuildInspector(store, manifest).readValues(keyBytes);
+      return IntStream.range(0, keys.size())
+          .mapToObj(index ->
+              ResultDocument.encodeResult(
+                  keys.get(index), values.get(index).orElse(null), getEncoding()))
+          .toList();
+    }
+  }
+
+  private Encoding getEncoding() {
+    return isBase64 ? Encoding.BASE64 : Encoding.UTF8;
+  }
+
+  private List<byte[]> decodeKeys() {
+    try {
+      return keys.stream().map(getEncoding()::decodeKey).toList();
+    } catch (IllegalArgumentException e) {
+      throw new UsageException(e);
+    }
   }
 
   /** The JVM replaces argument bytes that the locale cannot decode, which would change the key. */
@@ -96,11 +149,11 @@ final class GetCommand implements Callable<Integer> {
   }
 
   private ResultDocument lookUpKeys(FlipstoreClient client) {
-    Encoding encoding = isBase64 ? Encoding.BASE64 : Encoding.UTF8;
+
     try {
-      List<byte[]> keyBytes = keys.stream().map(encoding::decodeKey).toList();
+
       return ResultDocument.create(
-          table, keys, client.getAll(table, keyBytes, minVersion), encoding);
+          table, keys, client.getAll(table, decodeKeys(), minVersion), getEncoding());
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

@@ -1,0 +1,103 @@
+package io.flipstore.coordinator.bucket;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.PublishRecord;
+import io.flipstore.blobstore.UnreadableRecordException;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
+import io.flipstore.reconciler.TableWitness;
+import io.flipstore.reconciler.UnwrittenRecord;
+import io.flipstore.reconciler.state.Publication;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between a version's facts and the attributes of its publish record. */
+final class PublishRecordCodec {
+  private static final String ZXID = "zxid";
+  private static final String DATASET = "dataset";
+  private static final String DATA_TIME = "data_time_millis";
+  private static final String EARLIER_DATA_TIME = "earlier_data_time_millis";
+
+  /** Followed by the name of another table in the same version. */
+  private static final String BUILD_ID_PREFIX = "build_id.";
+
+  /** {@code zxid} is the ZooKeeper transaction that reserved the version. */
+  record DecodedRecord(TableWitness.LastRecord record, long zxid) {}
+
+  private PublishRecordCodec() {}
+
+  static PublishRecord encodeRecord(UnwrittenRecord record, long zxid) {
+    Publication publication = record.publication();
+    Map<String, String> attributes = new HashMap<>();
+    putIfNotNull(attributes, ZXID, zxid);
+    putIfNotNull(attributes, DATASET, publication.dataset());
+    putIfNotNull(attributes, DATA_TIME, publication.dataTimeMillis());
+    putIfNotNull(attributes, EARLIER_DATA_TIME, publication.earlierDataTimeMillis());
+    record
+        .datasetBuilds()
+        .forEach((table, buildId) -> attributes.put(BUILD_ID_PREFIX + table, buildId.toString()));
+    attributes.remove(BUILD_ID_PREFIX + publication.table());
+    return new PublishRecord(
+        publication.table(),
+        publication.version(),
+        publication.build().buildId(),
+        Instant.now(),
+        attributes);
+  }
+
+  static Optional<DecodedRecord> readRecord(BuildRepository repository, String table, long version)
+      throws IOException {
+    try {
+      return repository
+          .readPublishRecord(table, version)
+          .map(record ->
+              new DecodedRecord(
+                  decodeRecord(record), requireNonNullElse(findNumber(record, ZXID), 0L)));
+    } catch (IllegalArgumentException e) {
+      throw new UnreadableRecordException(
+          "Publish record "
+              + BucketLayout.getPublishRecordKey(table, version)
+              + " has an invalid attribute",
+          e);
+    }
+  }
+
+  private static TableWitness.LastRecord decodeRecord(PublishRecord record) {
+    Map<String, BuildId> builds = new TreeMap<>(Map.of(record.table(), record.buildId()));
+    record
+        .attributes()
+        .forEach((name, value) -> {
+          if (name.startsWith(BUILD_ID_PREFIX)) {
+            builds.put(
+                Limits.checkTableName(name.substring(BUILD_ID_PREFIX.length())),
+                BuildId.parse(value));
+          }
+        });
+    return new TableWitness.LastRecord(
+        record.version(),
+        record.attributes().get(DATASET),
+        builds,
+        findNumber(record, DATA_TIME),
+        findNumber(record, EARLIER_DATA_TIME));
+  }
+
+  private static @Nullable Long findNumber(PublishRecord record, String name) {
+    String value = record.attributes().get(name);
+    return value == null ? null : Long.valueOf(value);
+  }
+
+  private static void putIfNotNull(
+      Map<String, String> attributes, String name, @Nullable Object value) {
+    if (value != null) {
+      attributes.put(name, value.toString());
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package io.flipstore.reconciler.rollout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.VersionRecord;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unit of versioning: tables that are published, flipped and rolled back together. A lone table
+ * is a dataset of one, with the table's name.
+ *
+ * <p>The versions that tables had before they joined stay in the history, each with its own table
+ * only. So numbers can repeat there, and a zone has several active versions until it flips.
+ */
+public final class Dataset {
+  public final String name;
+
+  /** When a zone last flipped, and the routing revision that announces it. */
+  long lastFlipMillis = Timing.DISTANT_PAST;
+
+  long lastFlipRevision;
+
+  /** When every live server was first known to hold {@link #lastFlipRevision}. */
+  long flipAcknowledgedMillis = Timing.DISTANT_FUTURE;
+
+  private record VersionKey(@Nullable String dataset, long number, @Nullable String loneTable) {}
+
+  private final boolean isLoneTable;
+  private final NavigableMap<String, Table> tables = new TreeMap<>();
+  private @Nullable List<DatasetVersion> cachedPlacedVersions;
+
+  Dataset(String name, boolean isLoneTable) {
+    this.name = name;
+    this.isLoneTable = isLoneTable;
+  }
+
+  /**
+   * Loads a dataset from the durable state of its tables.
+   *
+   * @param latestExpiryMillis the latest time at which an inherited deadline can end a lease
+   */
+  public static Dataset fromRecords(
+      String name, List<TableRecord> records, long latestExpiryMillis) {
+    Dataset dataset = new Dataset(name, records.getFirst().dataset() == null);
+    Map<VersionKey, DatasetVersion> versions = new HashMap<>();
+    for (TableRecord record : records) {
+      Table table = new Table(record, dataset);
+      dataset.tables.put(table.name, table);
+      for (VersionRecord version : record.versions()) {
+        String issuer = version.publication().dataset();
+        VersionKey key =
+            new VersionKey(
+                issuer, version.publication().version(), issuer == null ? table.name : null);
+        versions.computeIfAbsent(key, _ -> new DatasetVersion(version)).addTable(table, version);
+      }
+      boolean hasSuccessor = false;
+      for (Version version : table.getVersions().reversed()) {
+        version.datasetVersion.initialDeadlineMillis = latestExpiryMillis;
+        if (hasSuccessor) {
+          version.datasetVersion.expiry.markInherited(latestExpiryMillis);
+        }
+        hasSuccessor |= version.datasetVersion.wasPublished();
+      }
+      table.markStored(record);
+    }
+    return dataset;
+  }
+
+  /** Returns the name that {@code dataset create} gave, or null for a lone table. */
+  public @Nullable String findExplicitName() {
+    return isLoneTable ? null : name;
+  }
+
+  public Collection<Table> getTables() {
+    return tables.values();
+  }
+
+  public List<String> getTableNames() {
+    return List.copyOf(tables.keySet());
+  }
+
+  void addTable(Table table) {
+    tables.put(table.name, table);
+    table.setDataset(this);
+  }
+
+  /** Returns the history in ascending order. */
+  List<DatasetVersion> getVersions() {
+    return mergeVersions(Table::getVersions);
+  }
+
+  /** Returns the versions that have placements, in ascending order. */
+  List<DatasetVersion> getPlacedVersions() {
+    if (cachedPlacedVersions == null) {
+      cachedPlacedVersions = mergeVersions(Table::getPlacedVersions);
+    }
+    return cachedPlacedVersions;
+  }
+
+  public List<DatasetVersion> getVersionsInStage(VersionStage stage) {
+    return getPlacedVersions().stream().filter(version -> version.getStage() == stage).toList();
+  }
+
+  /** Returns the highest version in {@code stage}. At most one is reserved and one is staging. */
+  public @Nullable DatasetVersion findNewest(VersionStage stage) {
+    for (DatasetVersion version : getPlacedVersions().reversed()) {
+      if (version.getStage() == stage) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  public boolean hasPendingVersion() {
+    return getPlacedVersions().stream().anyMatch(DatasetVersion::isPending);
+  }
+
+  /** Returns each table's newest active version, unless a rollback has ended its only build. */
+  List<Version> getLiveVersions() {
+    return getLiveVersionsBelow(Long.MAX_VALUE);
+  }
+
+  /** Like {@link #getLiveVersions()}, as it was before version {@code number} became active. */
+  List<Version> getLiveVersionsBelow(long number) {
+    Map<String, Version> versionsByTable = new TreeMap<>();
+    for (DatasetVersion active : getVersionsInStage(VersionStage.ACTIVE)) {
+      if (active.number < number) {
+        if (active.hasExplicitDataset()) {
+          // It replaces the dataset's older versions, but not those of tables that joined later.
+          versionsByTable.values().removeIf(older -> older.datasetVersion.hasExplicitDataset());
+        }
+        active
+            .getTableVersions()
+            .forEach(version -> versionsByTable.put(version.table.name, version));
+      }
+    }
+    return List.copyOf(versionsByTable.values());
+  }
+
+  /** Returns the version of each table that the clients of {@code zone} ask for. */
+  List<Version> getActiveVersions(Zone zone) {
+    return tables.values().stream()
+        .flatMap(table -> Stream.ofNullable(table.findActiveVersion(zone)))
+        .toList();
+  }
+
+  /** Forgets zones that no longer exist, and starts new zones on the oldest active version. */
+  public void updateZones(Set<String> zones) {
+    Map<String, Long> numbersByZone = new TreeMap<>();
+    for (Table table : tables.values()) {
+      table
+          .getActiveVersions()
+          .forEach((zone, number) -> numbersByZone.merge(zone, number, Math::min));
+    }
+    if (!numbersByZone.isEmpty() && !zones.isEmpty() && !numbersByZone.keySet().equals(zones)) {
+      String oldestZone =
+          Collections.min(numbersByZone.entrySet(), Map.Entry.comparingByValue()).getKey();
+      for (Table table : tables.values()) {
+        long number = table.getActiveVersions().getOrDefault(oldestZone, 0L);
+        zones.stream()
+            .filter(zone -> !numbersByZone.containsKey(zone))
+            .forEach(zone -> table.setActiveVersion(zone, number));
+        table.retainZones(zones);
+      }
+    }
+  }
+
+  public void recordFlip(long nowMillis, long revision) {
+    lastFlipMillis = nowMillis;
+    lastFlipRevision = revision;
+    flipAcknowledgedMillis = Timing.DISTANT_FUTURE;
+  }
+
+  long getNextVersionNumber() {
+    return tables.values().stream().mapToLong(Table::getHighestVersion).max().orElse(0) + 1;
+  }
+
+  /** Adds a reserved version. Each publication has the number {@link #getNextVersionNumber()}. */
+  DatasetVersion reserveVersion(List<Publication> publications) {
+    List<VersionRecord> records =
+        publications.stream()
+            .sorted(Comparator.comparing(Publication::table))
+            .map(publication ->
+                new VersionRecord(
+                    publication,
+                    VersionStage.RESERVED,
+                    SwapOutcome.PENDING,
+                    null,
+                    List.of(),
+                    null,
+                    Map.of(),
+                    null))
+            .toList();
+    DatasetVersion version = new DatasetVersion(records.getFirst());
+    for (VersionRecord record : records) {
+      version.addTable(requireNonNull(tables.get(record.publication().table())), record);
+    }
+    tables.values().forEach(Table::trimHistory);
+    return version;
+  }
+
+  /** Stops serving one table. It stays a member, and the other tables keep their versions. */
+  public void dropTable(Table table, long epochMillis) {
+    List<DatasetVersion> placedVersions = getPlacedVersions();
+    table.markDropped();
+    placedVersions.stream()
+        .filter(version -> version.getTableVersions().isEmpty())
+        .forEach(version -> version.markDropped(epochMillis));
+  }
+
+  void markChanged() {
+    cachedPlacedVersions = null;
+  }
+
+  private List<DatasetVersion> mergeVersions(Function<Table, List<Version>> versions) {
+    return tables.values().stream()
+        .flatMap(table -> versions.apply(table).stream())
+        .map(version -> version.datasetVersion)
+        .distinct()
+        .sorted(Comparator.comparingLong(version -> version.number))
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return (isLoneTable ? "table " : "dataset ") + name;
+  }
+}

@@ -1,0 +1,229 @@
+package io.flipstore.reconciler.rollout;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionKind;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.VersionRecord;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a dataset: the life cycle, the outcome and the deadline that its tables share. */
+public final class DatasetVersion {
+  public final long number;
+  public final Expiry expiry = new Expiry();
+  final VersionKind kind;
+
+  /** The deadline that applies while the dataset has no older version whose expiry sets one. */
+  long initialDeadlineMillis = Timing.DISTANT_FUTURE;
+
+  private final List<Version> tableVersions = new ArrayList<>();
+  private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
+  private final Map<String, Long> activatedAtMillis;
+  private VersionStage stage;
+  private SwapOutcome outcome;
+  private @Nullable String reason;
+  private @Nullable Long publishedAtMillis;
+  private @Nullable Long finishedAtMillis;
+
+  /** Loads the shared state from the record of any one of its tables. */
+  DatasetVersion(VersionRecord record) {
+    number = record.publication().version();
+    kind = record.publication().kind();
+    record.flags().stream().filter(Flag::isShared).forEach(flags::add);
+    activatedAtMillis = new TreeMap<>(record.activatedAtMillis());
+    stage = record.stage();
+    outcome = record.outcome();
+    reason = record.reason();
+    publishedAtMillis = record.publishedAtMillis();
+    finishedAtMillis = record.finishedAtMillis();
+  }
+
+  void addTable(Table table, VersionRecord record) {
+    Version version = new Version(table, this, record);
+    tableVersions.add(version);
+    table.addVersion(version);
+  }
+
+  public Dataset getDataset() {
+    return tableVersions.getFirst().table.getDataset();
+  }
+
+  /** Returns false for a version of a lone table, even if that has joined a dataset since. */
+  boolean hasExplicitDataset() {
+    return tableVersions.getFirst().publication.dataset() != null;
+  }
+
+  /** Returns the version of each table that has not been dropped since, in name order. */
+  public List<Version> getTableVersions() {
+    return tableVersions.stream().filter(version -> !version.isDropped()).toList();
+  }
+
+  /**
+   * Returns the version of the table {@code name}, or the first table's if it has no such table.
+   */
+  public Version getTableVersionOrFirst(String name) {
+    return tableVersions.stream()
+        .filter(version -> version.table.name.equals(name))
+        .findFirst()
+        .orElse(tableVersions.getFirst());
+  }
+
+  /** Returns a new map from table name to build id. */
+  public NavigableMap<String, BuildId> getBuilds() {
+    NavigableMap<String, BuildId> builds = new TreeMap<>();
+    getTableVersions().forEach(version -> builds.put(version.table.name, version.buildId));
+    return builds;
+  }
+
+  Set<BuildId> getBuildIds() {
+    return Set.copyOf(getBuilds().values());
+  }
+
+  /** Returns, by table name, a value that is equal for builds that hold the same records. */
+  Map<String, Long> getContentIds() {
+    return getTableVersions().stream()
+        .collect(
+            Collectors.toMap(
+                version -> version.table.name,
+                version ->
+                    requireNonNullElse(
+                        version.publication.build().contentDigest(), version.buildId.value())));
+  }
+
+  public VersionStage getStage() {
+    return stage;
+  }
+
+  /** Returns whether servers download the version and hold leases on it. */
+  boolean isServed() {
+    return stage == VersionStage.STAGING || stage == VersionStage.ACTIVE;
+  }
+
+  public boolean isPending() {
+    return outcome == SwapOutcome.PENDING;
+  }
+
+  boolean isRollback() {
+    return kind == VersionKind.ROLLBACK || kind == VersionKind.AUTOMATIC_ROLLBACK;
+  }
+
+  public boolean wasPublished() {
+    return publishedAtMillis != null;
+  }
+
+  public boolean wasActivated() {
+    return !activatedAtMillis.isEmpty();
+  }
+
+  public boolean isActiveIn(Zone zone) {
+    return tableVersions.stream().anyMatch(version -> version.table.isActiveIn(version, zone));
+  }
+
+  boolean hasFlag(Flag flag) {
+    return flags.contains(flag);
+  }
+
+  void addFlag(Flag flag) {
+    if (flags.add(flag)) {
+      markChanged();
+    }
+  }
+
+  void markPublished(long epochMillis) {
+    applyTransition(VersionTransition.COMMIT);
+    publishedAtMillis = epochMillis;
+  }
+
+  void markActivated(String zone, long epochMillis) {
+    applyTransition(VersionTransition.ACTIVATE);
+    activatedAtMillis.put(zone, epochMillis);
+  }
+
+  void markRetired() {
+    applyTransition(VersionTransition.RETIRE);
+  }
+
+  /** Removes a retained version from the routing. */
+  public void evictFiles() {
+    applyTransition(VersionTransition.EVICT);
+  }
+
+  /** Sets the outcome, unless it has been decided already. */
+  void finishSwap(SwapOutcome newOutcome, @Nullable String newReason, long epochMillis) {
+    if (isPending()) {
+      outcome = newOutcome;
+      reason = newReason;
+      finishedAtMillis = epochMillis;
+      markChanged();
+    }
+  }
+
+  /** Removes a version that no zone has activated, and sets its outcome if that is pending. */
+  void abortSwap(SwapOutcome newOutcome, String newReason, long epochMillis) {
+    applyTransition(VersionTransition.ABORT);
+    finishSwap(newOutcome, newReason, epochMillis);
+  }
+
+  void markDropped(long epochMillis) {
+    applyTransition(VersionTransition.DROP);
+    finishSwap(SwapOutcome.REJECTED, "the table was dropped", epochMillis);
+  }
+
+  /**
+   * Deletes the version from each table's history, unless it is placed or lacks a publish record.
+   */
+  void deleteIfObsolete() {
+    if (stage == VersionStage.REMOVED
+        && tableVersions.stream().allMatch(version -> version.hasFlag(Flag.RECORDED))) {
+      tableVersions.forEach(version -> version.table.removeVersion(version));
+    }
+  }
+
+  VersionRecord toRecord(Publication publication, Set<Flag> tableFlags) {
+    return new VersionRecord(
+        publication,
+        stage,
+        outcome,
+        reason,
+        Stream.concat(tableFlags.stream(), flags.stream()).sorted().toList(),
+        publishedAtMillis,
+        Collections.unmodifiableMap(new TreeMap<>(activatedAtMillis)),
+        finishedAtMillis);
+  }
+
+  private void applyTransition(VersionTransition transition) {
+    stage = transition.getNextStage(stage);
+    if (stage == VersionStage.REMOVED && !wasPublished()) {
+      // A number that was never committed needs no publish record.
+      tableVersions.forEach(version -> version.addFlag(Flag.RECORDED));
+    }
+    markChanged();
+  }
+
+  private void markChanged() {
+    tableVersions.forEach(version -> version.table.markChanged());
+  }
+
+  @Override
+  public String toString() {
+    return hasExplicitDataset()
+        ? "version " + number + " of " + getDataset()
+        : tableVersions.getFirst().toString();
+  }
+}

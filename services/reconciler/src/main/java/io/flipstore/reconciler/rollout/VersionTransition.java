@@ -1,0 +1,50 @@
+package io.flipstore.reconciler.rollout;
+
+import static io.flipstore.control.status.VersionStage.ACTIVE;
+import static io.flipstore.control.status.VersionStage.REMOVED;
+import static io.flipstore.control.status.VersionStage.RESERVED;
+import static io.flipstore.control.status.VersionStage.RETAINED;
+import static io.flipstore.control.status.VersionStage.STAGING;
+
+import io.flipstore.control.status.VersionStage;
+import java.util.Set;
+
+/**
+ * The life cycle of a version. Its stage changes only by these transitions.
+ *
+ * <pre>
+ * RESERVED --COMMIT--&gt; STAGING --ACTIVATE--&gt; ACTIVE --RETIRE--&gt; RETAINED --EVICT--&gt; REMOVED
+ * </pre>
+ */
+enum VersionTransition {
+  /** Starts the swap and its deadline. */
+  COMMIT(Set.of(RESERVED), STAGING),
+  /** Flips one zone. */
+  ACTIVATE(Set.of(STAGING, ACTIVE), ACTIVE),
+  /** Ends lookups in a version that no zone asks for. */
+  RETIRE(Set.of(ACTIVE), RETAINED),
+  /** Releases the disk space of a retired version. */
+  EVICT(Set.of(RETAINED), REMOVED),
+  /** Cancels a swap before its first flip. */
+  ABORT(Set.of(RESERVED, STAGING), REMOVED),
+  /** Removes a version whose tables have all been dropped. */
+  DROP(Set.of(RESERVED, STAGING, ACTIVE, RETAINED), REMOVED);
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of returns an immutable set.
+  private final Set<VersionStage> sourceStages;
+
+  private final VersionStage targetStage;
+
+  VersionTransition(Set<VersionStage> sourceStages, VersionStage targetStage) {
+    this.sourceStages = sourceStages;
+    this.targetStage = targetStage;
+  }
+
+  /** Throws {@link IllegalStateException} if the transition is not allowed from {@code stage}. */
+  VersionStage getNextStage(VersionStage stage) {
+    if (!sourceStages.contains(stage)) {
+      throw new IllegalStateException("Transition " + this + " is not allowed from stage " + stage);
+    }
+    return targetStage;
+  }
+}

@@ -1,0 +1,73 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.reconciler.BuildDescription;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PublishCheckScenarioTest extends ScenarioFixture {
+  @Test
+  void olderBuildNeedsForceOrALaterDataTime() {
+    publishBuild(createBuild(1, 2_000, "string", 0), 10L);
+
+    assertThat(publishBuild(createBuild(2, 1_000, "string", 0), null).reason())
+        .contains("before the build of version 1", "--force");
+    assertThat(publishBuild(createBuild(2, 1_000, "string", 0), 10L).reason())
+        .contains("before the build of version 1");
+    assertThat(publishBuild(createBuild(2, 1_000, "string", 0), 11L).version()).isEqualTo(2);
+  }
+
+  @Test
+  void dataTimeSurvivesUndatedPublishesAndARestore() {
+    assertOutcome(publishBuild(createSmallBuild(), 1_000L).version(), SwapOutcome.LIVE);
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    assertThat(publishBuild(createSmallBuild(), 999L).reason()).contains("last data time");
+
+    cluster.restoreFromWitnesses();
+
+    assertThat(publishBuild(createSmallBuild(), 999L).reason()).contains("last data time");
+    assertThat(publishBuild(createSmallBuild(), 1_001L).state())
+        .isEqualTo(PublishResult.State.PUBLISHED);
+  }
+
+  @Test
+  void futureDataTimeIsRefusedAndFutureBuildTimeBlocksNothing() {
+    long tomorrowMillis = cluster.leader.getEpochMillis() + 24 * 60 * MINUTE_MILLIS;
+    assertThat(publishBuild(createSmallBuild(), tomorrowMillis).reason()).contains("in the future");
+
+    swapTo(createBuild(1, tomorrowMillis, "string", 0));
+    swapTo(createBuild(2, cluster.leader.getEpochMillis(), "string", 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unknown, 1000, rose from 10.0% of the rows in version 1 to 100.0%",
+    "integer, 551, rose from 10.0% of the rows in version 1 to 55.1%",
+    "floating_point, 100, changed from integer in version 1 to floating_point"
+  })
+  void changedColumnIsRejectedUntilTheNextPublish(
+      String type, long nullCount, String expectedReason) {
+    swapTo(createBuild(1, 0, "integer", 100));
+
+    assertThat(publishBuild(createBuild(2, 0, type, nullCount), null).reason())
+        .contains(expectedReason);
+    cluster.scheduler.runFor(1_000);
+    cluster.electLeader();
+    assertThat(getTableStatus().lastRejection().reason()).contains(expectedReason);
+
+    swapTo(createBuild(3, 0, "unknown", 500));
+    assertThat(getTableStatus().lastRejection()).isNull();
+  }
+
+  private PublishResult publishBuild(BuildDescription build, Long dataTimeMillis) {
+    return cluster.publishBuild(
+        new PublishRequest(
+            TABLE, build.buildId(), false, cluster.createIdempotencyKey(), dataTimeMillis));
+  }
+}

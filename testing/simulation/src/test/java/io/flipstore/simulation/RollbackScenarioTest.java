@@ -1,0 +1,102 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.client.internal.VersionRule;
+import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.TablePolicy;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.StateRestorer;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RollbackScenarioTest extends ScenarioFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "stalled"})
+  void rollbackReachesClientsOfAFaultyZoneAndClientsWithNoZone(String fault) {
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    for (SimulatedServer server : getServersOfZone("c")) {
+      server.downloadRateFactor = 0;
+      if (fault.equals("killed")) {
+        server.killProcess();
+      }
+    }
+
+    cluster.requestRollback(new RollbackRequest(TABLE, 1L, "rollback"));
+    cluster.scheduler.runFor(7_000);
+
+    TableRouting routing = cluster.servers.getFirst().routing.tables().get(TABLE);
+    assertThat(Arrays.asList("a", "b", "c", null))
+        .extracting(zone -> new VersionRule().selectVersion(routing, zone, 0).version())
+        .containsOnly(4L);
+    assertThat(cluster.servers).allMatch(server -> server.findServedVersion(TABLE, 3) == null);
+  }
+
+  @Test
+  void rollbackSkipsBuildsWithTheSameDataAndNeedsNoDownload() {
+    BuildDescription good = createBuild(1, 0, "string", 0);
+    swapTo(good);
+    swapTo(createBuild(2, 0, "string", 0));
+    swapTo(createBuild(2, 0, "string", 0));
+    cluster.blobStore.isDown = true;
+
+    assertThat(rollBack(null).buildId()).isEqualTo(good.buildId());
+    assertThat(getTableStatus().versions())
+        .extracting(
+            version -> version.replacement() == null ? null : version.replacement().outcome())
+        .containsExactly(null, SwapOutcome.ROLLED_BACK, SwapOutcome.ROLLED_BACK, null);
+  }
+
+  @Test
+  void rollbackNeverReturnsToDroppedData() {
+    swapTo(createSmallBuild());
+    getReconciler().dropTable(TABLE);
+    swapTo(createSmallBuild());
+    cluster.electLeader();
+
+    assertThatThrownBy(() -> rollBack(null)).hasMessageContaining("no earlier build");
+    assertThatThrownBy(() -> rollBack(1L)).hasMessageContaining("version 1 was dropped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 2"})
+  void expiryErrorNamesOnlyAFullyStagedSuccessor(boolean isCorrupt, long expectedSuccessor) {
+    swapTo(createSmallBuild());
+    getServersOfZone("c").forEach(server -> server.downloadRateFactor = 0);
+    cluster.startSwap(TABLE, isCorrupt ? createCorruptBuild() : createSmallBuild());
+    cluster.scheduler.runFor(3_000);
+
+    cluster.leader.isStopped = true;
+    cluster.scheduler.runFor(cluster.settings.deadline().toMillis());
+
+    assertThat(cluster.servers)
+        .extracting(server -> server.getSuccessorVersion(TABLE, 1))
+        .containsOnly(expectedSuccessor);
+  }
+
+  @Test
+  void restoreKeepsFreezePolicyAndWhatARollbackLeft() {
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    rollBack(null);
+    TablePolicy policy = new TablePolicy(0.9, 0, 200, 1, 0, false, 2, 1_000);
+    getReconciler().setPolicy("unpublished", policy);
+    getReconciler().setFrozen(TABLE, true);
+    cluster.scheduler.runFor(1_000);
+
+    cluster.restoreFromWitnesses();
+
+    assertOutcome(4 + StateRestorer.SKIPPED_VERSION_COUNT, SwapOutcome.LIVE);
+    assertThat(getTableStatus().isFrozen()).isTrue();
+    assertThat(getReconciler().getTableStatus("unpublished").policy()).isEqualTo(policy);
+    assertThatThrownBy(() -> rollBack(null)).hasMessageContaining("no earlier build");
+  }
+}

@@ -1,0 +1,63 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.VersionTimings;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.StateRestorer;
+import org.junit.jupiter.api.Test;
+
+class StagedBuildScenarioTest extends ScenarioFixture {
+  @Test
+  void stagedBuildOutlastsDeadlineOtherPublishesAndRestoreAndNeedsNoSecondDownload() {
+    swapTo(createSmallBuild());
+    BuildDescription build = stageBuild(createLargeBuild(20));
+    cluster.scheduler.runFor(35 * MINUTE_MILLIS);
+    swapTo(createSmallBuild());
+    cluster.restoreFromWitnesses();
+    assertOutcome(3 + StateRestorer.SKIPPED_VERSION_COUNT, SwapOutcome.LIVE);
+    long downloadedBytes = cluster.getDownloadedBytes();
+    assertThat(getReconciler().getBuildsToKeep()).contains(build.buildId());
+
+    assertThat(swapTo(build)).isLessThan(3_000);
+
+    assertThat(cluster.getDownloadedBytes()).isEqualTo(downloadedBytes);
+    assertThat(getTableStatus().stagedBuild()).isNull();
+  }
+
+  @Test
+  void swapTimeIncludesStaging() {
+    swapTo(stageBuild(createLargeBuild(20)));
+
+    VersionTimings timings = getReconciler().getVersionStatus(TABLE, 1).timings();
+    assertThat(timings.finishedAtMillis() - timings.requestedAtMillis()).isGreaterThan(40_000);
+  }
+
+  @Test
+  void stagedBuildIsNotEvictedAndItsReplacementIsReported() {
+    swapTo(createLargeBuild(2));
+    cluster.servers.forEach(
+        server -> server.disk.capacityBytes = server.disk.getUsedBytes() * 5 / 2);
+    BuildDescription first = stageBuild(createLargeBuild(2));
+
+    assertThat(requestPublish(TABLE, createLargeBuild(2)).reason())
+        .contains("not enough disk space", "staged builds of cookies");
+    stageBuild(createLargeBuild(2));
+    assertThat(getTableStatus().stagedBuild().replacedBuildId()).isEqualTo(first.buildId());
+
+    getReconciler().unstageBuild(TABLE);
+    swapTo(createLargeBuild(2));
+  }
+
+  private BuildDescription stageBuild(BuildDescription build) {
+    assertThat(getReconciler().stageBuild(TABLE, build).state())
+        .isEqualTo(PublishResult.State.STAGED);
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> getTableStatus().stagedBuild().isReady(), 2 * MINUTE_MILLIS, 500))
+        .isTrue();
+    return build;
+  }
+}

@@ -1,0 +1,27 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.cli.OutputOptions;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.admin.RollbackRequest;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that {@code rollback} and {@code dataset rollback} share. */
+final class RollbackOptions {
+  @Mixin private SwapOptions swap;
+
+  @Option(
+      names = "--to",
+      paramLabel = "VERSION",
+      description =
+          "The version to return to. Default: the last one with different data that no rollback has left.")
+  private @Nullable Long targetVersion;
+
+  /** Rolls back the table or dataset {@code name}. */
+  void runRollback(CoordinatorClient client, OutputOptions output, String name) {
+    RollbackRequest request =
+        new RollbackRequest(name, targetVersion, swap.getKey(name).idempotencyKey());
+    swap.runSwap(client, output, waiter -> waiter.rollBack(request));
+  }
+}

@@ -1,0 +1,89 @@
+package io.flipstore.cli.admin;
+
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.SwapWaiter;
+import io.flipstore.control.admin.StageRequest;
+import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.StagedBuildStatus;
+import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionStage;
+import io.flipstore.protocol.BuildId;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "stage", description = "Put a build on the servers without publishing it.")
+final class StageCommand extends TableCommand {
+  /** {@code version} is set if the build has been published, which ends its staging. */
+  private record Report(
+      String table,
+      BuildId buildId,
+      boolean isReady,
+      @Nullable BuildId replacedBuildId,
+      @Nullable Long version) {}
+
+  @Parameters(index = "1", paramLabel = "BUILD_ID", description = "The id that 'build' printed.")
+  private BuildId buildId;
+
+  @Option(names = "--wait", description = "Wait until every reachable zone holds the build.")
+  private boolean waitsUntilReady;
+
+  @Mixin private TimeoutOption timeout;
+
+  @Override
+  void runCommand(CoordinatorClient client) {
+    SwapWaiter waiter = timeout.createWaiter(client);
+    PublishResult result =
+        waiter.waitForDecision(() -> client.requestStage(new StageRequest(table, buildId)));
+    if (result.state() != PublishResult.State.STAGED
+        && result.state() != PublishResult.State.PUBLISHED) {
+      throw createFailure(describeBuild() + " was not staged: " + result.reason());
+    }
+    Report report =
+        waiter.pollUntil(
+            () -> createReport(client.getTableStatus(table)),
+            next -> !waitsUntilReady || next.isReady());
+    output.printResult(report, () -> formatReport(report));
+    if (waitsUntilReady && !report.isReady()) {
+      throw createFailure(describeBuild() + " is still downloading at the timeout");
+    }
+  }
+
+  private Report createReport(TableStatus status) {
+    StagedBuildStatus staged = status.stagedBuild();
+    if (staged != null && staged.buildId().equals(buildId)) {
+      if (waitsUntilReady && !staged.isReady()) {
+        timeout.printProgress(SwapFormatter.formatStagedBuild(staged));
+      }
+      return new Report(table, buildId, staged.isReady(), staged.replacedBuildId(), null);
+    }
+    return status.versions().reversed().stream()
+        .filter(version ->
+            version.buildId().equals(buildId)
+                && (version.stage() == VersionStage.STAGING
+                    || version.stage() == VersionStage.ACTIVE))
+        .map(version ->
+            new Report(
+                table, buildId, version.stage() == VersionStage.ACTIVE, null, version.version()))
+        .findFirst()
+        .orElseThrow(
+            () -> createFailure(describeBuild() + " is no longer staged; see 'flipstore status'"));
+  }
+
+  private String formatReport(Report report) {
+    if (report.version() != null) {
+      return describeBuild() + " is already published as version " + report.version();
+    }
+    return describeBuild()
+        + (report.isReady() ? " is staged" : " is being staged")
+        + (report.replacedBuildId() == null
+            ? ""
+            : ". It replaced staged build " + report.replacedBuildId());
+  }
+
+  private String describeBuild() {
+    return "Build " + buildId + " of table " + table;
+  }
+}

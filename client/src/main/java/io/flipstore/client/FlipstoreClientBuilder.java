@@ -1,6 +1,6 @@
 package io.flipstore.client;
 
-import io.flipstore.client.internal.ClientSettings;
+import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.client.internal.SettingsParser;
 import java.nio.file.Path;

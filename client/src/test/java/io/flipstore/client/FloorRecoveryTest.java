@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway's client starts with no stored floors while no server reaches the coordinators. */
 class FloorRecoveryTest {
@@ -29,7 +31,7 @@ class FloorRecoveryTest {
     remote.publishRouting(cluster.createRouting(2, Map.of("a", 1L, "b", 2L)));
     remote.routingAgeMillis = 0;
     remote.isRefusing = true;
-    ClusterClient client = cluster.startGatewayClient(true);
+    EmbeddedClient client = cluster.startGatewayClient(true);
     assertStaysUnready(client);
 
     remote.isRefusing = false;
@@ -39,15 +41,28 @@ class FloorRecoveryTest {
 
   @Test
   void startsWithoutCoordinatorsWhenAllServersAnswer() {
-    ClusterClient client = cluster.startGatewayClient(true);
+    EmbeddedClient client = cluster.startGatewayClient(true);
     waitUntil(client::isReady);
     assertThat(client.get(TABLE, "key").version()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsFromHighestVersionWithoutCoordinatorsAndOneServer(boolean isOnlyServerOfItsZone) {
+    cluster.startServers("c");
+    cluster.servers.get(3).routingAgeMillis = 60_000;
+    cluster.publishVersions(2, Map.of("a", 1L));
+    cluster.servers.get(2).publishRouting(cluster.createRouting(2, Map.of("a", 1L, "b", 2L)));
+    cluster.servers.get(isOnlyServerOfItsZone ? 3 : 1).simulateCrash();
+    EmbeddedClient client = cluster.startGatewayClient(true);
+    waitUntil(client::isReady);
+    assertThat(client.get(TABLE, "key").version()).isEqualTo(2);
   }
 
   @Test
   void waitsForCoordinatorsWhileVersionIsStaging() {
     cluster.publishVersions(2, Map.of("a", 1L));
-    ClusterClient client = cluster.startGatewayClient(true);
+    EmbeddedClient client = cluster.startGatewayClient(true);
     assertStaysUnready(client);
 
     cluster.servers.get(1).routingAgeMillis = 0;
@@ -55,7 +70,7 @@ class FloorRecoveryTest {
     assertThat(client.get(TABLE, "key").version()).isEqualTo(1);
   }
 
-  private static void assertStaysUnready(ClusterClient client) {
+  private static void assertStaysUnready(EmbeddedClient client) {
     waitUntil(() -> client.getMetrics().routingRevision() > 0);
     await().during(Duration.ofMillis(2500)).until(() -> !client.isReady());
     assertThatThrownBy(() -> client.get(TABLE, "key"))

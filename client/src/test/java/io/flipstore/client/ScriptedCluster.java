@@ -2,7 +2,7 @@ package io.flipstore.client;
 
 import static org.awaitility.Awaitility.await;
 
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.client.internal.SettingsParser;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.Transport;
@@ -137,14 +137,14 @@ final class ScriptedCluster implements AfterEachCallback {
   }
 
   /** Starts a client in zone a as a gateway does, without waiting for its readiness. */
-  ClusterClient startGatewayClient(boolean hasVersionFloors) {
+  EmbeddedClient startGatewayClient(boolean hasVersionFloors) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap", servers.get(0).getAddress(), "zone", "a", "client.timeout", LONG_DURATION);
-    EventLoopGroup group = ClusterClient.TRANSPORT.createEventLoopGroup(1, "gateway");
+    EventLoopGroup group = EmbeddedClient.TRANSPORT.createEventLoopGroup(1, "gateway");
     gatewayEventLoops.add(group);
-    ClusterClient client =
-        ClusterClient.startOnEventLoops(
+    EmbeddedClient client =
+        EmbeddedClient.startOnEventLoops(
             SettingsParser.parseFile(null, settings), List.of(group.next()), hasVersionFloors);
     clients.add(client);
     return client;

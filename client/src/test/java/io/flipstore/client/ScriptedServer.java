@@ -94,7 +94,7 @@ final class ScriptedServer {
   /** Whether the server closes each new connection. */
   volatile boolean isRefusing;
 
-  private final RoutingLog routingLog = new RoutingLog();
+  private volatile RoutingLog routingLog = new RoutingLog();
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
   private final EventLoopGroup eventLoop;
   private final Channel listener;
@@ -144,6 +144,12 @@ final class ScriptedServer {
 
   void publishRouting(Routing routing) {
     eventLoop.submit(() -> routingLog.publish(routing)).syncUninterruptibly();
+  }
+
+  void restartWithRouting(Routing routing) {
+    routingLog = new RoutingLog();
+    publishRouting(routing);
+    closeConnections();
   }
 
   void sendGoAway() {

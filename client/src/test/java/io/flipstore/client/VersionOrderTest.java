@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.client.ScriptedServer.Lookup;
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
@@ -186,7 +186,7 @@ class VersionOrderTest {
   void acceptsTokenOfStagedSuccessorOnceLeasesHaveExpired() {
     cluster.publishVersions(2, Map.of("a", 1L));
     cluster.setLookupHandlers(lookup -> refuseFirstVersion(lookup, ErrorCode.LEASE_EXPIRED));
-    ClusterClient shared = cluster.startGatewayClient(false);
+    EmbeddedClient shared = cluster.startGatewayClient(false);
     waitUntil(shared::isReady);
 
     long token = shared.get(TABLE, "key").version();

@@ -1,10 +1,14 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.RoutingLog;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the event loops of one client share. Thread-safe. */
 final class ClientState {
@@ -17,12 +21,24 @@ final class ClientState {
   final LongAdder hedgeCount = new LongAdder();
   final LongAdder retryCount = new LongAdder();
   final LongAdder crossZoneAnswerCount = new LongAdder();
+
+  /**
+   * Describes current routing whose revision is below the client's, as after a re-creation of the
+   * cluster under the same id.
+   */
+  volatile @Nullable String revisionConflict;
+
   private final ConcurrentMap<String, VersionRule> versionRules = new ConcurrentHashMap<>();
 
   ClientState(ClientSettings settings, FloorMode floorMode) {
     this.settings = settings;
     this.credentials = new Credentials(settings);
     this.floorMode = floorMode;
+  }
+
+  /** Returns the configured cluster id, else that of the routing, else the empty string. */
+  String getClusterId() {
+    return Objects.requireNonNullElse(settings.clusterId(), routingLog.getRouting().clusterId());
   }
 
   VersionRule getVersionRule(String table) {

@@ -8,12 +8,14 @@ import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupInterruptedException;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.LookupTimeoutException;
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.Limits;
-import io.flipstore.protocol.net.Transport;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,10 +23,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link FlipstoreClient} implementation: validates calls and hands them to an event loop. */
-public final class ClusterClient implements FlipstoreClient {
-  public static final Transport TRANSPORT = SharedThreads.TRANSPORT;
+public final class ClusterClient implements EmbeddedClient {
 
   /** How long past its timeout a blocking call waits for an event loop that is itself blocked. */
   private static final long EVENT_LOOP_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -47,7 +49,7 @@ public final class ClusterClient implements FlipstoreClient {
     }
   }
 
-  /** Starts a client on the JVM's shared event loops and waits until it has routing. */
+  /** Implements {@link EmbeddedClient#connect}. */
   public static ClusterClient connect(ClientSettings settings) {
     checkBlockingAllowed();
     ClusterClient client =
@@ -64,21 +66,14 @@ public final class ClusterClient implements FlipstoreClient {
     }
   }
 
-  /**
-   * Starts a client on the caller's {@link #TRANSPORT} event loops. Lookups fail until {@link
-   * #isReady}. A lookup that starts on one of the loops also completes on it.
-   *
-   * @param hasVersionFloors false only for a proxy whose callers carry their own version tokens. If
-   *     true, the client is ready only once its floors cover every version that an earlier process
-   *     can have delivered
-   */
+  /** Implements {@link EmbeddedClient#startOnEventLoops}. */
   public static ClusterClient startOnEventLoops(
       ClientSettings settings, List<EventLoop> eventLoops, boolean hasVersionFloors) {
     FloorMode floorMode = hasVersionFloors ? FloorMode.ACROSS_RESTARTS : FloorMode.NONE;
     return new ClusterClient(new ClientState(settings, floorMode), eventLoops, () -> {});
   }
 
-  /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */
+  @Override
   public void awaitStartup() {
     for (IoWorker worker : workers) {
       awaitResult(worker.getStartupResult(), state.settings.bootstrapTimeout());
@@ -91,13 +86,18 @@ public final class ClusterClient implements FlipstoreClient {
     }
   }
 
-  /** Restores a floor that an earlier process reached. */
+  @Override
   public void raiseFloor(String table, long version) {
     state.getVersionRule(Limits.checkTableName(table)).tryDeliver(version);
   }
 
-  public boolean isReady() {
-    return Arrays.stream(workers).allMatch(IoWorker::isReady);
+  @Override
+  public @Nullable String findReadinessFailure() {
+    return Arrays.stream(workers)
+        .map(IoWorker::getReadinessFailure)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

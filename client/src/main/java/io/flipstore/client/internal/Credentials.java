@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.protocol.net.TlsFiles;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;

@@ -229,7 +229,8 @@ final class Dispatcher implements LookupSender.Router {
               .map(replica -> pool.findEndpoint(replica.serverNumber()))
               .filter(Objects::nonNull)
               .toList();
-      failRequest(lookup.request, Failures.createNoReplica(lookup, endpoints));
+      failRequest(
+          lookup.request, Failures.createNoReplica(lookup, endpoints, state.revisionConflict));
     }
   }
 

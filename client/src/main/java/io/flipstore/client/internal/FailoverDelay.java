@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.embedding.ClientSettings;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -11,6 +11,7 @@ import io.flipstore.client.VersionUnavailableException;
 import io.flipstore.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the exception type and message for each way in which a request fails. */
 final class Failures {
@@ -43,7 +44,8 @@ final class Failures {
     return new VersionUnavailableException(subject + " at or above " + bound);
   }
 
-  static FlipstoreException createNoReplica(KeyLookup lookup, List<Endpoint> replicas) {
+  static FlipstoreException createNoReplica(
+      KeyLookup lookup, List<Endpoint> replicas, @Nullable String revisionConflict) {
     String message =
         "No replica can answer partition "
             + lookup.partition
@@ -51,7 +53,8 @@ final class Failures {
             + lookup.request.table
             + "' version "
             + lookup.version
-            + (lookup.lastErrorCode == null ? "" : "; last server error: " + lookup.lastErrorCode);
+            + (lookup.lastErrorCode == null ? "" : "; last server error: " + lookup.lastErrorCode)
+            + (revisionConflict == null ? "" : "; " + revisionConflict);
     return lookup.lastErrorCode == ErrorCode.OVERLOADED
         ? new OverloadedException(message)
         : createUnreachable(message, replicas);

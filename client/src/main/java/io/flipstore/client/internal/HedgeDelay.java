@@ -1,5 +1,7 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.embedding.ClientSettings;
+
 /**
  * A delay that tracks a latency quantile over all servers by stochastic approximation: a late reply
  * raises it and a timely reply lowers it, in steps that balance when the share of late replies is

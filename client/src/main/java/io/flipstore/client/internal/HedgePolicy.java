@@ -1,5 +1,7 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.embedding.ClientSettings;
+
 /**
  * The hedge delays and the hedge budget of one event loop. The budget that the delays leave unused
  * accumulates in a token bucket for the burst of hedges that a stalled server causes.

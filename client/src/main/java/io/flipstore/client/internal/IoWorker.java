@@ -40,7 +40,7 @@ final class IoWorker implements ConnectionListener {
   private final CompletableFuture<@Nullable Void> startupResult = new CompletableFuture<>();
   private final Runnable drainTask = this::drainSubmissions;
   private final Runnable timerTask = this::expireTimers;
-  private volatile boolean isReady;
+  private volatile @Nullable String readinessFailure = "The client has no current routing yet";
   private volatile boolean isClosed;
   private volatile int connectionCount;
   private volatile long hedgeDelayNanos;
@@ -52,6 +52,7 @@ final class IoWorker implements ConnectionListener {
   private final RoutingSubscription subscription;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
+  private boolean hasStarted;
 
   IoWorker(ClientState state, EventLoop eventLoop) {
     this.state = state;
@@ -81,8 +82,8 @@ final class IoWorker implements ConnectionListener {
     return eventLoop;
   }
 
-  boolean isReady() {
-    return isReady;
+  @Nullable String getReadinessFailure() {
+    return readinessFailure;
   }
 
   int getPendingKeyCount() {
@@ -181,7 +182,7 @@ final class IoWorker implements ConnectionListener {
     for (int keyCount = 0;
         keyCount < MAX_KEYS_PER_DRAIN && (request = submissions.poll()) != null;
         keyCount += request.keys.length) {
-      if (isReady) {
+      if (hasStarted) {
         dispatcher.startRequest(request, nowNanos);
       } else {
         rejectRequest(request, createStartupFailure());
@@ -247,7 +248,7 @@ final class IoWorker implements ConnectionListener {
     long nowNanos = System.nanoTime();
     dispatcher.refreshRouting(nowNanos);
     if (startup.pollReadiness(nowNanos)) {
-      isReady = true;
+      hasStarted = true;
       runMaintenance();
       startupResult.complete(null);
       return;
@@ -284,6 +285,11 @@ final class IoWorker implements ConnectionListener {
       subscription.addExtraSources(nowNanos);
     }
     connectionCount = pool.maintainConnections(nowNanos);
+    readinessFailure =
+        connectionCount == 0
+            ? Failures.createUnreachable("No server is reachable", pool.listEndpoints())
+                .getMessage()
+            : state.revisionConflict;
     hedgeDelayNanos = hedgePolicy.keyDelay.getNanos();
     finishEvent();
   }

@@ -1,6 +1,7 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.VersionRule;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

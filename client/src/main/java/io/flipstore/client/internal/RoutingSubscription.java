@@ -1,13 +1,16 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.RoutingPush;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -46,6 +49,8 @@ final class RoutingSubscription {
   private boolean hasFreshRouting;
   private boolean hasRoutingConfirmedSinceStart;
   private long requestedRevision;
+  private long highestPushedRevision;
+  private long highestPushNanos;
 
   RoutingSubscription(ConnectionPool pool) {
     this.pool = pool;
@@ -64,17 +69,31 @@ final class RoutingSubscription {
     return hasRoutingConfirmedSinceStart;
   }
 
-  /** Returns whether every server that the routing lists as available has supplied its routing. */
-  boolean hasRoutingOfAllServers() {
+  /**
+   * Returns whether so many servers have supplied their routing that the others cannot have staged
+   * a version without them: at least half of the available servers of each zone, or all servers but
+   * one, from at least two zones.
+   */
+  boolean hasRoutingOfServerQuorum() {
     Set<String> addresses =
         sources.stream()
             .filter(source -> source.hasRouting)
             .map(source -> source.endpoint.address)
             .collect(Collectors.toSet());
-    return routingLog.getRouting().servers().values().stream()
-        .allMatch(server ->
-            server.state() == ServerState.UNAVAILABLE
-                || addresses.contains(server.lookupAddress()));
+    Map<String, Integer> marginsByZone = new HashMap<>();
+    Set<String> repliedZones = new HashSet<>();
+    int missingCount = 0;
+    for (ServerInfo server : routingLog.getRouting().servers().values()) {
+      if (addresses.contains(server.lookupAddress())) {
+        marginsByZone.merge(server.zone(), 1, Integer::sum);
+        repliedZones.add(server.zone());
+      } else if (server.state() != ServerState.UNAVAILABLE) {
+        marginsByZone.merge(server.zone(), -1, Integer::sum);
+        missingCount++;
+      }
+    }
+    return marginsByZone.values().stream().allMatch(margin -> margin >= 0)
+        || (missingCount == 1 && repliedZones.size() >= 2);
   }
 
   void addAllSources(long nowNanos) {
@@ -128,7 +147,21 @@ final class RoutingSubscription {
         hasFreshRouting = true;
         hasRoutingConfirmedSinceStart |=
             TimeUnit.MILLISECONDS.toNanos(push.ageMillis()) <= nowNanos - startNanos;
+        checkRevisionOrder(endpoint, push, nowNanos);
       }
+    }
+  }
+
+  private void checkRevisionOrder(Endpoint endpoint, RoutingPush push, long nowNanos) {
+    long confirmedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(push.ageMillis());
+    if (push.revision() >= highestPushedRevision) {
+      highestPushedRevision = push.revision();
+      highestPushNanos = nowNanos;
+      pool.state.revisionConflict = null;
+    } else if (confirmedNanos - highestPushNanos > SOURCE_TIMEOUT_NANOS) {
+      pool.state.revisionConflict =
+          "Server %s has current routing of revision %d, expected at least %d. If the cluster was re-created, restart this client"
+              .formatted(endpoint.address, push.revision(), highestPushedRevision);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.protocol.Durations;
 import io.flipstore.protocol.YamlParser;
 import io.flipstore.protocol.net.Addresses;
@@ -69,6 +70,7 @@ public final class SettingsParser {
 
   private ClientSettings readSettings() {
     Object zone = unreadValues.remove("zone");
+    Object clusterId = unreadValues.remove("cluster_id");
     Duration minHedgeDelay = readDuration("client.min_hedge_delay", DEFAULT_MIN_HEDGE_DELAY);
     Duration maxHedgeDelay = readDuration("client.max_hedge_delay", DEFAULT_MAX_HEDGE_DELAY);
     if (minHedgeDelay.compareTo(maxHedgeDelay) > 0) {
@@ -78,6 +80,7 @@ public final class SettingsParser {
     ClientSettings settings =
         new ClientSettings(
             readBootstrap(),
+            clusterId == null ? null : clusterId.toString(),
             zone == null ? null : zone.toString(),
             readPath("token_file"),
             readPath("tls.ca_file"),

@@ -1,6 +1,7 @@
 package io.flipstore.client.internal;
 
-import io.flipstore.protocol.net.Transport;
+import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.protocol.net.Addresses;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  * The daemon threads that all clients of a JVM share. They start on first use and end when unused.
  */
 final class SharedThreads {
-  static final Transport TRANSPORT = Transport.EPOLL.selectAvailable();
 
-  /** Runs name resolution and token file reads, which must not block an event loop. */
+  /** Reads token files, which must not block an event loop. */
   static final Executor BLOCKING_EXECUTOR = createBlockingExecutor();
+
+  static final AddressResolver RESOLVER = new AddressResolver(Addresses::resolveAddress);
 
   private static final String EVENT_LOOP_NAME = "flipstore-client-io";
   private static final int BLOCKING_THREAD_COUNT = 2;
@@ -34,7 +36,7 @@ final class SharedThreads {
     if (group == null) {
       int defaultCount = Math.min(16, Runtime.getRuntime().availableProcessors());
       int threadCount = Integer.getInteger("flipstore.client.threads", defaultCount);
-      group = TRANSPORT.createEventLoopGroup(threadCount, EVENT_LOOP_NAME);
+      group = EmbeddedClient.TRANSPORT.createEventLoopGroup(threadCount, EVENT_LOOP_NAME);
     }
     referenceCount++;
     return Stream.generate(group::next).limit(loopCount).distinct().toList();

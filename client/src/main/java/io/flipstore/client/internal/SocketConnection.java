@@ -1,6 +1,6 @@
 package io.flipstore.client.internal;
 
-import io.flipstore.protocol.net.Addresses;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -39,6 +39,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   private @Nullable Channel channel;
   private @Nullable ByteBuf output;
   private String presentedToken = "";
+  private String serverClusterId = "";
   private boolean isConnected;
   private boolean isEstablished;
   private boolean isGoingAway;
@@ -62,12 +63,8 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   }
 
   private void openChannel() {
-    CompletableFuture.supplyAsync(
-            () -> {
-              pool.state.credentials.reloadToken();
-              return Addresses.resolveAddress(endpoint.address);
-            },
-            SharedThreads.BLOCKING_EXECUTOR)
+    CompletableFuture.runAsync(pool.state.credentials::reloadToken, SharedThreads.BLOCKING_EXECUTOR)
+        .thenCompose(unused -> SharedThreads.RESOLVER.resolveAddress(endpoint.address))
         .thenAcceptAsync(this::connectChannel, pool.eventLoop)
         .exceptionallyAsync(
             failure -> {
@@ -197,6 +194,10 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     long nowNanos = System.nanoTime();
     lastInputNanos = nowNanos;
     isAwaitingInput = false;
+    if (isEstablished) {
+      // The handshake may have preceded the first routing, which sets the expected id.
+      checkClusterId();
+    }
     while (!isClosed) {
       int frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REPLY_BYTES);
       if (frameSize == 0) {
@@ -267,13 +268,19 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   }
 
   private void handleHelloReply(HelloReply reply) {
-    String expectedId = pool.state.routingLog.getRouting().clusterId();
-    if (!expectedId.isEmpty() && !expectedId.equals(reply.clusterId())) {
-      close("server belongs to cluster '" + reply.clusterId() + "', expected '" + expectedId + "'");
-      return;
-    }
+    serverClusterId = reply.clusterId();
+    checkClusterId();
     isEstablished = true;
     endpoint.recordHandshake();
+  }
+
+  private void checkClusterId() {
+    String expectedId = pool.state.getClusterId();
+    if (!expectedId.isEmpty() && !expectedId.equals(serverClusterId)) {
+      throw new ProtocolException(
+          "server belongs to cluster '%s', expected '%s'. If the cluster was re-created, restart this client with the new configuration"
+              .formatted(serverClusterId, expectedId));
+    }
   }
 
   private void handleError(int requestId, ErrorReply error, long nowNanos) {
@@ -297,7 +304,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     ChannelFuture connected =
         new Bootstrap()
             .group(pool.eventLoop)
-            .channel(SharedThreads.TRANSPORT.getSocketChannelClass())
+            .channel(EmbeddedClient.TRANSPORT.getSocketChannelClass())
             .disableResolver()
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(createInitializer(address))

@@ -85,7 +85,7 @@ final class Startup {
         subscription.hasRoutingConfirmedSinceStart()
             || (tables.stream()
                     .allMatch(table -> findHighestVersion(table, VersionPhase.STAGING) == 0)
-                && subscription.hasRoutingOfAllServers());
+                && subscription.hasRoutingOfServerQuorum());
     if (isComplete) {
       for (TableRouting table : tables) {
         pool.state

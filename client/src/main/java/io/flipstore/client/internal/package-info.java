@@ -1,5 +1,2 @@
-/**
- * The implementation of the client. Public types here serve other Flipstore modules and are not
- * API.
- */
+/** The implementation of the client. No other module may use it. */
 package io.flipstore.client.internal;

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;

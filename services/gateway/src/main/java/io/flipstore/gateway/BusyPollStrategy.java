@@ -1,6 +1,6 @@
 package io.flipstore.gateway;
 
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.Transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -27,8 +27,8 @@ final class BusyPollStrategy implements SelectStrategy {
 
   /** Creates event loops that poll for {@code duration} if the transport is epoll. */
   static EventLoopGroup createEventLoops(int threadCount, Duration duration) {
-    if (duration.isZero() || ClusterClient.TRANSPORT != Transport.EPOLL) {
-      return ClusterClient.TRANSPORT.createEventLoopGroup(threadCount, THREAD_NAME);
+    if (duration.isZero() || EmbeddedClient.TRANSPORT != Transport.EPOLL) {
+      return EmbeddedClient.TRANSPORT.createEventLoopGroup(threadCount, THREAD_NAME);
     }
     return new MultiThreadIoEventLoopGroup(
         threadCount,

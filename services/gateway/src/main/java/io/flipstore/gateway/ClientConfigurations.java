@@ -1,9 +1,7 @@
 package io.flipstore.gateway;
 
-import io.flipstore.client.internal.ClientSettings;
-import io.flipstore.client.internal.SettingsParser;
+import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.service.Configuration;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +15,9 @@ public final class ClientConfigurations {
   public static ClientSettings createSettings(Configuration configuration, @Nullable String zone) {
     Map<String, Object> values = new HashMap<>();
     values.put("bootstrap", configuration.getBootstrap());
+    configuration
+        .findValue("cluster_id", String.class)
+        .ifPresent(id -> values.put("cluster_id", id));
     Optional.ofNullable(zone)
         .or(configuration::findZone)
         .ifPresent(name -> values.put("zone", name));
@@ -25,6 +26,6 @@ public final class ClientConfigurations {
     configuration
         .findValue("client", Object.class)
         .ifPresent(section -> values.put("client", section));
-    return SettingsParser.parseDocument(values, Path.of(""), Map.of());
+    return ClientSettings.parseValues(values);
   }
 }

@@ -1,8 +1,8 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.UnavailableException;
-import io.flipstore.client.internal.ClientSettings;
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.ConfigurationException;
@@ -77,7 +77,7 @@ public final class Gateway implements AutoCloseable {
         BusyPollStrategy.createEventLoops(clientSettings.ioThreads(), settings.busyPoll());
     closeActions.push(
         () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
-    ClusterClient client = startClient(clientSettings, eventLoops, floors);
+    EmbeddedClient client = startClient(clientSettings, eventLoops, floors);
     Backend backend =
         new Backend(
             client,
@@ -92,7 +92,10 @@ public final class Gateway implements AutoCloseable {
     MonitoringEndpoints monitoring =
         new MonitoringEndpoints(
             context.getMetricsRegistry(),
-            () -> client.isReady() && !context.isCertificateExpired());
+            () ->
+                context.isCertificateExpired()
+                    ? "The gateway's certificate has expired"
+                    : client.findReadinessFailure());
     BrowserGuard guard =
         new BrowserGuard(sslContext == null && httpAddress.getAddress().isLoopbackAddress());
     Protocols protocols = new Protocols(backend, guard, monitoring);
@@ -116,10 +119,10 @@ public final class Gateway implements AutoCloseable {
     return floors;
   }
 
-  private ClusterClient startClient(
+  private EmbeddedClient startClient(
       ClientSettings settings, EventLoopGroup eventLoops, @Nullable FloorStore floors) {
-    ClusterClient client =
-        ClusterClient.startOnEventLoops(
+    EmbeddedClient client =
+        EmbeddedClient.startOnEventLoops(
             settings,
             Stream.generate(eventLoops::next).limit(settings.ioThreads()).toList(),
             floors != null);

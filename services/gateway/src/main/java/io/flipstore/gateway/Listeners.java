@@ -1,6 +1,6 @@
 package io.flipstore.gateway;
 
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.service.RepeatedErrorLog;
 import io.netty.bootstrap.ServerBootstrap;
@@ -61,7 +61,7 @@ final class Listeners implements AutoCloseable {
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(ClusterClient.TRANSPORT.getServerChannelClass())
+            .channel(EmbeddedClient.TRANSPORT.getServerChannelClass())
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<>() {

@@ -10,19 +10,20 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP endpoints other than lookups. Thread-safe. */
 final class MonitoringEndpoints {
   private final PrometheusRegistry registry;
-  private final BooleanSupplier isReady;
+  private final Supplier<@Nullable String> readinessFailure;
   private final byte[] openApiDocument;
   private CompletableFuture<byte[]> scrape = CompletableFuture.completedFuture(new byte[0]);
 
-  MonitoringEndpoints(PrometheusRegistry registry, BooleanSupplier isReady) throws IOException {
+  MonitoringEndpoints(PrometheusRegistry registry, Supplier<@Nullable String> readinessFailure)
+      throws IOException {
     this.registry = registry;
-    this.isReady = isReady;
+    this.readinessFailure = readinessFailure;
     try (InputStream input = MonitoringEndpoints.class.getResourceAsStream("openapi.yaml")) {
       openApiDocument = Objects.requireNonNull(input, "openapi.yaml").readAllBytes();
     }
@@ -32,8 +33,9 @@ final class MonitoringEndpoints {
     return switch (path) {
       case "/health/live" -> () -> HttpResponses.createJsonResponse(200, Map.of("status", "live"));
       case "/health/ready" -> {
-        if (!isReady.getAsBoolean()) {
-          throw new HttpException(503, "not_ready", "The gateway has no current routing yet");
+        String failure = readinessFailure.get();
+        if (failure != null) {
+          throw new HttpException(503, "not_ready", failure);
         }
         yield () -> HttpResponses.createJsonResponse(200, Map.of("status", "ready"));
       }

@@ -2,7 +2,7 @@ package io.flipstore.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.auth.TokenSet;
 import io.flipstore.service.auth.TokenStore;
@@ -24,7 +24,8 @@ final class GatewayFixture implements AfterEachCallback {
           TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("t")));
 
   final ScriptedClient client = new ScriptedClient();
-  private final EventLoopGroup eventLoops = ClusterClient.TRANSPORT.createEventLoopGroup(2, "test");
+  private final EventLoopGroup eventLoops =
+      EmbeddedClient.TRANSPORT.createEventLoopGroup(2, "test");
   Listeners listeners;
   int respPort;
   int httpPort;
@@ -36,7 +37,7 @@ final class GatewayFixture implements AfterEachCallback {
         new Protocols(
             backend,
             new BrowserGuard(true),
-            new MonitoringEndpoints(new PrometheusRegistry(), () -> false));
+            new MonitoringEndpoints(new PrometheusRegistry(), () -> "no routing"));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     listeners = new Listeners(eventLoops, backend, null, 100);
     respPort = listeners.bindAddress(address, protocols::addRespHandlers);

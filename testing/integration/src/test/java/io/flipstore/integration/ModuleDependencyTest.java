@@ -3,10 +3,13 @@ package io.flipstore.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.integration.support.TestPaths;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathFactory;
 import javax.xml.xpath.XPathNodes;
@@ -39,6 +42,21 @@ class ModuleDependencyTest {
     assertThat(getDependencies(module))
         .contains("core/runtime")
         .doesNotContain("services/server", "services/coordinator", "services/gateway");
+  }
+
+  @Test
+  void noModuleUsesClientInternals() throws Exception {
+    List<String> modules = queryPom(".", "/project/modules/module");
+    assertThat(modules.remove("client")).isTrue();
+    for (String module : modules) {
+      try (Stream<Path> files = Files.walk(TestPaths.PROJECT_DIRECTORY.resolve(module, "src"))) {
+        for (Path file : files.filter(path -> path.toString().endsWith(".java")).toList()) {
+          assertThat(Files.readString(file))
+              .as(file.toString())
+              .doesNotContainPattern("client[.]internal");
+        }
+      }
+    }
   }
 
   @Test

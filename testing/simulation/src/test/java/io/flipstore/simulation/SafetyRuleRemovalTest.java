@@ -54,7 +54,7 @@ class SafetyRuleRemovalTest {
             Body.RETURN_FIRST_ARGUMENT,
             P1_ONE_PUBLISHED_BUILD),
         new Removal(
-            "client.internal.VersionRule", "tryDeliver", Body.RETURN_TRUE, P2_MONOTONIC_VERSIONS),
+            "client.embedding.VersionRule", "tryDeliver", Body.RETURN_TRUE, P2_MONOTONIC_VERSIONS),
         new Removal("server.cluster.LeaseTable", "isValid", Body.RETURN_TRUE, P3_DEADLINE),
         new Removal(
             "reconciler.rollout.LeaseIssuer",

@@ -1,6 +1,6 @@
 package io.flipstore.simulation;
 
-import io.flipstore.client.internal.VersionRule;
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.TableStatus;
 import io.flipstore.protocol.KeyHasher;

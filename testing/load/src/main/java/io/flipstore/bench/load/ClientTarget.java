@@ -3,8 +3,8 @@ package io.flipstore.bench.load;
 import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
-import io.flipstore.client.internal.ClientSettings;
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.service.Configuration;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class ClientTarget implements LoadTarget {
         ClientSettings settings =
             ClientConfigurations.createSettings(configuration, zone.equals(NO_ZONE) ? null : zone);
         for (int index = 0; index < clientsPerZone; index++) {
-          targets.add(new ClientTarget(zone, ClusterClient.connect(settings)));
+          targets.add(new ClientTarget(zone, EmbeddedClient.connect(settings)));
         }
       }
       return targets;

@@ -8,8 +8,8 @@ import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.TableNameConverter;
 import io.flipstore.cli.UsageException;
 import io.flipstore.client.FlipstoreClient;
-import io.flipstore.client.internal.ClientSettings;
-import io.flipstore.client.internal.ClusterClient;
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.ResultDocument;
 import io.flipstore.gateway.ResultDocument.Encoding;
@@ -83,7 +83,7 @@ final class GetCommand implements Callable<Integer> {
       printResults(new BuildDocument(table, buildId, results), "build " + buildId, results);
       return 0;
     }
-    try (FlipstoreClient client = ClusterClient.connect(loadSettings())) {
+    try (FlipstoreClient client = EmbeddedClient.connect(loadSettings())) {
       ResultDocument document = lookUpKeys(client);
       printResults(document, "version " + document.version(), document.results());
     }

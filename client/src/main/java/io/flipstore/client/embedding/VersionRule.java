@@ -1,4 +1,4 @@
-package io.flipstore.client.internal;
+package io.flipstore.client.embedding;
 
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;

@@ -1,13 +1,16 @@
-package io.flipstore.client.internal;
+package io.flipstore.client.embedding;
 
+import io.flipstore.client.internal.SettingsParser;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Validated settings; {@link io.flipstore.client.FlipstoreClientBuilder} describes each. */
 public record ClientSettings(
     List<String> bootstrap,
+    @Nullable String clusterId,
     @Nullable String zone,
     @Nullable Path tokenFile,
     @Nullable Path caFile,
@@ -22,13 +25,22 @@ public record ClientSettings(
     int maxPendingLookups,
     boolean isWarmUpEnabled) {
 
+  /**
+   * Parses the settings of docs/client.md, given as nested maps or by dotted names.
+   *
+   * @throws IllegalArgumentException if a setting is invalid
+   */
+  public static ClientSettings parseValues(Map<String, ?> values) {
+    return SettingsParser.parseDocument(values, Path.of(""), Map.of());
+  }
+
   /** Returns the wait on one connection from which on any other replica is preferable. */
-  long getBacklogNanos() {
+  public long getBacklogNanos() {
     return Math.max(failoverDelay.toNanos(), timeout.toNanos() / 16);
   }
 
   /** Returns the latency from which on a queue, and not an outlier, is the likely cause. */
-  long getCongestionNanos() {
+  public long getCongestionNanos() {
     return 2 * getBacklogNanos();
   }
 }

@@ -1,4 +1,4 @@
-package io.flipstore.client.internal;
+package io.flipstore.client.embedding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

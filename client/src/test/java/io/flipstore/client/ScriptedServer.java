@@ -227,7 +227,7 @@ final class ScriptedServer {
         }
         case LOOKUP -> {
           lookupCount.incrementAndGet();
-          int keyLength = Frames.getLookupKeyLength(frame.readableBytes());
+          int keyLength = Frames.getLookupKeyLength(frame, 0);
           String key = frame.toString(Frames.LOOKUP_KEY_OFFSET, keyLength, UTF_8);
           lookupHandler.accept(new Lookup(this, requestId, Frames.getLookupVersion(frame, 0), key));
         }

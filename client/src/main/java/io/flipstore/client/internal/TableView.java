@@ -1,8 +1,8 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.client.FlipstoreClient;
-import io.flipstore.protocol.BuildId;
 import io.flipstore.client.embedding.VersionRule;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.TableRouting;

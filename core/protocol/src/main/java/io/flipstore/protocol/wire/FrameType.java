@@ -37,5 +37,18 @@ public enum FrameType {
   /**
    * The server is about to stop. It still answers, but new lookups belong elsewhere. No payload.
    */
-  GOAWAY
+  GOAWAY,
+  /**
+   * A {@link #LOOKUP} with its time limits and {@link Lane}. Only a connection that has sent one
+   * receives the frames below.
+   */
+  TIMED_LOOKUP,
+  /** {@link LoadSignal}, sent ahead of replies while the server is congested. */
+  LOAD,
+  /** The reply that asks to repeat the lookup in {@link Lane#LARGE_VALUE}. No payload. */
+  LARGE_VALUE;
+
+  public boolean isLookup() {
+    return this == TIMED_LOOKUP || this == LOOKUP;
+  }
 }

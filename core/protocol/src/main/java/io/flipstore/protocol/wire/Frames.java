@@ -18,6 +18,11 @@ import io.netty.buffer.ByteBuf;
  * +---------+----------+-----
  * | version | build id | key                   payload of LOOKUP
  * +---------+----------+-----
+ *
+ *      -9        -5         -1
+ * -----+---------+----------+------+
+ *  key | timeout | max wait | lane |           TIMED_LOOKUP adds this; times are in microseconds
+ * -----+---------+----------+------+
  * </pre>
  *
  * <p>The frame size includes the header. The build id is the result of {@link
@@ -25,8 +30,15 @@ import io.netty.buffer.ByteBuf;
  * take the index of the frame's first byte and allocate nothing.
  */
 public final class Frames {
-  public static final int PROTOCOL_VERSION = 1;
+  public static final int PROTOCOL_VERSION = 2;
+  private static final int MIN_PROTOCOL_VERSION = 1;
   public static final int CONNECTION_REQUEST_ID = 0;
+
+  /**
+   * The byte with which a client opens a connection for {@link Lane#LARGE_VALUE}. The server
+   * returns it, and then TLS or the first frame follows. Neither of those starts with this byte.
+   */
+  public static final byte LARGE_VALUE_PREFACE = 'L';
 
   private static final int TYPE_OFFSET = 4;
   private static final int REQUEST_ID_OFFSET = 5;
@@ -35,10 +47,18 @@ public final class Frames {
   private static final int LOOKUP_BUILD_ID_OFFSET = 17;
   public static final int LOOKUP_KEY_OFFSET = 25;
 
-  public static final int MAX_REQUEST_BYTES = LOOKUP_KEY_OFFSET + Limits.MAX_KEY_BYTES;
+  // From the end of a TIMED_LOOKUP frame.
+  private static final int TIMEOUT_OFFSET = -9;
+  private static final int MAX_WAIT_OFFSET = -5;
+  private static final int LANE_OFFSET = -1;
+  private static final int TRAILER_BYTES = 9;
+
+  public static final int MAX_REQUEST_BYTES =
+      LOOKUP_KEY_OFFSET + Limits.MAX_KEY_BYTES + TRAILER_BYTES;
   public static final int MAX_REPLY_BYTES = HEADER_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final FrameType[] TYPES = FrameType.values();
+  private static final Lane[] LANES = Lane.values();
 
   private Frames() {}
 
@@ -91,13 +111,61 @@ public final class Frames {
     out.writeLong(version).writeLong(buildId).writeBytes(key);
   }
 
-  /** Returns the key length of a LOOKUP frame. Call it first: it checks the frame's size. */
-  public static int getLookupKeyLength(int frameSize) {
-    if (frameSize < LOOKUP_KEY_OFFSET) {
+  /**
+   * Writes a TIMED_LOOKUP frame.
+   *
+   * @param timeoutNanos the time after which the client abandons the lookup
+   * @param maxWaitNanos the predicted queueing delay above which the server refuses it on arrival
+   */
+  public static void writeTimedLookup(
+      ByteBuf out,
+      int requestId,
+      long version,
+      long buildId,
+      byte[] key,
+      long timeoutNanos,
+      long maxWaitNanos,
+      Lane lane) {
+    writeHeader(
+        out,
+        FrameType.TIMED_LOOKUP,
+        requestId,
+        LOOKUP_KEY_OFFSET - HEADER_BYTES + key.length + TRAILER_BYTES);
+    out.writeLong(version).writeLong(buildId).writeBytes(key);
+    Fields.writeEnum(out.writeInt(toMicros(timeoutNanos)).writeInt(toMicros(maxWaitNanos)), lane);
+  }
+
+  /**
+   * Returns the key length of a LOOKUP or TIMED_LOOKUP frame. Call it first: it checks the frame's
+   * size.
+   */
+  public static int getLookupKeyLength(ByteBuf in, int frameIndex) {
+    int frameSize = in.getInt(frameIndex);
+    FrameType type = getType(in, frameIndex);
+    int fixedBytes = LOOKUP_KEY_OFFSET + (type == FrameType.TIMED_LOOKUP ? TRAILER_BYTES : 0);
+    if (frameSize < fixedBytes || frameSize > fixedBytes + Limits.MAX_KEY_BYTES) {
       throw new ProtocolException(
-          "LOOKUP frame has " + frameSize + " bytes, expected at least " + LOOKUP_KEY_OFFSET);
+          "%s frame has %d bytes, expected %d to %d"
+              .formatted(type, frameSize, fixedBytes, fixedBytes + Limits.MAX_KEY_BYTES));
     }
-    return frameSize - LOOKUP_KEY_OFFSET;
+    return frameSize - fixedBytes;
+  }
+
+  public static long getLookupTimeoutNanos(ByteBuf in, int frameIndex) {
+    return 1000 * in.getUnsignedInt(frameIndex + in.getInt(frameIndex) + TIMEOUT_OFFSET);
+  }
+
+  public static long getLookupMaxWaitNanos(ByteBuf in, int frameIndex) {
+    return 1000 * in.getUnsignedInt(frameIndex + in.getInt(frameIndex) + MAX_WAIT_OFFSET);
+  }
+
+  public static Lane getLookupLane(ByteBuf in, int frameIndex) {
+    return Fields.decodeEnum(
+        in.getUnsignedByte(frameIndex + in.getInt(frameIndex) + LANE_OFFSET), LANES);
+  }
+
+  private static int toMicros(long nanos) {
+    return (int) Math.max(0, Math.min(nanos / 1000, Integer.MAX_VALUE));
   }
 
   public static long getLookupVersion(ByteBuf in, int frameIndex) {
@@ -128,9 +196,14 @@ public final class Frames {
   }
 
   public static void checkProtocolVersion(int actualVersion) {
-    if (actualVersion != PROTOCOL_VERSION) {
+    if (actualVersion < MIN_PROTOCOL_VERSION || actualVersion > PROTOCOL_VERSION) {
       throw new ProtocolException(
-          "Unsupported wire protocol version " + actualVersion + ", expected " + PROTOCOL_VERSION);
+          "Unsupported wire protocol version "
+              + actualVersion
+              + ", expected "
+              + MIN_PROTOCOL_VERSION
+              + " to "
+              + PROTOCOL_VERSION);
     }
   }
 }

@@ -23,25 +23,32 @@ class FramesTest {
             new HelloReply("cluster", "server"),
             ERROR,
             List.of(3, 5L, -6L),
+            List.of(4, 9000L, 3000L, Lane.BATCH),
+            1.0,
             9L,
             List.of(10L, 300, 1));
   }
 
   @Test
   void appendsTheTimeoutToTheHelloOfTheFirstRelease() {
-    String payload = "464c4950" + "0001" + "0174";
+    String payload = "464c4950" + "0002" + "0174";
     ByteBuf out = Unpooled.buffer();
     new Hello("t").writeFrame(out);
     assertThat(ByteBufUtil.hexDump(Frames.slicePayload(out, 0))).isEqualTo(payload);
     new Hello("t", 1000).writeFrame(out.clear());
     assertThat(ByteBufUtil.hexDump(Frames.slicePayload(out, 0))).isEqualTo(payload + "e807");
+    assertThat(
+            Hello.readPayload(
+                Unpooled.wrappedBuffer(
+                    ByteBufUtil.decodeHexDump("464c4950" + "0001" + "0174e807"))))
+        .isEqualTo(new Hello("t", 1000));
   }
 
   @Test
   void namesBothVersionsOnAMismatch() {
-    ByteBuf frames = encodeFrames().setShort(Frames.HEADER_BYTES + Integer.BYTES, 2);
+    ByteBuf frames = encodeFrames().setShort(Frames.HEADER_BYTES + Integer.BYTES, 3);
     assertThatThrownBy(() -> decodeFrames(frames))
-        .hasMessage("Unsupported wire protocol version 2, expected 1");
+        .hasMessage("Unsupported wire protocol version 3, expected 1 to 2");
   }
 
   @Test
@@ -76,6 +83,10 @@ class FramesTest {
     new HelloReply("cluster", "server").writeFrame(out);
     ERROR.writeFrame(out, 1);
     Frames.writeLookup(out, 2, 5, -6, new byte[3]);
+    Frames.writeTimedLookup(out, 3, 5, -6, new byte[4], 9000, 3000, Lane.BATCH);
+    LoadSignal load = new LoadSignal();
+    load.setShare(1, 0);
+    load.writeFrame(out, 0);
     Frames.writeSubscribe(out, 9);
     new RoutingPush(10, 300, List.of(new byte[4])).writeFrame(out);
     return out;
@@ -95,9 +106,20 @@ class FramesTest {
             case ERROR -> ErrorReply.readPayload(payload);
             case LOOKUP ->
                 List.of(
-                    Frames.getLookupKeyLength(size),
+                    Frames.getLookupKeyLength(in, index),
                     Frames.getLookupVersion(in, index),
                     Frames.getLookupBuildId(in, index));
+            case TIMED_LOOKUP ->
+                List.of(
+                    Frames.getLookupKeyLength(in, index),
+                    Frames.getLookupTimeoutNanos(in, index),
+                    Frames.getLookupMaxWaitNanos(in, index),
+                    Frames.getLookupLane(in, index));
+            case LOAD -> {
+              LoadSignal load = new LoadSignal();
+              load.readPayload(payload, 0);
+              yield load.getShare(0);
+            }
             case SUBSCRIBE -> Frames.readSubscribeRevision(payload);
             case ROUTING -> {
               RoutingPush push = RoutingPush.readPayload(payload);

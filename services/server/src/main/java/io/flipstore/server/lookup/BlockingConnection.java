@@ -30,6 +30,10 @@ final class BlockingConnection implements Closeable {
     out.readBytes(socket.getOutputStream(), out.readableBytes());
   }
 
+  int receiveByte() throws IOException {
+    return socket.getInputStream().read();
+  }
+
   /** Returns the next frame, starting at index 0 and valid until the next call. */
   ByteBuf receiveFrame() throws IOException {
     int frameSize;

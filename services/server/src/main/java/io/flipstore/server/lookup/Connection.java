@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.wire.ErrorCode;
@@ -7,6 +8,8 @@ import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.Lane;
+import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.netty.buffer.ByteBuf;
@@ -16,7 +19,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -33,19 +35,17 @@ final class Connection extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
   /** The time allowed for sending HELLO, and for reading replies once they have backed up. */
-  private static final long CLIENT_TIMEOUT_SECONDS = 30;
+  static final long CLIENT_TIMEOUT_SECONDS = 30;
 
   /** The longest time for which a revoked token still works. */
   private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
 
-  final ReplyWriter replies;
-  final LoadShedder shedder = new LoadShedder();
+  private static final long LOAD_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-  // Owned by ReadScheduler.
-  final ArrayDeque<DiskRead> queuedReads = new ArrayDeque<>(2);
-  int queuedBytes;
+  final ReplyWriter replies;
+
+  /** Owned by {@link ReadScheduler}. */
   int runningReadCount;
-  boolean isWaitingForSlot;
 
   private final Channel channel;
   private final SharedState shared;
@@ -54,6 +54,9 @@ final class Connection extends ByteToMessageDecoder {
   private Predicate<String> readableTables = table -> false;
   private long authorizationExpiryNanos;
   private @Nullable Future<?> clientTimeout;
+  private long helloTimeoutNanos;
+  private long nextLoadReportNanos;
+  private boolean hasSentTimedLookup;
   private boolean isSubscribed;
   private volatile long pushedRevision;
   private boolean isClosed;
@@ -68,7 +71,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
+  public void handlerAdded(ChannelHandlerContext context) {
     shared.statistics.connections.increment();
     setClientTimeout(true);
   }
@@ -114,7 +117,7 @@ final class Connection extends ByteToMessageDecoder {
           && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
         int frameIndex = in.readerIndex();
         FrameType type = Frames.getType(in, frameIndex);
-        if (type == FrameType.LOOKUP && token != null) {
+        if (type.isLookup() && token != null) {
           worker.startLookups(this, in, nowNanos);
         } else {
           handleControlFrame(
@@ -132,6 +135,37 @@ final class Connection extends ByteToMessageDecoder {
     }
     if (isClosed) {
       in.skipBytes(in.readableBytes());
+    }
+  }
+
+  /** Sets the lane and time limits of {@code read} from its frame, or else from the HELLO frame. */
+  void readLookupLimits(ByteBuf frames, int frameIndex, DiskRead read) {
+    if (Frames.getType(frames, frameIndex) == FrameType.TIMED_LOOKUP) {
+      read.lane = Frames.getLookupLane(frames, frameIndex);
+      read.timeoutNanos = Frames.getLookupTimeoutNanos(frames, frameIndex);
+      read.maxWaitNanos = Frames.getLookupMaxWaitNanos(frames, frameIndex);
+      hasSentTimedLookup = true;
+    } else {
+      read.lane = Lane.INTERACTIVE;
+      read.timeoutNanos = helloTimeoutNanos;
+      read.maxWaitNanos = helloTimeoutNanos - helloTimeoutNanos / 4;
+    }
+  }
+
+  /** Returns whether the client knows the LOAD and LARGE_VALUE frames. */
+  boolean hasSentTimedLookup() {
+    return hasSentTimedLookup;
+  }
+
+  /** Adds a LOAD frame to the next flush, unless the share is 0 or was just reported. */
+  void reportLoad(LoadSignal signal, long nowNanos) {
+    if (signal.getShare(nowNanos) > 0
+        && hasSentTimedLookup
+        && nowNanos >= nextLoadReportNanos
+        && !isClosed) {
+      nextLoadReportNanos = nowNanos + LOAD_REPORT_INTERVAL_NANOS;
+      signal.writeFrame(replies.getBuffer(), nowNanos);
+      replies.scheduleFlush();
     }
   }
 
@@ -186,7 +220,10 @@ final class Connection extends ByteToMessageDecoder {
       case HELLO -> {
         Hello hello = Hello.readPayload(payload);
         token = hello.token();
-        shedder.setTimeoutMillis(hello.timeoutMillis());
+        helloTimeoutNanos =
+            hello.timeoutMillis() == Hello.UNKNOWN_TIMEOUT
+                ? Long.MAX_VALUE
+                : MILLISECONDS.toNanos(hello.timeoutMillis());
         if (authorizeToken(token, nowNanos)) {
           setClientTimeout(false);
           shared.endpoint.identity().writeFrame(replies.getBuffer());

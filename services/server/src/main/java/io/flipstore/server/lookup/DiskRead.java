@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.protocol.wire.Lane;
 import io.flipstore.storage.Extent;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -21,6 +22,9 @@ final class DiskRead {
   int keyLength;
   long hash;
   long arrivalNanos;
+  long timeoutNanos;
+  long maxWaitNanos;
+  Lane lane;
 
   // The bytes to read: the blocks of blockRange, or after them an out-of-line value.
   long blockRange;
@@ -30,8 +34,15 @@ final class DiskRead {
 
   // The destination, while the read runs.
   int slot;
+  long startNanos;
   ByteBuffer data;
   long dataAddress;
   @Nullable ByteBuf largeBuffer;
   int completedBytes;
+
+  void selectExtent(Extent selected) {
+    extent = selected;
+    fileOffset = selected.getReadOffset();
+    length = selected.getReadLength();
+  }
 }

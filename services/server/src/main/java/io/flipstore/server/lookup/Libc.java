@@ -27,6 +27,7 @@ public final class Libc {
   private static final int SYS_OPENAT = IS_ARM ? 56 : 257;
   private static final int SYS_CLOSE = IS_ARM ? 57 : 3;
   private static final int SYS_PREAD = IS_ARM ? 67 : 17;
+  private static final int SYS_FCNTL = IS_ARM ? 25 : 72;
   private static final int SYS_FALLOCATE = IS_ARM ? 47 : 285;
   private static final int SYS_FADVISE = IS_ARM ? 223 : 221;
   private static final int SYS_MADVISE = IS_ARM ? 233 : 28;
@@ -37,6 +38,9 @@ public final class Libc {
   private static final int O_WRONLY = 1;
   private static final int O_CLOEXEC = 0x80000;
   private static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
+  private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int F_SETFL = 4;
+  private static final int O_NONBLOCK = 0x800;
   private static final int POSIX_FADV_RANDOM = 1;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_COLLAPSE = 25;
@@ -116,6 +120,16 @@ public final class Libc {
       position += result;
       destination.position(destination.position() + result);
     }
+  }
+
+  /** Returns a second descriptor of a socket, and makes the socket non-blocking. */
+  static int duplicateDescriptor(int descriptor) throws IOException {
+    int result = callSystem(SYS_FCNTL, descriptor, F_DUPFD_CLOEXEC, 0);
+    if (result < 0) {
+      throw new IOException("Cannot duplicate descriptor " + descriptor + ": errno " + -result);
+    }
+    callSystem(SYS_FCNTL, result, F_SETFL, O_NONBLOCK);
+    return result;
   }
 
   /** Asks for huge pages behind {@code memory}. A refusal costs only speed. */

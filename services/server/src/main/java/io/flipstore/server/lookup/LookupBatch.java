@@ -1,6 +1,5 @@
 package io.flipstore.server.lookup;
 
-import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.netty.buffer.ByteBuf;
 
@@ -29,8 +28,9 @@ final class LookupBatch {
     int frameSize;
     while (lookupCount < MAX_LOOKUP_COUNT
         && (frameSize = Frames.getCompleteFrameSize(frames, Frames.MAX_REQUEST_BYTES)) != 0
-        && Frames.getType(frames, frames.readerIndex()) == FrameType.LOOKUP) {
-      addLookup(frames.readerIndex(), Frames.getLookupKeyLength(frameSize), catalog);
+        && Frames.getType(frames, frames.readerIndex()).isLookup()) {
+      addLookup(
+          frames.readerIndex(), Frames.getLookupKeyLength(frames, frames.readerIndex()), catalog);
       frames.skipBytes(frameSize);
     }
     in.skipBytes(frames.readerIndex());

@@ -50,10 +50,11 @@ public final class LookupServer implements AutoCloseable {
   private final Transport transport;
   private final SharedState shared;
   private final EventLoopGroup eventLoops;
+  private final EventLoopGroup largeValueLoop;
   private final IdentityHashMap<EventExecutor, LookupWorker> workers = new IdentityHashMap<>();
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
-  /** Starts no thread while io_uring is in use. The read slots bound its size. */
+  /** With io_uring it reads only large values. The read slots bound its size. */
   private final ExecutorService readPool =
       Executors.newCachedThreadPool(new DefaultThreadFactory("disk-read", true));
 
@@ -90,6 +91,13 @@ public final class LookupServer implements AutoCloseable {
           eventLoop,
           new LookupWorker(shared, completions -> createDiskReader(eventLoop, completions)));
     }
+    largeValueLoop =
+        PrefaceHandler.selectLargeValueTransport(transport).createEventLoopGroup(1, "large-value");
+    workers.put(
+        largeValueLoop.next(),
+        new LookupWorker(
+            shared,
+            completions -> new ThreadPoolDiskReader(readPool, largeValueLoop, completions)));
     eventLoops.scheduleWithFixedDelay(
         shared.relay::sendKeepAlives, KEEP_ALIVE_MILLIS, KEEP_ALIVE_MILLIS, MILLISECONDS);
   }
@@ -109,12 +117,16 @@ public final class LookupServer implements AutoCloseable {
         .group(eventLoops)
         .channel(transport.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, REPLY_BACKLOG)
         .childHandler(
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                acceptConnection(channel);
+                channels.add(channel);
+                channel
+                    .pipeline()
+                    .addLast(
+                        new PrefaceHandler(
+                            largeValueLoop.next(), LookupServer.this::acceptConnection));
               }
             });
     Channel listener = ServerChannels.bindChannel(bootstrap, shared.endpoint.address());
@@ -193,6 +205,7 @@ public final class LookupServer implements AutoCloseable {
     });
     readPool.close();
     eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    largeValueLoop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     shared.cache.close();
   }
 
@@ -204,6 +217,7 @@ public final class LookupServer implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
+    channel.config().setWriteBufferWaterMark(REPLY_BACKLOG);
 
     SslContext sslContext = shared.endpoint.sslContext();
     if (sslContext != null) {

@@ -4,6 +4,7 @@ import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Lane;
 import io.flipstore.storage.Extent;
 import io.flipstore.storage.PartitionIndex;
 import io.flipstore.storage.RecordSearcher;
@@ -101,11 +102,8 @@ final class LookupWorker implements ReadScheduler.Listener {
       cachedReplies.writerIndex(valueOffset + Math.max(valueLength, 0));
       return;
     }
-    DiskRead read = scheduler.acquireRead(connection);
-    if (read == null) {
-      writeError(connection, requestId, ErrorCode.OVERLOADED, entry);
-      return;
-    }
+    DiskRead read = scheduler.acquireRead();
+    connection.readLookupLimits(batch.frames, frameIndex, read);
     read.connection = connection;
     read.requestId = requestId;
     read.entry = entry;
@@ -119,7 +117,11 @@ final class LookupWorker implements ReadScheduler.Listener {
     read.blockRange = partition.getIndex().findRange(hash);
     read.fileOffset = PartitionIndex.getRangeOffset(read.blockRange);
     read.length = PartitionIndex.getRangeLength(read.blockRange);
-    scheduler.scheduleRead(read, nowNanos);
+    Extent extent = read.lane == Lane.LARGE_VALUE ? shared.extents.findExtent(read) : null;
+    if (extent != null) {
+      read.selectExtent(extent);
+    }
+    scheduler.admitRead(read, nowNanos);
   }
 
   @Override
@@ -159,9 +161,15 @@ final class LookupWorker implements ReadScheduler.Listener {
     }
     if (result == SearchResult.OUT_OF_LINE) {
       Extent extent = searcher.getExtent();
-      read.extent = extent;
-      read.fileOffset = extent.getReadOffset();
-      read.length = extent.getReadLength();
+      if (extent.getReadLength() > read.lane.getMaxReadBytes()
+          && read.connection.hasSentTimedLookup()) {
+        shared.extents.putExtent(read, extent);
+        Frames.writeHeader(
+            read.connection.replies.getBuffer(), FrameType.LARGE_VALUE, read.requestId, 0);
+        read.connection.replies.scheduleFlush();
+        return false;
+      }
+      read.selectExtent(extent);
       return true;
     }
     writeAnswer(read, result == SearchResult.FOUND);

@@ -1,6 +1,8 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.protocol.wire.CongestionDetector;
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.Lane;
 import io.flipstore.storage.PartitionIndex;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -15,17 +17,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds and orders the disk reads of one event loop, and owns their buffers.
  *
- * <p>At most {@link #SLOT_COUNT} reads run. The rest wait in one queue per connection, and the
- * queues take turns, so one client's backlog does not delay the others. A {@link LoadShedder}
- * limits the time in each queue.
+ * <p>At most {@link #SLOT_COUNT} reads run, and batches get only half of the slots. The rest wait
+ * in a {@link ReadQueue} per lane. A lookup is refused on arrival if its predicted wait exceeds the
+ * limit that it carries, and dropped from the queue once its client has abandoned it.
  */
 final class ReadScheduler implements DiskReader.Listener {
   /** Deep enough to saturate a disk; more would only move the queue where it is not fair. */
   static final int SLOT_COUNT = 64;
 
-  static final int MAX_QUEUED_BYTES_PER_CONNECTION = 2 << 20;
-  private static final int MAX_QUEUED_BYTES = 4 << 20;
-  private static final int QUEUED_READ_OVERHEAD_BYTES = 200;
+  private static final int BATCH_SLOT_COUNT = SLOT_COUNT / 2;
   private static final int SLOT_BYTES = PartitionIndex.ALIGNMENT_BYTES;
 
   /** Receives the outcome of each scheduled read. */
@@ -45,9 +45,11 @@ final class ReadScheduler implements DiskReader.Listener {
       Arena.ofAuto().allocate((long) SLOT_COUNT * SLOT_BYTES, SLOT_BYTES);
   private final ByteBuffer[] slotBuffers = new ByteBuffer[SLOT_COUNT];
   private final ArrayDeque<DiskRead> pool = new ArrayDeque<>();
-  private final ArrayDeque<Connection> waitingConnections = new ArrayDeque<>();
+  private final ReadQueue interactiveQueue = new ReadQueue();
+  private final ReadQueue batchQueue = new ReadQueue();
+  private final CongestionDetector congestion = new CongestionDetector();
   private long freeSlotBits = -1L;
-  private int queuedBytes;
+  private int runningBatchReadCount;
   private boolean isDispatching;
 
   ReadScheduler(
@@ -62,47 +64,36 @@ final class ReadScheduler implements DiskReader.Listener {
     reader = readerFactory.apply(this);
   }
 
-  /** Returns an object to fill in for {@link #scheduleRead}, or null if the queues are full. */
-  @Nullable DiskRead acquireRead(Connection connection) {
-    // A connection with an empty queue is always admitted, whatever the others have queued.
-    if (connection.queuedBytes > 0
-        && (connection.queuedBytes >= MAX_QUEUED_BYTES_PER_CONNECTION
-            || queuedBytes >= MAX_QUEUED_BYTES)) {
-      return null;
-    }
+  /** Returns an object to fill in for {@link #admitRead}. */
+  DiskRead acquireRead() {
     DiskRead read = pool.pollLast();
     return read != null ? read : new DiskRead();
   }
 
-  void scheduleRead(DiskRead read, long nowNanos) {
-    countQueuedRead(read, 1);
-    read.connection.queuedReads.addLast(read);
-    dispatchReads(read.connection, nowNanos);
+  /** Starts, queues or refuses the first read of a lookup. */
+  void admitRead(DiskRead read, long nowNanos) {
+    int aheadCount =
+        Long.bitCount(~freeSlotBits)
+            + (read.lane == Lane.BATCH
+                ? batchQueue.getRunnableReadCount()
+                : interactiveQueue.countReadsAhead(read.connection));
+    if (congestion.predictWaitNanos(aheadCount, nowNanos) > read.maxWaitNanos
+        || getQueue(read).isFull(read.connection)) {
+      read.connection.reportLoad(congestion.getSignal(), nowNanos);
+      refuseRead(read, ErrorCode.OVERLOADED);
+    } else if (hasFreeSlot(read.lane) && !isBacklogged() && read.connection.replies.hasCapacity()) {
+      startRead(read, nowNanos);
+    } else {
+      getQueue(read).addRead(read);
+      dispatchReads(nowNanos);
+    }
   }
 
   /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
   void resumeConnection(Connection connection) {
-    dispatchReads(connection, clock.getAsLong());
-  }
-
-  private void dispatchReads(Connection connection, long nowNanos) {
-    addWaitingConnection(connection);
-    if (isDispatching) {
-      return;
-    }
-    isDispatching = true;
-    try {
-      while (freeSlotBits != 0 && !waitingConnections.isEmpty()) {
-        Connection next = waitingConnections.removeFirst();
-        next.isWaitingForSlot = false;
-        if (next.isClosed() || next.replies.hasCapacity()) {
-          startNextRead(next, nowNanos);
-          addWaitingConnection(next);
-        }
-      }
-    } finally {
-      isDispatching = false;
-    }
+    interactiveQueue.resumeConnection(connection);
+    batchQueue.resumeConnection(connection);
+    dispatchReads(clock.getAsLong());
   }
 
   boolean isIdle() {
@@ -115,6 +106,12 @@ final class ReadScheduler implements DiskReader.Listener {
     Connection connection = read.connection;
     read.partition.endRead();
     connection.runningReadCount--;
+    if (read.lane != Lane.LARGE_VALUE) {
+      // A batch waits behind its own keys, which is no sign of congestion.
+      long sinceNanos = read.lane == Lane.BATCH ? read.startNanos : read.arrivalNanos;
+      congestion.recordRead(nowNanos - sinceNanos, isBacklogged(), nowNanos);
+      connection.reportLoad(congestion.getSignal(), nowNanos);
+    }
     boolean needsFurtherRead = false;
     try {
       needsFurtherRead = listener.processRead(read, failure, nowNanos);
@@ -122,32 +119,55 @@ final class ReadScheduler implements DiskReader.Listener {
       connection.closeOnFailure(e);
     }
     freeSlotBits |= 1L << read.slot;
+    runningBatchReadCount -= read.lane == Lane.BATCH ? 1 : 0;
     if (read.largeBuffer != null) {
       connection.replies.releaseAfterFlush(read.largeBuffer);
       read.largeBuffer = null;
     }
     if (needsFurtherRead) {
-      scheduleRead(read, nowNanos);
+      getQueue(read).addRead(read);
     } else {
       recycleRead(read);
-      dispatchReads(connection, nowNanos);
     }
+    dispatchReads(nowNanos);
   }
 
-  // If a refusal ended the turn, a connection whose lookups arrive faster than its turns would get
-  // only refusals.
-  private void startNextRead(Connection connection, long nowNanos) {
-    for (DiskRead read; (read = connection.queuedReads.pollFirst()) != null; ) {
-      countQueuedRead(read, -1);
-      if (!connection.shedder.shouldRefuseRead(read, nowNanos)) {
-        startRead(read);
-        return;
+  private ReadQueue getQueue(DiskRead read) {
+    return read.lane == Lane.BATCH ? batchQueue : interactiveQueue;
+  }
+
+  private boolean isBacklogged() {
+    return interactiveQueue.getRunnableReadCount() + batchQueue.getRunnableReadCount() > 0;
+  }
+
+  private boolean hasFreeSlot(Lane lane) {
+    return freeSlotBits != 0 && (lane != Lane.BATCH || runningBatchReadCount < BATCH_SLOT_COUNT);
+  }
+
+  private void dispatchReads(long nowNanos) {
+    if (isDispatching) {
+      return;
+    }
+    isDispatching = true;
+    try {
+      for (DiskRead read; (read = pollNextRead()) != null; ) {
+        if (nowNanos - read.arrivalNanos < read.timeoutNanos) {
+          startRead(read, nowNanos);
+        } else {
+          refuseRead(read, ErrorCode.OVERLOADED);
+        }
       }
-      refuseRead(read, ErrorCode.OVERLOADED);
+    } finally {
+      isDispatching = false;
     }
   }
 
-  private void startRead(DiskRead read) {
+  private @Nullable DiskRead pollNextRead() {
+    DiskRead read = hasFreeSlot(Lane.BATCH) ? batchQueue.pollRead() : null;
+    return read == null && hasFreeSlot(Lane.INTERACTIVE) ? interactiveQueue.pollRead() : read;
+  }
+
+  private void startRead(DiskRead read, long nowNanos) {
     if (read.connection.isClosed() || !read.partition.beginRead()) {
       refuseRead(read, ErrorCode.PARTITION_NOT_HELD);
       return;
@@ -160,7 +180,7 @@ final class ReadScheduler implements DiskReader.Listener {
       ByteBuf buffer = read.connection.replies.allocateLargeBuffer(read.length + SLOT_BYTES);
       if (buffer == null) {
         read.partition.endRead();
-        refuseRead(read, ErrorCode.OVERLOADED);
+        getQueue(read).addRead(read);
         return;
       }
       read.largeBuffer = buffer;
@@ -170,6 +190,8 @@ final class ReadScheduler implements DiskReader.Listener {
     }
     freeSlotBits &= ~(1L << read.slot);
     read.connection.runningReadCount++;
+    runningBatchReadCount += read.lane == Lane.BATCH ? 1 : 0;
+    read.startNanos = nowNanos;
     reader.submitRead(read);
   }
 

@@ -1,9 +1,11 @@
 package io.flipstore.server.lookup;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import java.util.concurrent.Semaphore;
+import io.netty.channel.ChannelOutboundBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,23 +17,30 @@ final class ReplyWriter {
   private static final int MIN_BUFFER_BYTES = 256;
   private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
   private static final int MAX_LARGE_BUFFER_BYTES = 1 << 20;
+  private static final long ALLOCATION_RETRY_MILLIS = 2;
+
+  /** Longer than TCP's minimum retransmission timeout. */
+  private static final long PROGRESS_TIMEOUT_MILLIS = 250;
 
   private final Channel channel;
-  private final Semaphore largeBufferBudget;
+  private final BufferBudget largeBufferBudget;
   private final Runnable capacityListener;
   private final Runnable scheduledFlush = this::runScheduledFlush;
   private @Nullable ByteBuf pending;
   private int expectedBytes = MIN_BUFFER_BYTES;
   private boolean isFlushScheduled;
   private int largeBufferBytes;
+  private boolean isAwaitingBudget;
+  private boolean isProgressCheckScheduled;
+  private long sentBufferCount;
 
   /**
    * Creates the writer of {@code channel}.
    *
-   * @param largeBufferBudget one permit per byte, shared by all connections
+   * @param largeBufferBudget shared by all connections
    * @param capacityListener runs after a large buffer is released
    */
-  ReplyWriter(Channel channel, Semaphore largeBufferBudget, Runnable capacityListener) {
+  ReplyWriter(Channel channel, BufferBudget largeBufferBudget, Runnable capacityListener) {
     this.channel = channel;
     this.largeBufferBudget = largeBufferBudget;
     this.capacityListener = capacityListener;
@@ -39,7 +48,7 @@ final class ReplyWriter {
 
   /** Returns whether the client reads fast enough for more work to be done for it. */
   boolean hasCapacity() {
-    return channel.isWritable() && largeBufferBytes < MAX_LARGE_BUFFER_BYTES;
+    return channel.isWritable() && largeBufferBytes < MAX_LARGE_BUFFER_BYTES && !isAwaitingBudget;
   }
 
   /** Returns the buffer to which the next frame is appended. */
@@ -73,20 +82,27 @@ final class ReplyWriter {
     }
   }
 
-  /** Returns a buffer for {@link #releaseAfterFlush}, or null if the budget is used up. */
+  /**
+   * Returns a buffer for {@link #releaseAfterFlush}. If the budget is used up, it returns null, and
+   * {@link #hasCapacity} is false until the next try is due.
+   */
   @Nullable ByteBuf allocateLargeBuffer(int capacity) {
-    if (!largeBufferBudget.tryAcquire(capacity)) {
-      return null;
-    }
-    try {
-      ByteBuf buffer = channel.alloc().directBuffer(capacity, capacity);
+    ByteBuf buffer = largeBufferBudget.allocateBuffer(channel.alloc(), capacity);
+    if (buffer != null) {
       largeBufferBytes += capacity;
       return buffer;
-    } catch (OutOfMemoryError e) {
-      // The JVM's direct memory limit is below the budget.
-      largeBufferBudget.release(capacity);
-      return null;
     }
+    isAwaitingBudget = true;
+    channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              isAwaitingBudget = false;
+              capacityListener.run();
+            },
+            ALLOCATION_RETRY_MILLIS,
+            MILLISECONDS);
+    return null;
   }
 
   /** Releases {@code buffer}. It counts against the budget until all earlier replies are sent. */
@@ -97,10 +113,46 @@ final class ReplyWriter {
     channel
         .writeAndFlush(Unpooled.EMPTY_BUFFER)
         .addListener(future -> {
-          largeBufferBudget.release(capacity);
+          largeBufferBudget.releaseBytes(capacity);
           largeBufferBytes -= capacity;
+          sentBufferCount++;
           capacityListener.run();
         });
+    scheduleProgressCheck();
+  }
+
+  /**
+   * Closes the connection if its client reads nothing while others wait for the memory that it
+   * holds.
+   */
+  private void scheduleProgressCheck() {
+    if (isProgressCheckScheduled || largeBufferBytes == 0) {
+      return;
+    }
+    isProgressCheckScheduled = true;
+    long progress = getSendProgress();
+    long refusalCount = largeBufferBudget.getRefusalCount();
+    channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              isProgressCheckScheduled = false;
+              if (!channel.isWritable()
+                  && getSendProgress() == progress
+                  && largeBufferBudget.getRefusalCount() > refusalCount) {
+                channel.close();
+              } else {
+                scheduleProgressCheck();
+              }
+            },
+            PROGRESS_TIMEOUT_MILLIS,
+            MILLISECONDS);
+  }
+
+  /** Returns a number that changes whenever the socket accepts bytes of a large buffer. */
+  private long getSendProgress() {
+    ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+    return (sentBufferCount << Integer.SIZE) + (outbound == null ? 0 : outbound.currentProgress());
   }
 
   private void runScheduledFlush() {

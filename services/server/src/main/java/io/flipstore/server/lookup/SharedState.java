@@ -2,13 +2,11 @@ package io.flipstore.server.lookup;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
 /** What the event loops of one {@link LookupServer} share. Each member is thread-safe. */
 final class SharedState {
-  private static final int LARGE_BUFFER_BUDGET_BYTES = 256 << 20;
 
   /** Returns the {@link BootClock} time. */
   final LongSupplier clock;
@@ -18,7 +16,8 @@ final class SharedState {
   final RecordCache cache;
   final BiConsumer<OpenPartition, IOException> damageListener;
   final LookupStatistics statistics = new LookupStatistics();
-  final Semaphore largeBufferBudget = new Semaphore(LARGE_BUFFER_BUDGET_BYTES);
+  final BufferBudget largeBufferBudget = new BufferBudget();
+  final ExtentCache extents = new ExtentCache();
   volatile Catalog catalog = new Catalog(List.of(), null);
   volatile boolean isDraining;
 

@@ -5,6 +5,9 @@ import java.util.concurrent.Executor;
 
 /** The portable reader: blocking reads on a thread pool. */
 final class ThreadPoolDiskReader implements DiskReader {
+  /** Lets small reads reach the device between the parts of a large one. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
   private final Executor pool;
   private final Executor eventLoop;
   private final Listener listener;
@@ -19,7 +22,11 @@ final class ThreadPoolDiskReader implements DiskReader {
   public void submitRead(DiskRead read) {
     pool.execute(() -> {
       try {
-        read.partition.readBlocking(read.fileOffset, read.data.clear().limit(read.length));
+        for (int offset = 0; offset < read.length; offset += MAX_READ_BYTES) {
+          read.partition.readBlocking(
+              read.fileOffset + offset,
+              read.data.limit(Math.min(read.length, offset + MAX_READ_BYTES)).position(offset));
+        }
         read.data.clear();
       } catch (IOException | RuntimeException e) {
         eventLoop.execute(() ->

@@ -5,6 +5,7 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.Lane;
 import io.flipstore.service.ByteSize;
 import io.flipstore.storage.PartitionFiles;
 import io.flipstore.storage.PartitionSpec;
@@ -110,12 +111,15 @@ final class WarmUp {
     connection.sendFrames(out -> {
       for (int i = 1; i <= depth; i++) {
         long version = random.nextInt(100) == 0 ? 2 : 1; // Version 2 gets an error.
-        Frames.writeLookup(
+        Frames.writeTimedLookup(
             out,
             i,
             version,
             QUALIFIED_BUILD_ID,
-            records.get(random.nextInt(RECORD_COUNT)).getKey());
+            records.get(random.nextInt(RECORD_COUNT)).getKey(),
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            i == MAX_PIPELINE_DEPTH ? Lane.BATCH : Lane.INTERACTIVE);
       }
     });
     for (int i = 0; i < depth; i++) {

@@ -12,6 +12,8 @@ import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.Lane;
+import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.storage.PartitionFiles;
 import io.flipstore.storage.PartitionSpec;
 import io.netty.buffer.ByteBuf;
@@ -97,14 +99,13 @@ class LoadSheddingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 9})
-  void answersAtCapacityAndRefusesTheExcessEarly(int lookupsPerMilli) throws IOException {
+  void answersAtCapacityAndRefusesTheExcessOnArrival(int lookupsPerMilli) throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
     client.lookupsPerMilli = lookupsPerMilli;
     advanceClock(30 * TIMEOUT_MILLIS);
     assertThat(client.countTimelyAnswers()).isGreaterThan(29L * READS_PER_TIMEOUT);
-    List<Integer> refusals = client.refusalMillis.stream().sorted().toList();
-    assertThat(refusals.get(refusals.size() / 2)).isEqualTo(TIMEOUT_MILLIS / 10);
-    assertThat(refusals.getLast()).isLessThanOrEqualTo(TIMEOUT_MILLIS);
+    assertThat(client.refusalMillis).containsOnly(1);
+    assertThat(client.load.getShare(MILLISECONDS.toNanos(nowMillis))).isGreaterThan(0.9);
 
     client.lookupsPerMilli = 0;
     advanceClock(2 * TIMEOUT_MILLIS);
@@ -122,19 +123,23 @@ class LoadSheddingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000,2990", "3000,8990", "2147483647,8990", Hello.UNKNOWN_TIMEOUT + ",8990"})
-  void refusesNoKeyOfABatchThatEndsWithinTheTimeout(int timeoutMillis, int keyCount)
-      throws IOException {
+  @CsvSource({"1000,2240", "3000,6740", "2147483647,8990", Hello.UNKNOWN_TIMEOUT + ",8990"})
+  void refusesNoUntimedLookupThatEndsWithinThreeQuartersOfTheTimeout(
+      int timeoutMillis, int keyCount) throws IOException {
     Client client = connectClient(timeoutMillis);
-    client.sendLookups(keyCount);
-    advanceClock(3 * TIMEOUT_MILLIS);
-    assertThat(client.answerMillis).hasSize(keyCount);
+    client.lane = null;
+    client.concurrency = keyCount;
+    advanceClock(4 * TIMEOUT_MILLIS);
+    assertThat(client.answerMillis).hasSize(4 * READS_PER_TIMEOUT);
+    assertThat(client.refusalMillis).isEmpty();
+    assertThat(client.load.getShare(MILLISECONDS.toNanos(nowMillis))).isZero();
   }
 
   @Test
-  void refusesNoLookupOfAClosedLoopWhoseLatencyIsJustBelowTheTimeout() throws IOException {
+  void refusesNoLookupOfAClosedLoopWhoseLatencyIsJustBelowItsWaitLimit() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
     client.concurrency = READS_PER_TIMEOUT - 10;
+    client.maxWaitMillis = TIMEOUT_MILLIS;
     advanceClock(15 * TIMEOUT_MILLIS);
     assertThat(client.answerMillis).contains(TIMEOUT_MILLIS - 4);
     assertThat(client.refusalMillis).isEmpty();
@@ -144,6 +149,7 @@ class LoadSheddingTest {
   void refusesNoLookupAfterAPauseShorterThanTheTimeout() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
     client.lookupsPerMilli = READS_PER_MILLI - 1;
+    client.maxWaitMillis = TIMEOUT_MILLIS;
     pauseDisk(TIMEOUT_MILLIS - 10);
     advanceClock(3 * TIMEOUT_MILLIS);
     assertThat(client.countTimelyAnswers()).isGreaterThan(2L * READS_PER_TIMEOUT);
@@ -151,10 +157,11 @@ class LoadSheddingTest {
   }
 
   @Test
-  void stopsSheddingOneTimeoutAfterTheLastRefusal() throws IOException {
+  void admitsABurstOnceTheOverloadHasEnded() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
     client.sendLookups(2 * READS_PER_TIMEOUT);
     advanceClock(2 * TIMEOUT_MILLIS);
+    client.maxWaitMillis = TIMEOUT_MILLIS;
     int refusalCount = client.refusalMillis.size();
     assertThat(refusalCount).isPositive();
     client.sendLookups(READS_PER_TIMEOUT - 10);
@@ -166,6 +173,7 @@ class LoadSheddingTest {
   @Test
   void refusesOnlyExpiredLookupsAfterAPauseLongerThanTheTimeout() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
+    client.maxWaitMillis = TIMEOUT_MILLIS;
     client.concurrency = READS_PER_TIMEOUT / 2;
     advanceClock(TIMEOUT_MILLIS);
     pauseDisk(2 * TIMEOUT_MILLIS);
@@ -174,16 +182,37 @@ class LoadSheddingTest {
   }
 
   @Test
-  void stopsSheddingAClosedLoopAfterTenTimeouts() throws IOException {
+  void answersSingleKeysAheadOfTheBatchesOfTheSameConnection() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
-    client.concurrency = READS_PER_TIMEOUT / 2;
-    client.sendLookups(2 * READS_PER_TIMEOUT);
-    advanceClock(11 * TIMEOUT_MILLIS);
-    assertThat(client.refusalMillis).contains(TIMEOUT_MILLIS / 10);
-    int refusalCount = client.refusalMillis.size();
-    advanceClock(3 * TIMEOUT_MILLIS);
-    assertThat(client.refusalMillis).hasSize(refusalCount);
-    assertThat(client.answerMillis.getLast()).isEqualTo(TIMEOUT_MILLIS / 2);
+    client.lane = Lane.BATCH;
+    client.sendLookups(READS_PER_TIMEOUT / 2);
+    advanceClock(100);
+    client.answerMillis.clear();
+    client.lane = Lane.INTERACTIVE;
+    client.sendLookups(1);
+    advanceClock(100);
+    // Only the running half of the slots is ahead of it.
+    assertThat(client.answerMillis).contains((ReadScheduler.SLOT_COUNT / 2 + 1) / READS_PER_MILLI);
+  }
+
+  @Test
+  void reportsNoLoadAfterAPauseOfAnIdleDisk() throws IOException {
+    Client client = connectClient(TIMEOUT_MILLIS);
+    client.concurrency = READS_PER_MILLI;
+    advanceClock(100);
+    pauseDisk(100);
+    advanceClock(20);
+    assertThat(client.load.getShare(MILLISECONDS.toNanos(nowMillis))).isZero();
+  }
+
+  @Test
+  void answersAtCapacityWithinATimeoutThatIsShorterThanTheFullDeviceQueue() throws IOException {
+    Client client = connectClient(10);
+    client.lookupsPerMilli = 2 * READS_PER_MILLI;
+    advanceClock(TIMEOUT_MILLIS);
+    assertThat(client.answerMillis)
+        .filteredOn(millis -> millis < 10)
+        .hasSizeGreaterThan(9 * READS_PER_TIMEOUT / 10);
   }
 
   @Test
@@ -192,6 +221,7 @@ class LoadSheddingTest {
     overloading.lookupsPerMilli = 2 * READS_PER_MILLI;
     Client bulk = connectClient(TIMEOUT_MILLIS);
     bulk.concurrency = READS_PER_TIMEOUT / 3;
+    bulk.maxWaitMillis = TIMEOUT_MILLIS;
     advanceClock(10 * TIMEOUT_MILLIS);
     assertThat(bulk.refusalMillis).isEmpty();
     assertThat(clients)
@@ -200,6 +230,8 @@ class LoadSheddingTest {
 
   private Client connectClient(int timeoutMillis) {
     Client client = new Client();
+    client.timeoutMillis = timeoutMillis;
+    client.maxWaitMillis = timeoutMillis / 2;
     client.channel.pipeline().addLast(new Connection(client.channel, shared, worker));
     ByteBuf out = Unpooled.buffer();
     new Hello("", timeoutMillis).writeFrame(out);
@@ -238,6 +270,13 @@ class LoadSheddingTest {
     final List<Integer> answerMillis = new ArrayList<>();
     final List<Integer> refusalMillis = new ArrayList<>();
     String key = INLINE_KEY;
+    final LoadSignal load = new LoadSignal();
+    int timeoutMillis;
+    int maxWaitMillis;
+
+    /** Null selects the LOOKUP frame of protocol version 1. */
+    Lane lane = Lane.INTERACTIVE;
+
     int lookupsPerMilli;
     int concurrency;
 
@@ -248,8 +287,20 @@ class LoadSheddingTest {
       ByteBuf out = Unpooled.buffer();
       for (int i = 0; i < lookupCount; i++) {
         sendTimes.add(nowMillis);
-        Frames.writeLookup(
-            out, sendTimes.size(), 1, BUILD_ID.getQualifiedId("table"), key.getBytes(UTF_8));
+        long buildId = BUILD_ID.getQualifiedId("table");
+        if (lane == null) {
+          Frames.writeLookup(out, sendTimes.size(), 1, buildId, key.getBytes(UTF_8));
+        } else {
+          Frames.writeTimedLookup(
+              out,
+              sendTimes.size(),
+              1,
+              buildId,
+              key.getBytes(UTF_8),
+              MILLISECONDS.toNanos(timeoutMillis),
+              MILLISECONDS.toNanos(maxWaitMillis),
+              lane);
+        }
       }
       channel.writeInbound(out);
     }
@@ -261,6 +312,10 @@ class LoadSheddingTest {
       }
       for (int size; (size = Frames.getCompleteFrameSize(received, Frames.MAX_REPLY_BYTES)) > 0; ) {
         ByteBuf frame = received.readSlice(size);
+        if (Frames.getType(frame, 0) == FrameType.LOAD) {
+          load.readPayload(Frames.slicePayload(frame, 0), MILLISECONDS.toNanos(nowMillis));
+          continue;
+        }
         int latencyMillis = nowMillis - sendTimes.get(Frames.getRequestId(frame, 0) - 1);
         if (Frames.getType(frame, 0) == FrameType.VALUE) {
           answerMillis.add(latencyMillis);

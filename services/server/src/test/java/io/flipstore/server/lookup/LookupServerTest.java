@@ -16,6 +16,7 @@ import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.server.storage.PacedDisk;
 import io.flipstore.service.ByteSize;
@@ -30,6 +31,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -269,6 +271,38 @@ class LookupServerTest {
   }
 
   @Test
+  void repeatsALargeValueOnItsOwnConnectionWithTwoReadsInAll() throws IOException {
+    sendTimedLookup(connection, "largest", Lane.INTERACTIVE);
+    assertThat(Frames.getType(connection.receiveFrame(), 0)).isEqualTo(FrameType.LARGE_VALUE);
+    try (BlockingConnection large = openLargeValueConnection()) {
+      sendTimedLookup(large, "largest", Lane.LARGE_VALUE);
+      assertAnswer("largest", large.receiveFrame());
+      assertThat(server.getStatistics().getDiskReadCount()).isEqualTo(2);
+      sendTimedLookup(large, "megabyte", Lane.LARGE_VALUE);
+      assertAnswer("megabyte", large.receiveFrame());
+    }
+    await().until(() -> server.getStatistics().getConnectionCount() == 1);
+  }
+
+  @Test
+  void answersALargeValueWhileFrozenReadersHoldAllBuffers() throws IOException {
+    List<BlockingConnection> frozenReaders = new ArrayList<>();
+    try (BlockingConnection reader = openLargeValueConnection()) {
+      while (frozenReaders.size() < 17) {
+        frozenReaders.add(openLargeValueConnection());
+        sendTimedLookup(frozenReaders.getLast(), "largest", Lane.LARGE_VALUE);
+      }
+      await().until(() -> server.getStatistics().getDiskReadCount() >= 30);
+      sendTimedLookup(reader, "largest", Lane.LARGE_VALUE);
+      assertAnswer("largest", reader.receiveFrame());
+    } finally {
+      for (BlockingConnection frozen : frozenReaders) {
+        frozen.close();
+      }
+    }
+  }
+
+  @Test
   void fullQueueGivesOverloadErrorsAndEveryRequestAReply()
       throws IOException, InterruptedException {
     int requestCount = 100_000;
@@ -380,8 +414,32 @@ class LookupServerTest {
         file, BUILD_ID, 0, new Disk(0), PacedDisk.probeDirectIo(file) == null);
   }
 
-  private BlockingConnection openConnection() throws IOException {
+  private static void sendTimedLookup(BlockingConnection target, String key, Lane lane)
+      throws IOException {
+    target.sendFrames(out ->
+        Frames.writeTimedLookup(
+            out,
+            1,
+            1,
+            BUILD_ID.getQualifiedId("table"),
+            key.getBytes(UTF_8),
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            lane));
+  }
+
+  private BlockingConnection openLargeValueConnection() throws IOException {
     BlockingConnection opened = new BlockingConnection(address);
+    opened.sendFrames(out -> out.writeByte(Frames.LARGE_VALUE_PREFACE));
+    assertThat(opened.receiveByte()).isEqualTo(Frames.LARGE_VALUE_PREFACE);
+    return exchangeHello(opened);
+  }
+
+  private BlockingConnection openConnection() throws IOException {
+    return exchangeHello(new BlockingConnection(address));
+  }
+
+  private static BlockingConnection exchangeHello(BlockingConnection opened) throws IOException {
     opened.sendFrames(new Hello("reader")::writeFrame);
     assertThat(HelloReply.readPayload(Frames.slicePayload(opened.receiveFrame(), 0)))
         .isEqualTo(new HelloReply("cluster", "server"));

@@ -1,0 +1,78 @@
+package io.flipstore.protocol.wire;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The server's half of congestion control, for one read queue. Confined to its event loop.
+ *
+ * <p>As in CoDel, the queue is congested if even the fastest read of an interval was slow, which a
+ * pause or an outlier does not cause. Each such interval raises the {@link LoadSignal}, which falls
+ * with time, so the load that stays converges on what the disk can answer without a standing queue.
+ */
+public final class CongestionDetector {
+  private static final long TARGET_NANOS = MILLISECONDS.toNanos(1);
+  private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+  private static final int MIN_INTERVAL_READS = 8;
+  private static final double LOAD_DECREASE_FACTOR = 0.8;
+  private static final long SERVICE_TIME_LIFETIME_NANOS = SECONDS.toNanos(1);
+
+  private final LoadSignal signal = new LoadSignal();
+
+  // The current interval.
+  private long startNanos;
+  private long busyNanos;
+  private int readCount;
+  private long minLatencyNanos = Long.MAX_VALUE;
+  private boolean wasAlwaysBacklogged = true;
+  private long lastCompletionNanos;
+
+  // The time per read at saturation.
+  private long serviceNanos;
+  private long lastServiceSampleNanos;
+  private long lastSaturationNanos;
+
+  public LoadSignal getSignal() {
+    return signal;
+  }
+
+  /**
+   * Returns the time that {@code aheadCount} reads will take, or 0 if the queue was not saturated
+   * recently. Without saturation, the completion rate does not show the capacity.
+   */
+  public long predictWaitNanos(int aheadCount, long nowNanos) {
+    return nowNanos - lastSaturationNanos < SERVICE_TIME_LIFETIME_NANOS
+        ? aheadCount * serviceNanos
+        : 0;
+  }
+
+  /** Records a completed read; {@code isBacklogged} is whether others are waiting for a slot. */
+  public void recordRead(long latencyNanos, boolean isBacklogged, long nowNanos) {
+    busyNanos += Math.min(latencyNanos, nowNanos - lastCompletionNanos);
+    lastCompletionNanos = nowNanos;
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    wasAlwaysBacklogged &= isBacklogged;
+    if (++readCount >= MIN_INTERVAL_READS && nowNanos - startNanos >= MIN_INTERVAL_NANOS) {
+      finishInterval(nowNanos);
+    }
+  }
+
+  private void finishInterval(long nowNanos) {
+    boolean isCongested = minLatencyNanos > TARGET_NANOS;
+    if (isCongested) {
+      signal.setShare(1 - (1 - signal.getShare(nowNanos)) * LOAD_DECREASE_FACTOR, nowNanos);
+    }
+    if (isCongested || wasAlwaysBacklogged) {
+      // The lower of two samples, because one of them may include a pause.
+      long sampleNanos = busyNanos / readCount;
+      serviceNanos = Math.min(sampleNanos, lastServiceSampleNanos);
+      lastServiceSampleNanos = sampleNanos;
+      lastSaturationNanos = nowNanos;
+    }
+    startNanos = nowNanos;
+    busyNanos = 0;
+    readCount = 0;
+    minLatencyNanos = Long.MAX_VALUE;
+    wasAlwaysBacklogged = true;
+  }
+}

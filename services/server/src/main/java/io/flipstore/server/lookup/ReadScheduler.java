@@ -106,12 +106,7 @@ final class ReadScheduler implements DiskReader.Listener {
     Connection connection = read.connection;
     read.partition.endRead();
     connection.runningReadCount--;
-    if (read.lane != Lane.LARGE_VALUE) {
-      // A batch waits behind its own keys, which is no sign of congestion.
-      long sinceNanos = read.lane == Lane.BATCH ? read.startNanos : read.arrivalNanos;
-      congestion.recordRead(nowNanos - sinceNanos, isBacklogged(), nowNanos);
-      connection.reportLoad(congestion.getSignal(), nowNanos);
-    }
+    connection.reportLoad(congestion.getSignal(), nowNanos);
     boolean needsFurtherRead = false;
     try {
       needsFurtherRead = listener.processRead(read, failure, nowNanos);
@@ -127,9 +122,18 @@ final class ReadScheduler implements DiskReader.Listener {
     if (needsFurtherRead) {
       getQueue(read).addRead(read);
     } else {
+      recordLookup(read, nowNanos);
       recycleRead(read);
     }
     dispatchReads(nowNanos);
+  }
+
+  private void recordLookup(DiskRead read, long nowNanos) {
+    if (read.lane != Lane.LARGE_VALUE) {
+      // A batch waits behind its own keys, which is no sign of congestion.
+      long sinceNanos = read.lane == Lane.BATCH ? read.startNanos : read.arrivalNanos;
+      congestion.recordRead(nowNanos - sinceNanos, isBacklogged(), nowNanos);
+    }
   }
 
   private ReadQueue getQueue(DiskRead read) {
@@ -210,18 +214,5 @@ final class ReadScheduler implements DiskReader.Listener {
     read.key = null;
     read.data = null;
     pool.addLast(read);
-  }
-
-  private void addWaitingConnection(Connection connection) {
-    if (!connection.isWaitingForSlot && !connection.queuedReads.isEmpty()) {
-      connection.isWaitingForSlot = true;
-      waitingConnections.addLast(connection);
-    }
-  }
-
-  private void countQueuedRead(DiskRead read, int sign) {
-    int bytes = sign * (QUEUED_READ_OVERHEAD_BYTES + read.keyLength);
-    read.connection.queuedBytes += bytes;
-    queuedBytes += bytes;
   }
 }

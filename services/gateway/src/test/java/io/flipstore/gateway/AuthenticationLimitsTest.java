@@ -28,7 +28,7 @@ class AuthenticationLimitsTest {
         new Protocols(
             backend,
             new BrowserGuard(false),
-            new MonitoringEndpoints(new PrometheusRegistry(), () -> true));
+            new MonitoringEndpoints(new PrometheusRegistry(), () -> null));
   }
 
   @ParameterizedTest

@@ -3,7 +3,7 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.client.internal.VersionRule;
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.TablePolicy;

@@ -41,6 +41,7 @@ final class SimulatedServer {
   boolean isStopping;
   long stopMillis;
   long pauseEndMillis;
+  long cacheWarmUpEndMillis;
 
   /** Whether heartbeats, or their responses, are lost. Clients still reach the server. */
   boolean dropsRequests;
@@ -226,6 +227,7 @@ final class SimulatedServer {
                   remainingMillis,
                   leases.getDeadlineRemainingMillis(table.name(), version.version(), nowNanos),
                   lookupRates.getOrDefault(version.version(), 0.0),
+                  cluster.getNowMillis() < cacheWarmUpEndMillis,
                   canaryReports.get(version.version())));
         }
       }

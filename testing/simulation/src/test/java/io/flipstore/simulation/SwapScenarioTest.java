@@ -206,6 +206,21 @@ class SwapScenarioTest extends ScenarioFixture {
         .containsOnlyKeys("a");
   }
 
+  @Test
+  void flipWaitsForTheCacheWarmUpWithinALimit() {
+    swapTo(createSmallBuild());
+    cluster.servers.forEach(
+        server -> server.cacheWarmUpEndMillis = cluster.getNowMillis() + 10_000);
+    assertThat(swapTo(createSmallBuild())).isBetween(10_000L, 13_000L);
+
+    cluster.servers.forEach(server -> server.cacheWarmUpEndMillis = Long.MAX_VALUE);
+    assertThat(swapTo(createSmallBuild())).isBetween(30_000L, 34_000L);
+
+    long startMillis = cluster.getNowMillis();
+    rollBack(null);
+    assertThat(cluster.getNowMillis() - startMillis).isBetween(2_000L, 5_000L);
+  }
+
   private static long getActiveVersion(SimulatedServer server) {
     return server.routing.tables().get(TABLE).activeVersions().get(server.zone);
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deadlineRemainingMillis what is left of the last {@link Lease#deadlineRemainingMillis()}
  * @param lookupsPerSecond the recent rate of lookups of this version on this server
+ * @param isWarmingCache whether the server is still loading the hot keys of the previous version
  * @param canary null unless the version is replacing another and the server has compared them
  */
 public record VersionReport(
@@ -16,4 +17,5 @@ public record VersionReport(
     long leaseRemainingMillis,
     @Nullable Long deadlineRemainingMillis,
     double lookupsPerSecond,
+    boolean isWarmingCache,
     @Nullable CanaryReport canary) {}

@@ -91,7 +91,8 @@ class LeaderLoopTest {
 
   @Test
   void versionThatOnlyOneServerKnowsStopsAllLeases() {
-    List<VersionReport> unknownVersions = List.of(new VersionReport("t", 3, 1000, null, 0, null));
+    List<VersionReport> unknownVersions =
+        List.of(new VersionReport("t", 3, 1000, null, 0, false, null));
     assertThat(loop.processHeartbeat(createHeartbeat("other", unknownVersions)).rejection())
         .contains("cluster_id");
     assertThatThrownBy(() -> loop.processHeartbeat(createHeartbeat("test", unknownVersions)))

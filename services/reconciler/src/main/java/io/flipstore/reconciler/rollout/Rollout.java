@@ -56,7 +56,8 @@ public final class Rollout {
         flipZone(version, zone);
       } else if (!version.hasFlag(Flag.ABANDONED)
           && !isObserving(version)
-          && (!mayBeServing(current, zone) || isCovered(version, zone))) {
+          && (!mayBeServing(current, zone) || isCovered(version, zone))
+&& !CacheWarmUp.delaysFlip(cluster, version, zone)) {
         flipZone(version, zone);
       }
     }

@@ -53,6 +53,10 @@ public final class Staging {
     if (firstZone != null
         && (version.isRollback()
             || getReachableZones().noneMatch(zone -> isBlocking(zone, version)))) {
+      if (remainingMillis > cluster.timing.stagingMarginMillis
+          && CacheWarmUp.delaysFlip(cluster, version, firstZone)) {
+        return;
+      }
       Collection<Zone> zones = live == null ? cluster.fleet.getZones() : List.of(firstZone);
       zones.forEach(zone -> rollout.flipZone(version, zone));
     } else if (remainingMillis <= cluster.timing.rollbackMarginMillis) {

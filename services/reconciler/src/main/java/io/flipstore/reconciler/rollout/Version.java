@@ -25,6 +25,8 @@ public final class Version {
   /** The latest result of {@link CanaryCheck#isAwaitingResults}. */
   boolean isAwaitingCanaryResults;
 
+  
+
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
 
   Version(Table table, DatasetVersion datasetVersion, VersionRecord record) {

@@ -93,6 +93,7 @@ public final class HeartbeatFactory {
                 leases.getLeaseRemainingMillis(table, version, nowNanos),
                 leases.getDeadlineRemainingMillis(table, version, nowNanos),
                 Math.rint(traffic.measureLookupsPerSecond() * 100) / 100,
+                lookupServer.isWarmingCache(table, version, assigned.build().buildId()),
                 canary.findReport(traffic)));
       }
     }

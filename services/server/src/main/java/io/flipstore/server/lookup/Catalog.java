@@ -3,7 +3,10 @@ package io.flipstore.server.lookup;
 import io.flipstore.protocol.wire.Frames;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,8 @@ final class Catalog {
 
   /** The build id under which each slot's entry is found. */
   private final long[] slotBuildIds;
+
+  private final Map<String, List<CatalogEntry>> servedVersions;
 
   /** Creates a catalog whose versions keep their traffic from {@code previous}. */
   Catalog(List<ServedVersion> versions, @Nullable Catalog previous) {
@@ -39,6 +44,20 @@ final class Catalog {
           }
         });
     entries.forEach(entry -> putEntry(entry.buildId, entry));
+    servedVersions =
+        entries.stream()
+            .filter(entry -> !entry.served.isRetired())
+            .sorted(Comparator.comparingLong(entry -> entry.version))
+            .collect(Collectors.groupingBy(entry -> entry.served.table()));
+  }
+
+  /** Returns the versions of {@code table} that are not retired, in ascending order. */
+  List<CatalogEntry> getServedVersions(String table) {
+    return servedVersions.getOrDefault(table, List.of());
+  }
+
+  Collection<List<CatalogEntry>> getServedVersionsByTable() {
+    return servedVersions.values();
   }
 
   @Nullable CatalogEntry findEntry(long version, long buildId) {

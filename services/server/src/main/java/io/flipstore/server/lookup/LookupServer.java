@@ -49,6 +49,7 @@ public final class LookupServer implements AutoCloseable {
   private final LookupSettings settings;
   private final Transport transport;
   private final SharedState shared;
+  private final CacheWarmer cacheWarmer;
   private final EventLoopGroup eventLoops;
   private final EventLoopGroup largeValueLoop;
   private final IdentityHashMap<EventExecutor, LookupWorker> workers = new IdentityHashMap<>();
@@ -80,6 +81,7 @@ public final class LookupServer implements AutoCloseable {
             new RoutingRelay(routingLog),
             new RecordCache(settings.cacheSize().bytes()),
             damageListener);
+    cacheWarmer = new CacheWarmer(shared);
     int threadCount =
         settings.threads() > 0 ? settings.threads() : Runtime.getRuntime().availableProcessors();
     eventLoops = transport.createEventLoopGroup(threadCount, "lookup");
@@ -168,6 +170,12 @@ public final class LookupServer implements AutoCloseable {
     return entry != null ? entry.traffic : new VersionTraffic();
   }
 
+  /** Returns whether the record cache still lacks keys that a flip to this version would need. */
+  public boolean isWarmingCache(String table, long version, BuildId buildId) {
+    CatalogEntry entry = shared.catalog.findEntry(version, buildId.getQualifiedId(table));
+    return entry != null && cacheWarmer.isWarming(entry);
+  }
+
   public KeyProber createProber() {
     return new KeyProber(shared);
   }
@@ -196,6 +204,7 @@ public final class LookupServer implements AutoCloseable {
     if (eventLoops.isShuttingDown()) {
       return;
     }
+    cacheWarmer.close();
     channels.close().awaitUninterruptibly();
     // The kernel writes to a read's buffer until the read completes.
     workers.forEach((eventLoop, worker) -> {

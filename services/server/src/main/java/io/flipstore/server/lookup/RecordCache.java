@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -11,6 +12,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * A fixed-size cache of answers, "absent" included, by {@link OpenPartition#getFileId} and full
@@ -55,11 +59,18 @@ final class RecordCache implements AutoCloseable {
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int CACHE_LINE_BYTES = 64;
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
-  private static final int MAX_FREQUENCY = 7;
+  static final int MAX_FREQUENCY = 7;
+  private static final byte DEMOTED_FREQUENCY = -1;
   private static final int INSERTIONS_PER_AGING = 64;
   private static final VarHandle SEQUENCE = JAVA_LONG.varHandle();
   private static final VarHandle ARRAY_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /**
+   * The key of an entry, with the entry's size and its recent hits up to {@link #MAX_FREQUENCY}.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record CachedKey(long fileId, byte[] key, int entryBytes, int frequency) {}
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment memory;
@@ -92,40 +103,28 @@ final class RecordCache implements AutoCloseable {
     }
     long bucket = getBucketOffset(hash);
     long sequence = (long) SEQUENCE.getAcquire(memory, bucket);
-    if ((sequence & 1) != 0) {
+    int index =
+        (sequence & 1) == 0 ? findIndex(bucket, fileId, hash, key, keyOffset, keyLength) : -1;
+    if (index < 0) {
       return NOT_CACHED;
     }
-    byte tag = getTag(hash);
-    int count = memory.get(JAVA_BYTE, bucket + COUNT_OFFSET);
-    for (int index = 0; index < count; index++) {
-      if (memory.get(JAVA_BYTE, bucket + TAGS_OFFSET + index) != tag) {
-        continue;
-      }
-      // Until the sequence is checked again, any field may be torn: bound each before using it.
-      int start = getEntryStart(bucket, index);
-      int maxValueLength = ENTRIES_BYTES - start - KEY_OFFSET - keyLength;
-      long entry = bucket + ENTRIES_OFFSET + start;
-      if (maxValueLength < 0
-          || memory.get(JAVA_LONG_UNALIGNED, entry) != fileId
-          || !hasKey(entry, key, keyOffset, keyLength)) {
-        continue;
-      }
-      int valueLength = memory.get(JAVA_SHORT, entry + VALUE_LENGTH_OFFSET);
-      MemorySegment.copy(
-          memory,
-          JAVA_BYTE,
-          entry + KEY_OFFSET + keyLength,
-          destination,
-          destinationOffset,
-          Math.clamp(valueLength, 0, maxValueLength));
-      VarHandle.acquireFence();
-      if ((long) SEQUENCE.getAcquire(memory, bucket) != sequence) {
-        return NOT_CACHED;
-      }
-      addFrequency(bucket, index, 1);
-      return valueLength;
+    // Until the sequence is checked again, any field may be torn: bound each before using it.
+    int maxStart = ENTRIES_BYTES - KEY_OFFSET - keyLength;
+    int start = Math.min(getEntryStart(bucket, index), maxStart);
+    long entry = bucket + ENTRIES_OFFSET + start;
+    int valueLength = memory.get(JAVA_SHORT_UNALIGNED, entry + VALUE_LENGTH_OFFSET);
+    MemorySegment.copy(
+        memory,
+        JAVA_BYTE,
+        entry + KEY_OFFSET + keyLength,
+        destination,
+        destinationOffset,
+        Math.clamp(valueLength, 0, maxStart - start));
+    if (hasChanged(bucket, sequence)) {
+      return NOT_CACHED;
     }
-    return NOT_CACHED;
+    addFrequency(bucket, index, 1);
+    return valueLength;
   }
 
   /**
@@ -152,9 +151,12 @@ final class RecordCache implements AutoCloseable {
       return;
     }
     // Concurrent misses of one hot key all arrive here, and must not fill the bucket with copies.
-    int count =
-        removeKey(
-            bucket, memory.get(JAVA_BYTE, bucket + COUNT_OFFSET), getTag(hash), key, keyLength);
+    int count = getEntryCount(bucket);
+    int existing = findIndex(bucket, fileId, hash, key, 0, keyLength);
+    if (existing >= 0) {
+      SEQUENCE.setRelease(memory, bucket, sequence);
+      return;
+    }
     if ((sequence / 2) % INSERTIONS_PER_AGING == 0) {
       for (int index = 0; index < count; index++) {
         addFrequency(bucket, index, -1);
@@ -202,6 +204,66 @@ final class RecordCache implements AutoCloseable {
       sum += memory.get(JAVA_BYTE, bucket + (offset + CACHE_LINE_BYTES - 1) % BUCKET_BYTES);
     }
     return sum;
+  }
+
+  long getBucketCount() {
+    return bucketCount;
+  }
+
+  /** Returns the matching keys of one bucket, or none if a writer changes it meanwhile. */
+  List<CachedKey> readKeys(long bucketIndex, int minFrequency, LongPredicate fileIdFilter) {
+    long bucket = bucketIndex * BUCKET_BYTES;
+    long sequence = (long) SEQUENCE.getAcquire(memory, bucket) & ~1L;
+    List<CachedKey> keys = new ArrayList<>();
+    for (int index = 0; index < getEntryCount(bucket); index++) {
+      int frequency = getFrequency(bucket, index);
+      if (frequency >= minFrequency && fileIdFilter.test(getFileId(bucket, index))) {
+        int start = Math.min(getEntryStart(bucket, index), ENTRIES_BYTES - KEY_OFFSET);
+        long entry = bucket + ENTRIES_OFFSET + start;
+        int keyLength = memory.get(JAVA_SHORT, entry + KEY_LENGTH_OFFSET);
+        byte[] key = new byte[Math.clamp(keyLength, 0, ENTRIES_BYTES - KEY_OFFSET - start)];
+        MemorySegment.copy(memory, JAVA_BYTE, entry + KEY_OFFSET, key, 0, key.length);
+        keys.add(
+            new CachedKey(
+                getFileId(bucket, index), key, getEntryEnd(bucket, index) - start, frequency));
+      }
+    }
+    return hasChanged(bucket, sequence) ? List.of() : keys;
+  }
+
+  /** Raises a cached key of {@code fileId} to the frequency of {@code source}, or returns false. */
+  boolean copyFrequency(CachedKey source, long fileId, long hash) {
+    long bucket = getBucketOffset(hash);
+    int index = findIndex(bucket, fileId, hash, source.key, 0, source.key.length);
+    if (index >= 0 && getFrequency(bucket, index) < source.frequency) {
+      memory.set(JAVA_BYTE, bucket + FREQUENCIES_OFFSET + index, (byte) source.frequency);
+    }
+    return index >= 0;
+  }
+
+  /** Returns whether an entry like {@code source} would evict only less frequent ones. */
+  boolean canAdmit(CachedKey source, long hash) {
+    long bucket = getBucketOffset(hash);
+    int keptCount = 0;
+    int keptBytes = 0;
+    for (int index = 0; index < getEntryCount(bucket); index++) {
+      if (getFrequency(bucket, index) >= source.frequency) {
+        keptCount++;
+        keptBytes += getEntryEnd(bucket, index) - getEntryStart(bucket, index);
+      }
+    }
+    return keptCount < MAX_ENTRY_COUNT && keptBytes + source.entryBytes <= ENTRIES_BYTES;
+  }
+
+  /** Makes the entries of the matching files the first to be evicted. */
+  void demoteEntries(LongPredicate fileIdFilter) {
+    for (long bucket = 0; bucket < memory.byteSize(); bucket += BUCKET_BYTES) {
+      for (int index = 0; index < getEntryCount(bucket); index++) {
+        if (fileIdFilter.test(getFileId(bucket, index))) {
+          memory.set(JAVA_BYTE, bucket + FREQUENCIES_OFFSET + index, DEMOTED_FREQUENCY);
+        }
+      }
+    }
   }
 
   @Override
@@ -256,15 +318,41 @@ final class RecordCache implements AutoCloseable {
     return least;
   }
 
-  /** Removes the entry that has {@code tag} and {@code key}, if any, and returns the new count. */
-  private int removeKey(long bucket, int count, byte tag, byte[] key, int keyLength) {
+  private boolean hasChanged(long bucket, long sequence) {
+    VarHandle.acquireFence();
+    return (long) SEQUENCE.getAcquire(memory, bucket) != sequence;
+  }
+
+  private int getEntryCount(long bucket) {
+    return memory.get(JAVA_BYTE, bucket + COUNT_OFFSET);
+  }
+
+  private int getFrequency(long bucket, int index) {
+    return memory.get(JAVA_BYTE, bucket + FREQUENCIES_OFFSET + index);
+  }
+
+  private long getFileId(long bucket, int index) {
+    int start = Math.min(getEntryStart(bucket, index), ENTRIES_BYTES - KEY_OFFSET);
+    return memory.get(JAVA_LONG_UNALIGNED, bucket + ENTRIES_OFFSET + start);
+  }
+
+  /** Returns the index of a key's entry, or -1. It stays in bounds while a writer runs. */
+  private int findIndex(
+      long bucket, long fileId, long hash, byte[] key, int keyOffset, int keyLength) {
+    byte tag = getTag(hash);
+    int count = getEntryCount(bucket);
     for (int index = 0; index < count; index++) {
-      if (memory.get(JAVA_BYTE, bucket + TAGS_OFFSET + index) == tag
-          && hasKey(bucket + ENTRIES_OFFSET + getEntryStart(bucket, index), key, 0, keyLength)) {
-        return removeEntry(bucket, count, index);
+      if (memory.get(JAVA_BYTE, bucket + TAGS_OFFSET + index) == tag) {
+        int start = getEntryStart(bucket, index);
+        long entry = bucket + ENTRIES_OFFSET + start;
+        if (start + KEY_OFFSET + keyLength <= ENTRIES_BYTES
+            && memory.get(JAVA_LONG_UNALIGNED, entry) == fileId
+            && hasKey(entry, key, keyOffset, keyLength)) {
+          return index;
+        }
       }
     }
-    return count;
+    return -1;
   }
 
   private boolean hasKey(long entry, byte[] key, int keyOffset, int keyLength) {

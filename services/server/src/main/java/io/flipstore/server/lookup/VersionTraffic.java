@@ -26,6 +26,11 @@ public final class VersionTraffic {
     return cacheHits.measureEventsPerSecond() + cacheMisses.measureEventsPerSecond();
   }
 
+  /** Returns the share of the recent lookups that the record cache answered. */
+  double measureCacheHitShare() {
+    return cacheHits.measureEventsPerSecond() / Math.max(1, measureLookupsPerSecond());
+  }
+
   /** Returns the keys sampled since the last call, and samples the next {@code nextKeyCount}. */
   public List<byte[]> takeSample(int nextKeyCount) {
     List<byte[]> keys = new ArrayList<>();

@@ -1,0 +1,37 @@
+package io.flipstore.reconciler.rollout;
+
+import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.membership.Zone;
+
+/** Delays a flip while servers load the previous version's hot keys from the new one. */
+final class CacheWarmUp {
+  /** The limit for all zones together. The hottest keys are loaded first. */
+  private static final long MAX_WAIT_MILLIS = 30_000;
+
+  private static final long MAX_ROLLBACK_WAIT_MILLIS = 2_000;
+
+  private CacheWarmUp() {}
+
+  /**
+   * Returns whether {@code zone}, which is otherwise ready to flip, must wait. Starts the limit.
+   */
+  static boolean delaysFlip(Cluster cluster, DatasetVersion version, Zone zone) {
+    if (zone.getServers().stream().noneMatch(server -> isWarming(server, version))) {
+      return false;
+    }
+    if (version.cacheWaitStartMillis == null) {
+      version.cacheWaitStartMillis = cluster.nowMillis;
+      cluster.events.addInfo("Zone %s is warming its caches for %s", zone.name, version);
+    }
+    return cluster.nowMillis - version.cacheWaitStartMillis
+            < (version.isRollback() ? MAX_ROLLBACK_WAIT_MILLIS : MAX_WAIT_MILLIS)
+        && cluster.nowMillis
+            < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.stagingMarginMillis;
+  }
+
+  private static boolean isWarming(Server server, DatasetVersion version) {
+    return server.isServing() && version.getTableVersions().stream().map(server.versionReports::get).anyMatch(report -> report != null && report.isWarmingCache());
+  }
+}

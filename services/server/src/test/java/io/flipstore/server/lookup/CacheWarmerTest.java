@@ -1,0 +1,140 @@
+package io.flipstore.server.lookup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.net.Transport;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.service.ByteSize;
+import io.flipstore.storage.PartitionFiles;
+import io.flipstore.storage.PartitionSpec;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CacheWarmerTest {
+  private static final int HOT_KEY_COUNT = 200;
+
+  @TempDir Path directory;
+
+  private final List<OpenPartition> files = new ArrayList<>();
+  private LookupServer server;
+  private BlockingConnection connection;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server =
+        new LookupServer(
+            new LookupSettings(1, Transport.IO_URING, true, new ByteSize(1 << 20), 0),
+            new LookupEndpoint(address, new HelloReply("", ""), null, ReadAuthorizer.ALLOW_ALL),
+            new RoutingLog(),
+            (file, failure) -> {});
+    connection = new BlockingConnection(server.listen());
+    connection.sendFrames(new Hello("")::writeFrame);
+    connection.receiveFrame();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    connection.close();
+    server.close();
+    for (OpenPartition file : files) {
+      file.close();
+    }
+  }
+
+  @Test
+  void hotKeysNeedNoDiskReadAfterAFlipOrARollback() throws IOException {
+    ServedVersion first = createVersion(1, 1);
+    ServedVersion second = createVersion(2, 2);
+
+    assertWarmAfterFlip(first, second);
+    assertWarmAfterFlip(second, createVersion(3, 1));
+  }
+
+  @Test
+  void flipOfAnIdleTableDoesNotWait() throws IOException {
+    ServedVersion second = createVersion(2, 2);
+    server.setCatalog(List.of(createVersion(1, 1), second));
+
+    assertThat(isWarming(second)).isFalse();
+  }
+
+  private void assertWarmAfterFlip(ServedVersion live, ServedVersion next) throws IOException {
+    server.setCatalog(List.of(live));
+    lookUpHotKeys(live);
+    RateMeter hits = server.getTraffic("table", live.version(), live.buildId()).cacheHits;
+    IntStream.range(0, 10_000_000).forEach(_ -> hits.recordEvent());
+
+    server.setCatalog(List.of(live, next));
+
+    assertThat(isWarming(next)).isTrue();
+    await().atMost(Duration.ofMinutes(1)).until(() -> !isWarming(next));
+    long readCount = server.getStatistics().getDiskReadCount();
+    lookUpHotKeys(next);
+    lookUpHotKeys(live);
+    assertThat(server.getStatistics().getDiskReadCount()).isEqualTo(readCount);
+  }
+
+  private boolean isWarming(ServedVersion version) {
+    return server.isWarmingCache("table", version.version(), version.buildId());
+  }
+
+  private void lookUpHotKeys(ServedVersion version) throws IOException {
+    long build = version.buildId().value();
+    for (int index = 0; index < HOT_KEY_COUNT; index++) {
+      byte[] key = createKey(index);
+      connection.sendFrames(out ->
+          Frames.writeLookup(
+              out, 1, version.version(), version.buildId().getQualifiedId("table"), key));
+      ByteBuf reply = connection.receiveFrame();
+      boolean isPresent = isPresent(build, index);
+      assertThat(Frames.getType(reply, 0))
+          .isEqualTo(isPresent ? FrameType.VALUE : FrameType.ABSENT);
+      assertThat(Frames.slicePayload(reply, 0).toString(UTF_8))
+          .isEqualTo(isPresent ? build + "-" + index : "");
+    }
+  }
+
+  /** Builds differ in their hash seed, their values and the keys that they lack. */
+  private ServedVersion createVersion(long version, long build) throws IOException {
+    Path path = directory.resolve("version-" + version);
+    BuildId buildId = new BuildId(build);
+    PartitionFiles.write(
+        path,
+        new PartitionSpec(buildId, build, 0, 1),
+        IntStream.range(0, 1000)
+            .filter(index -> isPresent(build, index))
+            .mapToObj(index -> Map.entry(createKey(index), (build + "-" + index).getBytes(UTF_8)))
+            .toList());
+    files.add(server.openPartition(path, buildId, 0, new Disk(0), true));
+    return new ServedVersion(
+        "table", version, buildId, build, 1, Map.of(0, files.getLast()), Long.MAX_VALUE, 0, false);
+  }
+
+  private static boolean isPresent(long build, int index) {
+    return index % 5 != build;
+  }
+
+  private static byte[] createKey(int index) {
+    return ("key-" + index).getBytes(UTF_8);
+  }
+}

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the alphabet that stores a sample of fields in the fewest bytes. A rare symbol is left
@@ -13,9 +14,36 @@ final class AlphabetSelector {
   /** Packing must shrink the sample to this ratio to be worth its decoding time. */
   private static final double MAX_PACKED_RATIO = 0.9;
 
+  /**
+   * Another alphabet changes every stored field and so forfeits a patch; it must save more than
+   * this.
+   */
+  private static final double MAX_INHERITED_RATIO = 1.05;
+
   private AlphabetSelector() {}
 
-  static Alphabet chooseAlphabet(List<byte[]> sample) {
+  /** Returns {@code inherited} unless another alphabet stores the sample in clearly fewer bytes. */
+  static Alphabet chooseAlphabet(List<byte[]> sample, @Nullable Alphabet inherited) {
+    Alphabet best = findBestAlphabet(sample);
+    return inherited != null
+            && sumStoredBytes(sample, inherited)
+                <= sumStoredBytes(sample, best) * MAX_INHERITED_RATIO
+        ? inherited
+        : best;
+  }
+
+  private static long sumStoredBytes(List<byte[]> sample, Alphabet alphabet) {
+    byte[] packedField = new byte[Alphabet.MAX_FIELD_BYTES + Bytes.PADDING];
+    long storedBytes = 0;
+    for (byte[] field : sample) {
+      storedBytes +=
+          alphabet.getStoredLength(
+              field.length, alphabet.tryPack(field, 0, field.length, packedField, 0));
+    }
+    return storedBytes;
+  }
+
+  private static Alphabet findBestAlphabet(List<byte[]> sample) {
     List<byte[]> fields =
         sample.stream().filter(field -> field.length <= Alphabet.MAX_FIELD_BYTES).toList();
     int[] symbolsByRank = sortSymbolsByFrequency(fields);

@@ -22,6 +22,16 @@ final class Checksummer {
     return updateChecksum(buffer, blockOffset, BlockLayout.CHECKSUM_OFFSET);
   }
 
+  void verifyBlock(PartitionIndex index, int blockNumber, ByteBuffer data, int blockOffset)
+      throws CorruptFileException {
+    int actual = checksumBlock(index.getSpec(), blockNumber, data, blockOffset);
+    int expected = Bytes.getInt(data, blockOffset + BlockLayout.CHECKSUM_OFFSET);
+    if (actual != expected) {
+      throw CorruptFileException.forChecksum(
+          index.getFileName(), "block " + blockNumber, expected, actual);
+    }
+  }
+
   private int updateChecksum(ByteBuffer buffer, int offset, int length) {
     int position = buffer.position();
     int limit = buffer.limit();

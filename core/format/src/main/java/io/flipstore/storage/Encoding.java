@@ -2,6 +2,7 @@ package io.flipstore.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters that the writer chooses for one partition.
@@ -24,12 +25,19 @@ record Encoding(Alphabet keyAlphabet, Alphabet valueAlphabet, int bucketWidth) {
   /**
    * Chooses the parameters from a partition's first records. Hash order makes them a uniform
    * sample, and the position of the last one gives the density of the whole partition.
+   *
+   * @param base the encoding of the file that a patch is made against
    */
-  static Encoding chooseEncoding(List<HashedRecord> firstRecords, PositionMapper positions) {
+  static Encoding chooseEncoding(
+      List<HashedRecord> firstRecords, PositionMapper positions, @Nullable Encoding base) {
     Alphabet keyAlphabet =
-        AlphabetSelector.chooseAlphabet(firstRecords.stream().map(HashedRecord::getKey).toList());
+        AlphabetSelector.chooseAlphabet(
+            firstRecords.stream().map(HashedRecord::getKey).toList(),
+            base == null ? null : base.keyAlphabet);
     Alphabet valueAlphabet =
-        AlphabetSelector.chooseAlphabet(firstRecords.stream().map(HashedRecord::getValue).toList());
+        AlphabetSelector.chooseAlphabet(
+            firstRecords.stream().map(HashedRecord::getValue).toList(),
+            base == null ? null : base.valueAlphabet);
     long storedBytes = 0;
     int lastPosition = 0;
     for (HashedRecord record : firstRecords) {

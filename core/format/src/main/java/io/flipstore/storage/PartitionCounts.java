@@ -25,12 +25,33 @@ public final class PartitionCounts {
     return count;
   }
 
+  /**
+   * Returns the count of {@code base}, which a patch needs, until partitions would be twice too
+   * large or too small. A count that the base's user chose is kept until the table doubles or
+   * halves.
+   */
+  public static int inheritCount(long rawBytes, Manifest base) {
+    int count = base.getPartitionCount();
+    long baseBytes = base.getRawBytes();
+    boolean isInherited =
+        isSuitable(count, rawBytes)
+            || (!isSuitable(count, baseBytes)
+                && rawBytes < 2 * baseBytes
+                && baseBytes < 2 * rawBytes
+                && rawBytes / count < 2 * MAX_LARGE_PARTITION_BYTES);
+    return isInherited ? count : chooseCount(rawBytes);
+  }
+
   /** Throws {@link IllegalArgumentException} if {@code count} is not a valid partition count. */
   public static void checkCount(int count) {
     if (count < 1 || count > Limits.MAX_PARTITION_COUNT) {
       throw new IllegalArgumentException(
           "Invalid partition count " + count + ": expected 1 to " + Limits.MAX_PARTITION_COUNT);
     }
+  }
+
+  private static boolean isSuitable(int count, long rawBytes) {
+    return count >= chooseCount(rawBytes / 2) && count <= chooseCount(rawBytes * 2);
   }
 
   private static long getMaxPartitionBytes(int count) {

@@ -164,6 +164,13 @@ public final class PartitionIndex {
     return encoding;
   }
 
+  /** Throws unless a number that was read from the file is between 0 and {@code maximum}. */
+  void checkBound(String field, int actual, int maximum) throws CorruptFileException {
+    if (actual < 0 || actual > maximum) {
+      throw new CorruptFileException(fileName, field, "0 to " + maximum, actual);
+    }
+  }
+
   private static void checkSections(Footer footer, long footerOffset) {
     if (footer.blockCount() < 1
         || footer.blockCount() > BlockLayout.MAX_BLOCK_COUNT

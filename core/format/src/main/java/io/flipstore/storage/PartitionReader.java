@@ -88,13 +88,14 @@ public final class PartitionReader implements Closeable {
     PartitionInfo expected = manifest.partitions().get(spec.partition());
     checkField("size", expected.sizeBytes(), index.getFileBytes());
     checkField("record count", expected.recordCount(), index.getRecordCount());
+    Checksummer checksummer = new Checksummer();
     FileVerifier verifier = new FileVerifier(expected);
     for (long offset = 0; offset < expected.sizeBytes(); offset += VERIFY_READ_BYTES) {
       int length = (int) Math.min(VERIFY_READ_BYTES, expected.sizeBytes() - offset);
       ByteBuffer data = readRange(offset, length);
       long blocksEnd = Math.min(length, index.getBlockBytes() - offset);
       for (int blockOffset = 0; blockOffset < blocksEnd; blockOffset += BLOCK_BYTES) {
-        searcher.verifyBlock(
+        checksummer.verifyBlock(
             index, (int) ((offset + blockOffset) / BLOCK_BYTES), data, blockOffset);
       }
       verifier.addBytes(data);

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one partition file in a single pass and in bounded memory. Records must arrive ordered by
- * unsigned hash, then by unsigned key bytes. The file depends only on the {@link PartitionSpec} and
- * the set of records.
+ * unsigned hash, then by unsigned key bytes. The file depends only on the {@link PartitionSpec},
+ * the set of records and the inherited alphabets.
  *
  * <p>Identical duplicates collapse. A key with different values is added to the {@link
  * DuplicateReport}, and the caller must then discard the file. Not thread-safe.
@@ -32,6 +32,7 @@ public final class PartitionWriter implements Closeable {
   // The first records are buffered until the encoding has been chosen from them.
   private final List<HashedRecord> sample = new ArrayList<>();
   private @Nullable SectionWriter sections;
+  private @Nullable Encoding baseEncoding;
 
   private byte[] previousRecord = new byte[INITIAL_RECORD_BYTES];
   private long previousHash;
@@ -52,6 +53,13 @@ public final class PartitionWriter implements Closeable {
     this.spec = spec;
     this.duplicates = duplicates;
     this.opener = opener;
+  }
+
+  /**
+   * Prefers the alphabets of {@code base}, so that equal records have equal bytes. Call it first.
+   */
+  public void inheritAlphabets(PartitionIndex base) {
+    baseEncoding = base.getEncoding();
   }
 
   /** Adds a record; {@code hash} is the {@link KeyHasher} hash of {@code key}. */
@@ -142,7 +150,7 @@ public final class PartitionWriter implements Closeable {
 
   private SectionWriter openSections() throws IOException {
     if (sections == null) {
-      Encoding encoding = Encoding.chooseEncoding(sample, new PositionMapper(spec));
+      Encoding encoding = Encoding.chooseEncoding(sample, new PositionMapper(spec), baseEncoding);
       sections = new SectionWriter(path, opener, spec, encoding);
       for (HashedRecord record : sample) {
         byte[] key = record.getKey();

@@ -58,7 +58,7 @@ public final class RecordSearcher {
     int blockNumber = PartitionIndex.getFirstBlock(range);
     int endOffset = dataOffset + PartitionIndex.getRangeLength(range);
     for (int blockOffset = dataOffset; blockOffset < endOffset; blockOffset += BLOCK_BYTES) {
-      verifyBlock(index, blockNumber++, data, blockOffset);
+      checksummer.verifyBlock(index, blockNumber++, data, blockOffset);
       if (searchBlock(index, data, blockOffset, hash)) {
         return SearchResult.FOUND;
       }
@@ -95,10 +95,10 @@ public final class RecordSearcher {
       int recordKeyLength = Bytes.getUnsignedShort(data, offset + Extent.KEY_LENGTH_OFFSET);
       int recordValueLength = Bytes.getInt(data, offset + Extent.VALUE_LENGTH_OFFSET);
       int maxValueLength = isPacked ? Alphabet.MAX_FIELD_BYTES : Limits.MAX_VALUE_BYTES;
-      checkBound(index, "value length", recordValueLength, maxValueLength);
+      index.checkBound("value length", recordValueLength, maxValueLength);
       int keyOffset = offset + Extent.KEY_OFFSET;
       offset = keyOffset + recordKeyLength + alphabet.getStoredLength(recordValueLength, isPacked);
-      checkBound(index, "record end", offset, endOffset);
+      index.checkBound("record end", offset, endOffset);
       if (recordKeyLength == keyLength && Bytes.isEqual(data, keyOffset, rawKey, keyLength)) {
         setValue(alphabet, isPacked, data, keyOffset + keyLength, recordValueLength);
         return SearchResult.FOUND;
@@ -126,16 +126,6 @@ public final class RecordSearcher {
     return Objects.requireNonNull(extent, "The last result is not OUT_OF_LINE");
   }
 
-  void verifyBlock(PartitionIndex index, int blockNumber, ByteBuffer data, int blockOffset)
-      throws CorruptFileException {
-    int actual = checksummer.checksumBlock(index.getSpec(), blockNumber, data, blockOffset);
-    int expected = Bytes.getInt(data, blockOffset + BlockLayout.CHECKSUM_OFFSET);
-    if (actual != expected) {
-      throw CorruptFileException.forChecksum(
-          index.getFileName(), "block " + blockNumber, expected, actual);
-    }
-  }
-
   /** Returns whether the key is inline in the block; sets {@link #extent} if its hash has one. */
   private boolean searchBlock(PartitionIndex index, ByteBuffer data, int blockOffset, long hash)
       throws CorruptFileException {
@@ -149,7 +139,7 @@ public final class RecordSearcher {
     int descriptorsOffset = blockOffset + BlockLayout.getDescriptorsOffset(recordCount);
     int offset = blockOffset + BlockLayout.getRecordsOffset(recordCount, descriptorBits);
     int endOffset = blockOffset + BlockLayout.PAYLOAD_BYTES;
-    checkBound(index, "descriptor end", offset, endOffset);
+    index.checkBound("descriptor end", offset, endOffset);
 
     // Only the records between the last restart point below the hash and the first above can match.
     int position = index.getPosition(hash);
@@ -180,7 +170,7 @@ public final class RecordSearcher {
       int keyEnd =
           offset + keyAlphabet.getStoredLength(recordKeyLength, (flags & FLAG_KEY_PACKED) != 0);
       offset = keyEnd + valueAlphabet.getStoredLength(recordValueLength, isValuePacked);
-      checkBound(index, "record end", offset, endOffset);
+      index.checkBound("record end", offset, endOffset);
       // The prefix is tested before the length because its branch is the more predictable one.
       long firstWord = Bytes.getLong(data, keyOffset);
       if (((firstWord ^ prefix) & prefixMask) == 0
@@ -191,7 +181,7 @@ public final class RecordSearcher {
         return true;
       }
       if (firstWord == hash && flags == FLAG_OUT_OF_LINE) {
-        checkBound(index, "reference end", keyOffset + BlockLayout.REFERENCE_BYTES, endOffset);
+        index.checkBound("reference end", keyOffset + BlockLayout.REFERENCE_BYTES, endOffset);
         extent = Extent.readReference(index, data, keyOffset + Long.BYTES);
       }
     }
@@ -222,12 +212,5 @@ public final class RecordSearcher {
     valueBuffer = isPacked ? unpackedValue : data;
     valueOffset = isPacked ? 0 : offset;
     valueLength = length;
-  }
-
-  private static void checkBound(PartitionIndex index, String field, int actual, int maximum)
-      throws CorruptFileException {
-    if (actual < 0 || actual > maximum) {
-      throw new CorruptFileException(index.getFileName(), field, "0 to " + maximum, actual);
-    }
   }
 }

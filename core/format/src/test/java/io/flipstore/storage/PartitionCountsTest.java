@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +25,33 @@ class PartitionCountsTest {
   })
   void countFollowsSize(long mebibytes, int expectedCount) {
     assertThat(PartitionCounts.chooseCount(mebibytes << 20)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "380, 8, 400, 8",
+    "380, 8, 768, 8",
+    "380, 8, 769, 32",
+    "200, 8, 97, 8",
+    "200, 8, 96, 2",
+    "2, 64, 3, 64",
+    "2, 64, 4, 1"
+  })
+  void countIsInheritedUntilSizesAreOffByTwo(
+      long baseMebibytes, int baseCount, long mebibytes, int expectedCount) {
+    PartitionInfo partition = new PartitionInfo(4096, 1, (baseMebibytes << 20) / baseCount, 0);
+    Manifest base =
+        new Manifest(
+            Manifest.FORMAT_VERSION,
+            "table",
+            new BuildId(1),
+            1,
+            Instant.EPOCH,
+            "key",
+            List.of("value"),
+            Collections.nCopies(baseCount, partition));
+
+    assertThat(PartitionCounts.inheritCount(mebibytes << 20, base)).isEqualTo(expectedCount);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.flipstore.builder;
 
+import io.flipstore.blobstore.BaseBuild;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.function.DoubleSupplier;
 record BuildContext(
     String table,
     BuildId buildId,
-    long hashSeed,
+    BaseBuild base,
     BuildSettings settings,
     TemporaryDirectory directory,
     BuildProgress progress) {
@@ -22,16 +23,15 @@ record BuildContext(
 
   BuildContext reserveRecordMemory(int maxRecordBytes) {
     return new BuildContext(
-        table,
-        buildId,
-        hashSeed,
-        settings.reserveRecordMemory(maxRecordBytes),
-        directory,
-        progress);
+        table, buildId, base, settings.reserveRecordMemory(maxRecordBytes), directory, progress);
+  }
+
+  long hashSeed() {
+    return base.getHashSeed();
   }
 
   HashFunction createHashFunction() {
-    return new KeyHasher(hashSeed)::hashKey;
+    return new KeyHasher(hashSeed())::hashKey;
   }
 
   /** Runs {@code task} on every worker thread, and reports {@code fraction} meanwhile. */

@@ -1,7 +1,7 @@
 package io.flipstore.builder;
 
-import io.flipstore.blobstore.BlobDownload;
 import io.flipstore.blobstore.BlobNotFoundException;
+import io.flipstore.blobstore.BlobReader;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.protocol.KeyHasher;
@@ -9,12 +9,12 @@ import io.flipstore.storage.CorruptFileException;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionIndex;
 import io.flipstore.storage.PartitionReader;
+import io.flipstore.storage.PatchReader;
+import io.flipstore.storage.PatchSpec;
 import io.flipstore.storage.PositionalReader;
 import io.flipstore.storage.UnsupportedFormatException;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +28,6 @@ import java.util.stream.IntStream;
 /** Examines the partition files of a finished build in the blob store. */
 public final class BuildInspector {
   private static final int THREAD_COUNT = 16;
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
   private final BlobStore store;
   private final Manifest manifest;
@@ -36,6 +35,7 @@ public final class BuildInspector {
   /**
    * The sizes of one partition.
    *
+   * @param patchBytes 0 if the partition has no patch
    * @param indexMemoryBytes the heap that a server needs to serve it
    * @param keyAlphabetSize the number of symbols that keys are packed with; 0 if they are raw
    */
@@ -43,6 +43,7 @@ public final class BuildInspector {
       int partition,
       long recordCount,
       long sizeBytes,
+      long patchBytes,
       long outOfLineBytes,
       long indexMemoryBytes,
       int keyAlphabetSize,
@@ -58,7 +59,10 @@ public final class BuildInspector {
     this.manifest = manifest;
   }
 
-  /** Reads every file in full, and returns one message for each that is missing or damaged. */
+  /**
+   * Reads every file in full, and returns one message for each partition whose file or patch is
+   * missing or damaged.
+   */
   public List<String> verifyPartitions(BuildProgress progress) throws IOException {
     return mapPartitions(this::verifyPartition, progress).stream()
         .flatMap(Optional::stream)
@@ -98,6 +102,7 @@ public final class BuildInspector {
   private Optional<String> verifyPartition(int partition) throws IOException {
     try (PartitionReader reader = openPartition(partition)) {
       reader.verifyFile(manifest);
+      verifyPatch(partition);
       return Optional.empty();
     } catch (CorruptFileException | UnsupportedFormatException | BlobNotFoundException e) {
       return Optional.of(String.valueOf(e.getMessage()));
@@ -111,6 +116,7 @@ public final class BuildInspector {
           partition,
           index.getRecordCount(),
           index.getFileBytes(),
+          manifest.partitions().get(partition).patchBytes(),
           index.getOutOfLineBytes(),
           index.getMemoryBytes(),
           index.getKeyAlphabetSize(),
@@ -126,17 +132,18 @@ public final class BuildInspector {
     if (actualBytes != expectedBytes) {
       throw new CorruptFileException(key, "size", expectedBytes, actualBytes);
     }
-    PositionalReader file = (offset, destination) -> readRange(key, offset, destination);
+    PositionalReader file = new BlobReader(store, key);
     return new PartitionReader(
         file, PartitionIndex.load(file, actualBytes, key, manifest.buildId(), partition));
   }
 
-  private void readRange(String key, long offset, ByteBuffer destination) throws IOException {
-    int length = destination.remaining();
-    try (BlobDownload download = store.openRange(key, offset, length, PROGRESS_TIMEOUT)) {
-      new DataInputStream(download)
-          .readFully(
-              destination.array(), destination.arrayOffset() + destination.position(), length);
+  private void verifyPatch(int partition) throws IOException {
+    Optional<PatchSpec> spec = PatchSpec.findInManifest(manifest, partition);
+    if (spec.isPresent()) {
+      String key = BucketLayout.getPatchKey(manifest.table(), manifest.buildId(), partition);
+      try (InputStream patch = new BlobReader(store, key).openStream()) {
+        PatchReader.verifyPatch(patch, key, spec.get());
+      }
     }
   }
 

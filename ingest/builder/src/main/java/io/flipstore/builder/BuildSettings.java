@@ -1,20 +1,22 @@
 package io.flipstore.builder;
 
+import io.flipstore.blobstore.BaseBuild;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.storage.PartitionCounts;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The options of a build. Only the last three affect the files that it produces.
+ * The options of a build. Only the last four affect the files that it produces.
  *
  * @param threadCount the maximum number of threads; fewer run if {@code memoryBytes} is small or
  *     records are large
  * @param memoryBytes the heap for sort buffers; input readers and uploads need some more
  * @param temporaryDirectory needs about 1.2 times the size of the keys and values
- * @param partitionCount null chooses it from the input size
- * @param hashSeed null derives it from the build id
+ * @param partitionCount null inherits it from the base, or chooses it from the input size
+ * @param hashSeed null inherits it from the base, or derives it from the build id
  * @param buildId null chooses a random one
+ * @param base selects the build that patches are made against; see {@link BaseBuild#checkSelector}
  */
 public record BuildSettings(
     int threadCount,
@@ -22,7 +24,8 @@ public record BuildSettings(
     Path temporaryDirectory,
     @Nullable Integer partitionCount,
     @Nullable Long hashSeed,
-    @Nullable BuildId buildId) {
+    @Nullable BuildId buildId,
+    String base) {
   private static final long MIN_MEMORY_BYTES = 1_000_000;
   private static final long MIN_THREAD_MEMORY_BYTES = 32 << 20;
 
@@ -39,7 +42,8 @@ public record BuildSettings(
           Path.of(System.getProperty("java.io.tmpdir")),
           null,
           null,
-          null);
+          null,
+          BaseBuild.LIVE);
 
   public BuildSettings {
     if (threadCount < 1) {
@@ -54,6 +58,7 @@ public record BuildSettings(
               + MIN_MEMORY_BYTES
               + " bytes");
     }
+    BaseBuild.checkSelector(base);
     if (partitionCount != null) {
       PartitionCounts.checkCount(partitionCount);
     }
@@ -61,32 +66,37 @@ public record BuildSettings(
 
   public BuildSettings withThreadCount(int count) {
     return new BuildSettings(
-        count, memoryBytes, temporaryDirectory, partitionCount, hashSeed, buildId);
+        count, memoryBytes, temporaryDirectory, partitionCount, hashSeed, buildId, base);
   }
 
   public BuildSettings withMemoryBytes(long bytes) {
     return new BuildSettings(
-        threadCount, bytes, temporaryDirectory, partitionCount, hashSeed, buildId);
+        threadCount, bytes, temporaryDirectory, partitionCount, hashSeed, buildId, base);
   }
 
   public BuildSettings withTemporaryDirectory(Path directory) {
     return new BuildSettings(
-        threadCount, memoryBytes, directory, partitionCount, hashSeed, buildId);
+        threadCount, memoryBytes, directory, partitionCount, hashSeed, buildId, base);
   }
 
   public BuildSettings withPartitionCount(@Nullable Integer count) {
     return new BuildSettings(
-        threadCount, memoryBytes, temporaryDirectory, count, hashSeed, buildId);
+        threadCount, memoryBytes, temporaryDirectory, count, hashSeed, buildId, base);
   }
 
   public BuildSettings withHashSeed(@Nullable Long seed) {
     return new BuildSettings(
-        threadCount, memoryBytes, temporaryDirectory, partitionCount, seed, buildId);
+        threadCount, memoryBytes, temporaryDirectory, partitionCount, seed, buildId, base);
   }
 
   public BuildSettings withBuildId(@Nullable BuildId id) {
     return new BuildSettings(
-        threadCount, memoryBytes, temporaryDirectory, partitionCount, hashSeed, id);
+        threadCount, memoryBytes, temporaryDirectory, partitionCount, hashSeed, id, base);
+  }
+
+  public BuildSettings withBase(String selector) {
+    return new BuildSettings(
+        threadCount, memoryBytes, temporaryDirectory, partitionCount, hashSeed, buildId, selector);
   }
 
   /**

@@ -2,15 +2,18 @@ package io.flipstore.builder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flipstore.blobstore.BaseFiles;
+import io.flipstore.blobstore.BasePartition;
+import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.storage.DuplicateReport;
-import io.flipstore.storage.PartitionCounts;
 import io.flipstore.storage.PartitionInfo;
 import io.flipstore.storage.PartitionReader;
 import io.flipstore.storage.PartitionSpec;
 import io.flipstore.storage.PartitionWriter;
 import io.flipstore.storage.RecordSample;
+import io.flipstore.storage.Sha256;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,12 +21,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The second phase of a build: sorts the buckets into partition files and uploads them. */
+/**
+ * The second phase of a build: sorts the buckets into partition files and patches, and uploads
+ * them.
+ */
 final class PartitionProducer {
   private final BuildContext context;
   private final BucketSet buckets;
+  private final BlobStore store;
+  private final BaseFiles baseFiles;
   private final PartitionUploader uploader;
   private final HashFunction hashFunction;
   private final Map<Integer, RecordSample> samplesByPartition;
@@ -36,15 +45,18 @@ final class PartitionProducer {
       BuildContext context,
       BucketSet buckets,
       List<RecordSample> samples,
+      BlobStore store,
       PartitionUploader uploader) {
+    this.store = store;
     this.context = context;
     this.buckets = buckets;
     this.uploader = uploader;
     int partitionCount =
         Objects.requireNonNullElse(
             context.settings().partitionCount(),
-            PartitionCounts.chooseCount(buckets.getRawBytes()));
+            context.base().choosePartitionCount(buckets.getRawBytes()));
     partitions = new PartitionInfo[partitionCount];
+    baseFiles = context.base().getFiles(partitionCount);
     KeyHasher hasher = new KeyHasher(context.hashSeed());
     hashFunction = context.createHashFunction();
     samplesByPartition = RecordSample.groupByPartition(samples, hasher, partitionCount);
@@ -91,14 +103,27 @@ final class PartitionProducer {
     return new PartitionSpec(context.buildId(), context.hashSeed(), partition, partitions.length);
   }
 
-  private void verifyAndUpload(int partition, Path file) throws IOException {
+  private void verifyAndUpload(int partition, Path file, Optional<BasePartition> base)
+      throws IOException {
+    PartitionInfo info = partitions[partition];
+    Optional<Path> patch = Optional.empty();
     try (PartitionReader reader = PartitionReader.open(file, context.buildId(), partition)) {
       samplesByPartition.getOrDefault(partition, new RecordSample()).verify(reader);
+      if (base.isPresent()) {
+        patch = base.get().createPatch(file, reader.getIndex(), info);
+      }
     }
     uploader.startUpload(
         BucketLayout.getPartitionKey(context.table(), context.buildId(), partition),
         file,
-        requireNonNull(partitions[partition].sha256()));
+        requireNonNull(info.sha256()));
+    if (patch.isPresent()) {
+      partitions[partition] = info.withPatchBytes(Files.size(patch.get()));
+      uploader.startUpload(
+          BucketLayout.getPatchKey(context.table(), context.buildId(), partition),
+          patch.get(),
+          Sha256.hashFile(patch.get()));
+    }
   }
 
   /** Divides a sorted record stream among consecutive partitions, including empty ones. */
@@ -107,6 +132,7 @@ final class PartitionProducer {
     private int partition;
     private Path file;
     private PartitionWriter writer;
+    private Optional<BasePartition> base;
 
     PartitionSequence(int firstPartition, DuplicateReport duplicates) {
       this.duplicates = duplicates;
@@ -141,7 +167,7 @@ final class PartitionProducer {
       if (hasConflicts) {
         Files.delete(file);
       } else {
-        verifyAndUpload(partition, file);
+        verifyAndUpload(partition, file, base);
       }
       finishedCount.incrementAndGet();
     }
@@ -155,6 +181,8 @@ final class PartitionProducer {
       partition = newPartition;
       file = context.directory().allocatePath();
       writer = new PartitionWriter(file, getSpec(partition), duplicates);
+      base = baseFiles.openPartition(store, partition);
+      base.map(BasePartition::getIndex).ifPresent(writer::inheritAlphabets);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.flipstore.builder;
 
+import io.flipstore.blobstore.BaseBuild;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.input.InputException;
@@ -38,11 +39,13 @@ public final class TableBuilder {
    */
   public Manifest build(String table, RecordSource source) throws IOException {
     BuildId buildId = Objects.requireNonNullElseGet(settings.buildId(), BuildId::createRandom);
-    long hashSeed = Objects.requireNonNullElse(settings.hashSeed(), buildId.value());
+    BaseBuild base =
+        BaseBuild.findBase(
+            new BuildRepository(store), table, buildId, settings.base(), settings.hashSeed());
     try (TemporaryDirectory directory = new TemporaryDirectory(settings.temporaryDirectory())) {
-      BuildContext context =
-          new BuildContext(table, buildId, hashSeed, settings, directory, progress);
-      return new BuildRepository(store).runBuild(table, buildId, () -> runBuild(context, source));
+      BuildContext context = new BuildContext(table, buildId, base, settings, directory, progress);
+      return new BuildRepository(store)
+          .runBuild(table, buildId, () -> base.addToManifest(runBuild(context, source)));
     }
   }
 
@@ -54,7 +57,7 @@ public final class TableBuilder {
       InputDistributor.Summary input = InputDistributor.distributeRecords(context, source, buckets);
       BuildContext sizedContext = context.reserveRecordMemory(input.maxRecordBytes());
       PartitionProducer producer =
-          new PartitionProducer(sizedContext, buckets, input.samples(), uploader);
+          new PartitionProducer(sizedContext, buckets, input.samples(), store, uploader);
       DuplicateReport duplicates = producer.producePartitions();
       if (duplicates.hasConflicts()) {
         throw new InputException(

@@ -2,11 +2,15 @@ package io.flipstore.spark;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flipstore.blobstore.BaseFiles;
+import io.flipstore.blobstore.BasePartition;
+import io.flipstore.blobstore.BlobReader;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.storage.DuplicateReport;
+import io.flipstore.storage.PartitionIndex;
 import io.flipstore.storage.PartitionInfo;
 import io.flipstore.storage.PartitionReader;
 import io.flipstore.storage.PartitionSpec;
@@ -18,21 +22,20 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.SparkFiles;
 import org.apache.spark.api.java.function.Function2;
 import org.apache.spark.sql.catalyst.InternalRow;
 
 /**
- * Writes and uploads one partition file. Any number of attempts may run, at any time: only the
- * first upload is stored, and every other attempt checks that the stored file equals its own. So
- * the manifest describes the stored file, whichever attempt's result Spark accepts.
+ * Writes and uploads one partition file and its patch. Any number of attempts may run, at any time:
+ * only the first upload is stored, and every other attempt checks that the stored file equals its
+ * own. So the manifest describes the stored file, whichever attempt's result Spark accepts.
  */
-record PartitionTask(BuildTarget target, int partitionCount)
+record PartitionTask(BuildTarget target, int partitionCount, BaseFiles baseFiles)
     implements Function2<Integer, Iterator<InternalRow>, Iterator<PartitionTask.Result>> {
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
   record Result(
       PartitionInfo partition,
@@ -60,12 +63,14 @@ record PartitionTask(BuildTarget target, int partitionCount)
     RecordTotals totals = new RecordTotals();
     RecordSample sample = new RecordSample();
     DuplicateReport duplicates = new DuplicateReport();
+    Optional<BasePartition> base = baseFiles.openPartition(store, partition);
     PartitionInfo info;
     try (PartitionWriter writer =
         new PartitionWriter(
             file,
             new PartitionSpec(buildId, target.hashSeed(), partition, partitionCount),
             duplicates)) {
+      base.map(BasePartition::getIndex).ifPresent(writer::inheritAlphabets);
       while (records.hasNext()) {
         InternalRow record = records.next();
         byte[] key = record.getBinary(HashShuffle.KEY_INDEX);
@@ -80,19 +85,31 @@ record PartitionTask(BuildTarget target, int partitionCount)
     if (duplicates.hasConflicts()) {
       return new Result(info, totals, duplicates, false);
     }
+    PartitionIndex index;
     try (PartitionReader reader = PartitionReader.open(file, buildId, partition)) {
       sample.verify(reader);
+      index = reader.getIndex();
     }
     String objectKey = BucketLayout.getPartitionKey(target.table(), buildId, partition);
     boolean isStored =
         store.putFileIfAbsent(objectKey, file, requireNonNull(info.sha256()))
             || matchesStoredFile(store, objectKey, info);
+    Optional<Path> patch =
+        isStored && base.isPresent() ? base.get().createPatch(file, index, info) : Optional.empty();
+    if (patch.isPresent()) {
+      try {
+        store.putFile(BucketLayout.getPatchKey(target.table(), buildId, partition), patch.get());
+        info = info.withPatchBytes(Files.size(patch.get()));
+      } finally {
+        Files.delete(patch.get());
+      }
+    }
     return new Result(info, totals, duplicates, !isStored);
   }
 
   private static boolean matchesStoredFile(BlobStore store, String objectKey, PartitionInfo info)
       throws IOException {
-    try (InputStream content = store.openRange(objectKey, 0, Long.MAX_VALUE, PROGRESS_TIMEOUT)) {
+    try (InputStream content = new BlobReader(store, objectKey).openStream()) {
       return Sha256.hashStream(content).equals(info.sha256());
     }
   }

@@ -15,6 +15,7 @@ import io.flipstore.service.Configuration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -36,10 +37,14 @@ public final class GeneratedBuilds implements AutoCloseable {
     this.settings = settings;
   }
 
-  /** Creates a new build of {@code generation}. */
+  /**
+   * Creates a new build of {@code generation}, whose base is the previous generation if that is
+   * built.
+   */
   public Build buildGeneration(GeneratedTable table, int generation) throws IOException {
+    String base = findGeneration(table, generation - 1).map(Build::buildId).orElse(settings.base());
     BuildId buildId =
-        new TableBuilder(store, settings, BuildProgress.NONE)
+        new TableBuilder(store, settings.withBase(base), BuildProgress.NONE)
             .build(table.getName(), new GeneratedRecordSource(table, generation))
             .buildId();
     store.put(getMarkerPrefix(table) + generation + "-" + buildId, new byte[0]);
@@ -48,14 +53,19 @@ public final class GeneratedBuilds implements AutoCloseable {
 
   /** Returns a build of {@code generation} that is still in the bucket, or else creates one. */
   public Build findOrBuildGeneration(GeneratedTable table, int generation) throws IOException {
+    Optional<Build> build = findGeneration(table, generation);
+    return build.isPresent() ? build.get() : buildGeneration(table, generation);
+  }
+
+  private Optional<Build> findGeneration(GeneratedTable table, int generation) throws IOException {
     BuildRepository repository = new BuildRepository(store);
     for (Build build : listBuilds(table)) {
       if (build.generation() == generation
           && repository.readManifest(table.getName(), BuildId.parse(build.buildId())).isPresent()) {
-        return build;
+        return Optional.of(build);
       }
     }
-    return buildGeneration(table, generation);
+    return Optional.empty();
   }
 
   /** Returns every build that was ever made of {@code table}, deleted ones included. */

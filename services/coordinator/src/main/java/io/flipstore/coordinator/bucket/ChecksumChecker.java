@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.bucket;
 
+import io.flipstore.blobstore.BlobReader;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.service.Errors;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 final class ChecksumChecker {
   private static final int CONCURRENT_REQUEST_COUNT = 32;
   private static final int READ_BUFFER_BYTES = 64 * 1024;
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
   /**
    * A file whose SHA-256 the store does not report has to be read. This bounds what a coordinator
@@ -76,7 +75,7 @@ final class ChecksumChecker {
   private void verifyContent(String key, PartitionInfo expected) throws IOException {
     FileVerifier verifier = new FileVerifier(expected);
     byte[] buffer = new byte[READ_BUFFER_BYTES];
-    try (InputStream content = store.openRange(key, 0, Long.MAX_VALUE, PROGRESS_TIMEOUT)) {
+    try (InputStream content = new BlobReader(store, key).openStream()) {
       for (int length = content.read(buffer); length >= 0; length = content.read(buffer)) {
         verifier.addBytes(ByteBuffer.wrap(buffer, 0, length));
       }

@@ -92,7 +92,11 @@ final class GenerateCommand implements Callable<Integer> {
       for (GeneratedTable table : dataset.getTables()) {
         for (int generation : generations) {
           // Tables come largest first, so assigning them back and forth balances the shards.
-          int position = buildIndex++ % (2 * shardCount);
+          int position = buildIndex % (2 * shardCount);
+          // A patch needs the previous generation, so one shard then builds all of a table's.
+          if (table.changesEveryValue() || generation == generations.getLast()) {
+            buildIndex++;
+          }
           if (position == shardIndex || position == 2 * shardCount - 1 - shardIndex) {
             output.printProgress(
                 "Building generation %d of %s (%d records)"

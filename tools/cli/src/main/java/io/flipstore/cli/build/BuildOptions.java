@@ -1,5 +1,6 @@
 package io.flipstore.cli.build;
 
+import io.flipstore.blobstore.BaseBuild;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BuildRepository;
@@ -44,7 +45,7 @@ public final class BuildOptions {
   @Option(
       names = "--partitions",
       paramLabel = "COUNT",
-      description = "Partition count. Default: by size, about 32 MiB each.")
+      description = "Partition count. Default: that of the base, or by size, about 32 MiB each.")
   private @Nullable Integer partitionCount;
 
   @Option(
@@ -63,7 +64,7 @@ public final class BuildOptions {
   @Option(
       names = "--hash-seed",
       paramLabel = "NUMBER",
-      description = "Seed of the key hash. Default: the build id.")
+      description = "Seed of the key hash. Default: that of the base, or the build id.")
   private @Nullable Long hashSeed;
 
   @Option(
@@ -71,6 +72,13 @@ public final class BuildOptions {
       paramLabel = "ID",
       description = "16 hexadecimal digits, for reproducible files. Default: random.")
   private @Nullable BuildId buildId;
+
+  @Option(
+      names = "--base",
+      paramLabel = "BUILD",
+      description =
+          "The build to write patches against: live (the default), a build id, or none, which also gives a new seed.")
+  private String base = BaseBuild.LIVE;
 
   public String getTable() {
     return table;
@@ -101,7 +109,8 @@ public final class BuildOptions {
           temporaryDirectory,
           partitionCount,
           hashSeed,
-          buildId);
+          buildId,
+          base);
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

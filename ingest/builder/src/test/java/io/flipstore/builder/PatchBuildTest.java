@@ -1,0 +1,114 @@
+package io.flipstore.builder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.blobstore.BaseBuild;
+import io.flipstore.blobstore.BlobInfo;
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.blobstore.PublishRecord;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionInfo;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PatchBuildTest {
+  private static final String TABLE = "cookies";
+  private static final BuildSettings SETTINGS = BuildSettings.DEFAULTS.withThreadCount(2);
+
+  private final BlobStore store = new InMemoryBlobStore();
+  private final BuildRepository repository = new BuildRepository(store);
+  private Manifest live;
+
+  @BeforeEach
+  void publishFirstBuild() throws IOException {
+    live = buildTable(SETTINGS.withPartitionCount(4), 20_000);
+    repository.createPublishRecord(
+        new PublishRecord(TABLE, 1, live.buildId(), Instant.EPOCH, Map.of()));
+  }
+
+  @Test
+  void inheritsFromThePublishedBuildAndNotFromNewerOnes() throws IOException {
+    buildTable(SETTINGS.withBase(BaseBuild.NONE), 20_000);
+
+    Manifest next = buildTable(SETTINGS, 20_400);
+
+    assertThat(next.baseBuildId()).isEqualTo(live.buildId());
+    assertThat(next.hashSeed()).isEqualTo(live.hashSeed());
+    assertThat(next.partitions()).hasSize(4).allMatch(PartitionInfo::hasPatch);
+    assertThat(next.getTransferBytes())
+        .isLessThan(next.getSizeBytes() / 10)
+        .isEqualTo(listPatches(next).mapToLong(BlobInfo::sizeBytes).sum());
+  }
+
+  @Test
+  void usesTheNewestBuildIfThePublishRecordIsUnreadable() throws IOException {
+    store.put(BucketLayout.getPublishRecordKey(TABLE, 1), new byte[1]);
+
+    assertThat(buildTable(SETTINGS, 20_400).baseBuildId()).isEqualTo(live.buildId());
+  }
+
+  @Test
+  void otherSeedOrPartitionCountGivesNoPatches() throws IOException {
+    for (BuildSettings settings :
+        List.of(
+            SETTINGS.withBase(BaseBuild.NONE),
+            SETTINGS.withHashSeed(1L),
+            SETTINGS.withPartitionCount(5))) {
+      Manifest next = buildTable(settings, 20_000);
+
+      assertThat(next.baseBuildId()).isNull();
+      assertThat(listPatches(next)).isEmpty();
+      assertThat(next.hashSeed() == live.hashSeed()).isEqualTo(settings.partitionCount() != null);
+    }
+  }
+
+  @Test
+  void missingOrDamagedBaseFileCostsOnlyItsPatch() throws IOException {
+    store.delete(BucketLayout.getPartitionKey(TABLE, live.buildId(), 0));
+    flipBit(BucketLayout.getPartitionKey(TABLE, live.buildId(), 1), 50_000);
+
+    Manifest next = buildTable(SETTINGS, 20_400);
+
+    assertThat(next.partitions())
+        .map(PartitionInfo::hasPatch)
+        .containsExactly(false, false, true, true);
+    assertThat(new BuildInspector(store, next).verifyPartitions(BuildProgress.NONE)).isEmpty();
+  }
+
+  @Test
+  void verificationReportsDamagedPatchAndDeletionCoversPatches() throws IOException {
+    Manifest next = buildTable(SETTINGS, 20_400);
+    flipBit(BucketLayout.getPatchKey(TABLE, next.buildId(), 2), 100);
+
+    assertThat(new BuildInspector(store, next).verifyPartitions(BuildProgress.NONE))
+        .singleElement()
+        .asString()
+        .contains("00002.patch");
+    repository.deleteBuild(TABLE, next.buildId());
+    assertThat(listPatches(next)).isEmpty();
+  }
+
+  private void flipBit(String key, int offset) throws IOException {
+    byte[] content = store.get(key).orElseThrow();
+    content[offset] ^= 1;
+    store.put(key, content);
+  }
+
+  private Stream<BlobInfo> listPatches(Manifest manifest) throws IOException {
+    return store.list(BucketLayout.getBuildPrefix(TABLE, manifest.buildId())).stream()
+        .filter(object -> object.key().endsWith(".patch"));
+  }
+
+  private Manifest buildTable(BuildSettings settings, int recordCount) throws IOException {
+    return new TableBuilder(store, settings, BuildProgress.NONE)
+        .build(TABLE, new ListSource(ListSource.generateRecords(recordCount)));
+  }
+}

@@ -181,6 +181,11 @@ public final class CoordinatorClient {
     sendCommand(getServerPath(serverId) + "/decommission");
   }
 
+  /** States that the disk of a decommissioned server holds no more data. */
+  public void markDiskErased(String serverId) {
+    sendCommand(getServerPath(serverId) + "/disk-erased");
+  }
+
   /** Rebuilds the cluster's state on the gated coordinator at {@code address}. */
   public RestoreResult restoreCluster(String address, RestoreRequest request) {
     String path = CoordinatorApi.addVersion(CoordinatorApi.RESTORE_PATH);

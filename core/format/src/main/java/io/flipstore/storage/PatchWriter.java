@@ -1,5 +1,7 @@
 package io.flipstore.storage;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -11,7 +13,7 @@ final class PatchWriter {
 
   private final OutputStream output;
   private final CRC32C checksum = new CRC32C();
-  private final ByteBuffer buffer = Bytes.allocateBuffer(BUFFER_BYTES);
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).order(LITTLE_ENDIAN);
   private final long[] previousLengths = new long[PatchLayout.EDIT_KIND_COUNT];
   private long flushedBytes;
   private long pendingCopyBytes;

@@ -171,7 +171,7 @@ final class RecordCursor {
     index.checkBound(
         "packed key length", keyLength, keyAlphabet.getSize() == 0 ? 0 : Limits.MAX_KEY_BYTES);
     keyAlphabet.unpackField(view, keyStart, keyLength, unpackedKey);
-    return hasher.hashKey(unpackedKey.array(), 0, keyLength);
+    return hasher.hashKey(unpackedKey.array(), unpackedKey.arrayOffset(), keyLength);
   }
 
   private void setFieldEnds(int valueLength) {

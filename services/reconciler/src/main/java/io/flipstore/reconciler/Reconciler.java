@@ -304,6 +304,11 @@ public final class Reconciler {
     serverOperations.decommissionServer(id);
   }
 
+  /** Stops counting a decommissioned server as pending in purges. */
+  public void markDiskErased(String id) {
+    cluster.fleet.markDiskErased(id);
+  }
+
   /** Returns the builds that bucket cleanup must not delete. */
   public Set<BuildId> getBuildsToKeep() {
     return retention.getBuildsToKeep();

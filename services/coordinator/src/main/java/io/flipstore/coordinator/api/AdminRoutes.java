@@ -38,6 +38,7 @@ final class AdminRoutes {
     addServerCommand(router, "drain", Reconciler::drainServer);
     addServerCommand(router, "undrain", Reconciler::undrainServer);
     addServerCommand(router, "decommission", Reconciler::decommissionServer);
+    addServerCommand(router, "disk-erased", Reconciler::markDiskErased);
     router.addRoute("POST", getTableRoute("policy"), this::updatePolicy);
     router.addRoute("POST", getTableRoute("purge"), this::purgeTable);
     router.addRoute("POST", getTableRoute("purge-bucket"), this::purgeBucket);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The registered servers, by zone and replica group. */
@@ -102,8 +103,9 @@ public final class Fleet {
   }
 
   /** Removes a server that has no assignments. Its record stays, to refuse its heartbeats. */
-  void removeServer(Server server) {
+  void removeServer(Server server, List<String> unerasedTables) {
     server.setMembership(Membership.DECOMMISSIONED);
+    storeRecord(server.getRecord().withUnerasedTables(unerasedTables));
     servers.remove(server.id);
     server.zone.removeServer(server);
     if (server.zone.getServers().isEmpty()) {
@@ -116,6 +118,23 @@ public final class Fleet {
     server.zone.removeServer(server);
     server.setGroup(server.zone.getOrCreateGroup(groupIndex));
     server.zone.addServer(server);
+  }
+
+  /** Returns the decommissioned servers whose disks may still hold files of {@code table}. */
+  public Stream<String> getUnerasedServerIds(String table) {
+    return decommissionedRecords.values().stream()
+        .filter(record -> record.unerasedTables().contains(table))
+        .map(ServerRecord::id);
+  }
+
+  /** Records an operator's statement that a decommissioned server's disk holds no more data. */
+  public void markDiskErased(String id) {
+    ServerRecord record = decommissionedRecords.get(id);
+    if (record == null) {
+      throw new AdminException(
+          AdminException.Code.REJECTED, "Server '" + id + "' is not decommissioned");
+    }
+    storeRecord(record.withUnerasedTables(List.of()));
   }
 
   public List<ServerRecord> toRecords() {

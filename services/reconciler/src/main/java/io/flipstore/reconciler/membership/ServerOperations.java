@@ -1,6 +1,8 @@
 package io.flipstore.reconciler.membership;
 
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.PartitionAssignment;
@@ -63,7 +65,7 @@ public final class ServerOperations {
           "Server '%s' is still serving; run 'flipstore drain %s --wait' first".formatted(id, id));
     }
     List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
-    cluster.fleet.removeServer(server);
+    cluster.fleet.removeServer(server, getTablesOnDisk(server));
     cluster.events.addInfo("Server %s was decommissioned", id);
   }
 
@@ -98,6 +100,16 @@ public final class ServerOperations {
                 .allMatch(assignment ->
                     !isBeingCopied(assignment) && isServedByOther(assignment, server));
     return isDrained ? DrainState.DRAINED : DrainState.DRAINING;
+  }
+
+  /** Returns the tables that {@code server} reports, or all tables if it is not live. */
+  private List<String> getTablesOnDisk(Server server) {
+    Heartbeat heartbeat = server.heartbeat;
+    Stream<String> tables =
+        server.isLive() && heartbeat != null
+            ? heartbeat.builds().stream().map(BuildReport::table)
+            : cluster.tables.keySet().stream();
+    return tables.distinct().sorted().toList();
   }
 
   private void reassignAllocation(Allocation allocation) {

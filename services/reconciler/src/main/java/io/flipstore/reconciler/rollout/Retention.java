@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides which published builds stay in the bucket, and purges the others on request. */
 public final class Retention {
@@ -92,7 +93,10 @@ public final class Retention {
     return List.copyOf(purgedBuilds);
   }
 
-  /** Returns the servers that report a purged build of {@code table}, or that cannot be asked. */
+  /**
+   * Returns the servers that report a purged build of {@code table}, or that cannot be asked,
+   * decommissioned ones included.
+   */
   public List<String> getPurgePendingServerIds(Table table) {
     Set<BuildId> purgedBuilds =
         table.getVersions().stream()
@@ -102,12 +106,14 @@ public final class Retention {
     if (purgedBuilds.isEmpty()) {
       return List.of();
     }
-    return cluster.fleet.getServers().stream()
-        .filter(server ->
-            !server.isLive()
-                || requireNonNull(server.heartbeat).builds().stream()
-                    .anyMatch(report -> purgedBuilds.contains(report.buildId())))
-        .map(server -> server.id)
+    Stream<String> memberIds =
+        cluster.fleet.getServers().stream()
+            .filter(server ->
+                !server.isLive()
+                    || requireNonNull(server.heartbeat).builds().stream()
+                        .anyMatch(report -> purgedBuilds.contains(report.buildId())))
+            .map(server -> server.id);
+    return Stream.concat(memberIds, cluster.fleet.getUnerasedServerIds(table.name))
         .sorted()
         .toList();
   }

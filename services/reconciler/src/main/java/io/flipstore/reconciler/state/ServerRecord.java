@@ -1,9 +1,13 @@
 package io.flipstore.reconciler.state;
 
+import java.util.List;
+import java.util.Objects;
+
 /**
  * The durable facts of one server.
  *
  * @param diskId identifies its data directory
+ * @param unerasedTables the tables whose files a decommissioned server's disk may still hold
  */
 public record ServerRecord(
     int number,
@@ -14,7 +18,37 @@ public record ServerRecord(
     String lookupAddress,
     String httpAddress,
     Availability availability,
-    Membership membership) {
+    Membership membership,
+    List<String> unerasedTables) {
+  public ServerRecord {
+    // Records of release 0.1.0 lack the field.
+    unerasedTables = List.copyOf(Objects.requireNonNullElse(unerasedTables, List.of()));
+  }
+
+  /** The record of a server that is not decommissioned. */
+  public ServerRecord(
+      int number,
+      String id,
+      String zone,
+      int group,
+      long diskId,
+      String lookupAddress,
+      String httpAddress,
+      Availability availability,
+      Membership membership) {
+    this(
+        number,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        List.of());
+  }
+
   /** The failure detector's last decision, kept so that a new leader starts from it. */
   public enum Availability {
     AVAILABLE,
@@ -46,5 +80,19 @@ public record ServerRecord(
   public ServerRecord withGroup(int newGroup) {
     return new ServerRecord(
         number, id, zone, newGroup, diskId, lookupAddress, httpAddress, availability, membership);
+  }
+
+  public ServerRecord withUnerasedTables(List<String> tables) {
+    return new ServerRecord(
+        number,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        tables);
   }
 }

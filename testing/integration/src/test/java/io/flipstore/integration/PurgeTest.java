@@ -1,0 +1,90 @@
+package io.flipstore.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.SwapWaiter;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.integration.support.CommandResult;
+import io.flipstore.integration.support.RunningCommand;
+import io.flipstore.integration.support.TestCluster;
+import io.flipstore.protocol.BuildId;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Checks that {@code purge --wait} succeeds only when nothing of the old builds is left. */
+class PurgeTest {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster(options -> options.serversPerZone(1).groupsPerZone(1));
+
+  @Test
+  void purgeDuringSwapCoversTheBuildThatIsReplaced() throws Exception {
+    String oldBuildId =
+        CLUSTER
+            .runCommand("push", "swapped", CLUSTER.writeCsv(Map.of("k", "old")), "--wait", "--json")
+            .assertSuccess()
+            .parseJson()
+            .get("build_id")
+            .asText();
+    String newBuildId =
+        CLUSTER
+            .runCommand("build", "swapped", CLUSTER.writeCsv(Map.of("k", "new")), "--json")
+            .assertSuccess()
+            .parseJson()
+            .get("build_id")
+            .asText();
+    CoordinatorClient coordinator =
+        CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
+    CLUSTER.getLocalCluster().pauseNode("server-a-0");
+    new SwapWaiter(coordinator, Duration.ofMinutes(1), _ -> {})
+        .publish(PublishRequest.create("swapped", BuildId.parse(newBuildId)));
+
+    try (RunningCommand purge = CLUSTER.startCommand("purge", "swapped", "--yes", "--wait");
+        BlobStore store = CLUSTER.openBlobStore()) {
+      CommandResult timedOut =
+          CLUSTER.runCommand("purge", "swapped", "--yes", "--wait", "--timeout", "1s", "--json");
+      CLUSTER.getLocalCluster().resumeNode("server-a-0");
+      assertThat(timedOut.assertExitCode(1).parseJson().get("served_build_ids").toString())
+          .contains(oldBuildId);
+
+      purge.waitForResult().assertSuccess();
+      assertThat(store.list(BucketLayout.getBuildsPrefix("swapped") + oldBuildId)).isEmpty();
+    }
+    CLUSTER.runCommand("rollback", "swapped").assertExitCode(1);
+    assertThat(
+            CLUSTER
+                .runCommand(
+                    "push", "other", CLUSTER.writeCsv(Map.of("k", "v")), "--build-id", oldBuildId)
+                .assertExitCode(1)
+                .stderr())
+        .contains("already used");
+  }
+
+  @Test
+  void purgeFailsUntilTheDiskOfDecommissionedServerIsErased() throws Exception {
+    CoordinatorClient coordinator =
+        CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
+    String serverId = CLUSTER.getLocalCluster().addServer("a").id();
+    CLUSTER.pushTable("abandoned", Map.of("k", "old"));
+    CLUSTER.pushTable("abandoned", Map.of("k", "new"));
+    CLUSTER.getLocalCluster().killNode(serverId);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(AdminException.class)
+        .untilAsserted(() -> coordinator.decommissionServer(serverId));
+
+    assertThat(
+            CLUSTER.runCommand("purge", "abandoned", "--yes", "--wait").assertExitCode(1).stderr())
+        .contains(serverId, "--disk-erased");
+
+    CLUSTER.runCommand("decommission", serverId, "--disk-erased").assertSuccess();
+    CLUSTER.runCommand("purge", "abandoned", "--yes", "--wait").assertSuccess();
+  }
+}

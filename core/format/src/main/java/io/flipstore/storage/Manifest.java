@@ -108,6 +108,11 @@ public record Manifest(
     return partitions.stream().mapToLong(PartitionInfo::getTransferBytes).sum();
   }
 
+  /** Returns what patches save of the download of one copy. */
+  public long getSavedBytes() {
+    return getSizeBytes() - getTransferBytes();
+  }
+
   public int getPartitionCount() {
     return partitions.size();
   }

@@ -67,8 +67,11 @@ public final class SparkBuildMain implements Callable<Integer> {
   @Option(names = "--value", paramLabel = "COLUMN", description = "As for 'flipstore build'.")
   private List<String> valueColumns = new ArrayList<>();
 
-  @Option(names = "--partitions", paramLabel = "COUNT", description = "Default: by data size.")
+  @Option(names = "--partitions", paramLabel = "COUNT", description = "As for 'flipstore build'.")
   private Optional<Integer> partitionCount;
+
+  @Option(names = "--base", paramLabel = "BUILD", description = "As for 'flipstore build'.")
+  private Optional<String> base;
 
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new SparkBuildMain()).setExpandAtFiles(false);
@@ -97,6 +100,7 @@ public final class SparkBuildMain implements Callable<Integer> {
     keyColumn.ifPresent(builder::keyColumn);
     valueColumns.forEach(builder::valueColumn);
     partitionCount.ifPresent(builder::partitionCount);
+    base.ifPresent(builder::base);
     try (SparkSession session =
         SparkSession.builder().appName("flipstore build " + table).getOrCreate()) {
       Dataset<Row> rows = SparkInput.loadRows(session, format, readerOptions, inputs);

@@ -1,5 +1,6 @@
 package io.flipstore.spark;
 
+import io.flipstore.blobstore.BaseBuild;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.input.InputException;
@@ -36,6 +37,7 @@ public final class SparkTableBuilder {
   private @Nullable Integer partitionCount;
   private @Nullable Long hashSeed;
   private @Nullable BuildId buildId;
+  private String baseSelector = BaseBuild.LIVE;
 
   /** Reads the {@code blob_store} section of a configuration file on the driver. */
   public SparkTableBuilder(String configurationFile) throws IOException {
@@ -54,16 +56,22 @@ public final class SparkTableBuilder {
     return this;
   }
 
-  /** Default: chosen from the size of the data. */
+  /** Default: that of the base, or chosen from the size of the data. */
   public SparkTableBuilder partitionCount(int count) {
     PartitionCounts.checkCount(count);
     partitionCount = count;
     return this;
   }
 
-  /** Default: derived from the build id. */
+  /** Default: that of the base, or derived from the build id. */
   public SparkTableBuilder hashSeed(long seed) {
     hashSeed = seed;
+    return this;
+  }
+
+  /** Selects the build to write patches against: "live" (the default), a build id, or "none". */
+  public SparkTableBuilder base(String selector) {
+    baseSelector = BaseBuild.checkSelector(selector);
     return this;
   }
 
@@ -87,12 +95,14 @@ public final class SparkTableBuilder {
             header, keyColumn, valueColumns, () -> findLiveKeyColumn(table));
     EncodedRows encodedRows = EncodedRows.selectRows(rows, selection.mapColumns(header));
     BuildId id = Objects.requireNonNullElseGet(buildId, BuildId::createRandom);
-    long seed = Objects.requireNonNullElse(hashSeed, id.value());
-
-    BuildTarget target = new BuildTarget(connector, table, id.value(), seed);
     try (BlobStore store = connector.openStore()) {
-      new BuildRepository(store)
-          .runBuild(table, id, () -> uploadPartitions(encodedRows, selection, target));
+      BuildRepository repository = new BuildRepository(store);
+      BaseBuild base = BaseBuild.findBase(repository, table, id, baseSelector, hashSeed);
+      BuildTarget target = new BuildTarget(connector, table, id.value(), base.getHashSeed());
+      repository.runBuild(
+          table,
+          id,
+          () -> base.addToManifest(uploadPartitions(encodedRows, selection, target, base)));
     }
     return id.toString();
   }
@@ -103,18 +113,20 @@ public final class SparkTableBuilder {
     }
   }
 
-  private Manifest uploadPartitions(EncodedRows rows, ColumnSelection selection, BuildTarget target)
+  private Manifest uploadPartitions(
+      EncodedRows rows, ColumnSelection selection, BuildTarget target, BaseBuild base)
       throws IOException {
     Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     EncodedRows.Summary summary = rows.validateRows(target.hashSeed());
     RecordTotals expectedTotals = summary.totals();
     int count =
         Objects.requireNonNullElse(
-            partitionCount, PartitionCounts.chooseCount(expectedTotals.getRawBytes()));
+            partitionCount, base.choosePartitionCount(expectedTotals.getRawBytes()));
     List<PartitionTask.Result> results =
         TaskResults.collectResults(
             HashShuffle.sortRecords(rows, target.hashSeed(), count)
-                .mapPartitionsWithIndex(new PartitionTask(target, count), false),
+                .mapPartitionsWithIndex(
+                    new PartitionTask(target, count, base.getFiles(count)), false),
             PartitionTask.Result.class);
 
     RecordTotals actualTotals = new RecordTotals();

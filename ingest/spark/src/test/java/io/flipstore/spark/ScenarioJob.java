@@ -57,6 +57,8 @@ public final class ScenarioJob {
               Files.createFile(configurationFile.resolveSibling(fault)).toString());
       buildTable(fault, rows);
     }
+    buildTable("patched", rows.where("id % 50 != 0"));
+    buildTable("patched", rows);
     buildTable("empty", rows.where("length(text) > 99"));
     buildTable("conflict", rows.selectExpr("id % 3", "text"));
     buildTable("null", rows.selectExpr("optional", "text"));

@@ -3,6 +3,7 @@ package io.flipstore.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.blobstore.BlobInfo;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BucketLayout;
@@ -19,6 +20,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.storage.ColumnStatistics;
 import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PartitionInfo;
 import io.flipstore.storage.PartitionReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,6 +146,15 @@ class StandaloneClusterTest {
   }
 
   @Test
+  void secondBuildHasThePatchesOfOneMachineBuild() throws IOException {
+    Manifest manifest = readManifest("patched", readResult("patched"));
+
+    assertThat(manifest.partitions()).allMatch(PartitionInfo::hasPatch);
+    assertThat(manifest.getTransferBytes()).isLessThan(manifest.getSizeBytes() / 10);
+    assertSameAsLocalBuild(manifest, List.of());
+  }
+
+  @Test
   void emptyDataFrameGivesEmptyFiles() throws IOException {
     assertThat(readManifest("empty", readResult("empty")).getRecordCount()).isZero();
     assertThat(store.list(BucketLayout.getBuildsPrefix("empty")))
@@ -165,6 +176,12 @@ class StandaloneClusterTest {
   private static void assertSameAsLocalBuild(Manifest manifest, List<String> valueColumns)
       throws IOException {
     BlobStore localStore = new InMemoryBlobStore();
+    if (manifest.baseBuildId() != null) {
+      for (BlobInfo object :
+          store.list(BucketLayout.getBuildPrefix(manifest.table(), manifest.baseBuildId()))) {
+        localStore.put(object.key(), store.get(object.key()).orElseThrow());
+      }
+    }
     BuildSettings settings =
         BuildSettings.DEFAULTS
             .withThreadCount(2)
@@ -204,6 +221,8 @@ class StandaloneClusterTest {
     for (int partition = 0; partition < manifest.getPartitionCount(); partition++) {
       String key = BucketLayout.getPartitionKey(manifest.table(), manifest.buildId(), partition);
       assertThat(store.get(key).orElseThrow()).isEqualTo(localStore.get(key).orElseThrow());
+      String patchKey = BucketLayout.getPatchKey(manifest.table(), manifest.buildId(), partition);
+      assertThat(store.get(patchKey).orElse(null)).isEqualTo(localStore.get(patchKey).orElse(null));
     }
   }
 

@@ -7,12 +7,17 @@ import io.flipstore.storage.Manifest;
 import java.util.List;
 import java.util.Locale;
 
-/** The result of {@code build}. */
+/**
+ * The result of {@code build}.
+ *
+ * @param savedBytes what patches save of the download of one copy
+ */
 public record BuildSummary(
     String table,
     BuildId buildId,
     long recordCount,
     long sizeBytes,
+    long savedBytes,
     int partitionCount,
     String keyColumn,
     List<String> valueColumns) {
@@ -23,6 +28,7 @@ public record BuildSummary(
         manifest.buildId(),
         manifest.getRecordCount(),
         manifest.getSizeBytes(),
+        manifest.getSavedBytes(),
         manifest.getPartitionCount(),
         manifest.keyColumn(),
         manifest.valueColumns());
@@ -32,13 +38,19 @@ public record BuildSummary(
   public String formatText() {
     return String.format(
         Locale.ROOT,
-        "Built %s: build_id %s (records: %,d; size: %s; partitions: %d; key: %s; value: %s)",
+        "Built %s: build_id %s (records: %,d; size: %s; %s partitions: %d; key: %s; value: %s)",
         table,
         buildId,
         recordCount,
         ByteSize.format(sizeBytes),
+        savedBytes == 0 ? "" : "patches save " + formatSavings(savedBytes, sizeBytes) + "; ",
         partitionCount,
         PrintableText.escapeControls(keyColumn),
         PrintableText.escapeControls(String.join(", ", valueColumns)));
+  }
+
+  /** Returns a text such as "9.4 GB (94%)". */
+  public static String formatSavings(long savedBytes, long sizeBytes) {
+    return ByteSize.format(savedBytes) + " (" + savedBytes * 100 / sizeBytes + "%)";
   }
 }

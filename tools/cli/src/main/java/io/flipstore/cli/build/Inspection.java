@@ -8,6 +8,7 @@ import io.flipstore.storage.Manifest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The result of {@code inspect}. Both ratios are 0 for an empty table. */
 record Inspection(
@@ -25,6 +26,8 @@ record Inspection(
     long indexMemoryBytes,
     double indexBitsPerKey,
     int partitionCount,
+    @Nullable BuildId baseBuildId,
+    long savedBytes,
     List<PartitionStatistics> partitions) {
 
   static Inspection of(Manifest manifest, List<PartitionStatistics> partitions) {
@@ -44,6 +47,8 @@ record Inspection(
         indexBytes,
         computeRatio(indexBytes * Byte.SIZE, manifest.getRecordCount()),
         partitions.size(),
+        manifest.baseBuildId(),
+        manifest.getSavedBytes(),
         partitions);
   }
 
@@ -60,7 +65,8 @@ record Inspection(
         Raw size      %s
         File size     %s (%.3fx raw), of which %s in out-of-line records
         Index memory  %s (%.3f bits per key)
-        Partitions    %d (packed keys: %d, packed values: %d)\
+        Partitions    %d (packed keys: %d, packed values: %d)
+        Patches       %s\
         """,
         buildId,
         table,
@@ -78,7 +84,19 @@ record Inspection(
         indexBitsPerKey,
         partitionCount,
         partitions.stream().filter(partition -> partition.keyAlphabetSize() > 0).count(),
-        partitions.stream().filter(partition -> partition.valueAlphabetSize() > 0).count());
+        partitions.stream().filter(partition -> partition.valueAlphabetSize() > 0).count(),
+        formatPatches());
+  }
+
+  private String formatPatches() {
+    long patchCount = partitions.stream().filter(partition -> partition.patchBytes() > 0).count();
+    return patchCount == 0
+        ? "none"
+        : patchCount
+            + " against build "
+            + baseBuildId
+            + ", which save "
+            + BuildSummary.formatSavings(savedBytes, sizeBytes);
   }
 
   private static double computeRatio(long numerator, long denominator) {

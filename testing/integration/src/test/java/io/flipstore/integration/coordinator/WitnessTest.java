@@ -188,7 +188,7 @@ class WitnessTest {
   private String restoreCoordinator() throws Exception {
     nodes.killNode(COORDINATOR_ID);
     PathUtils.deleteDirectory(nodes.getDataDirectory(COORDINATOR_ID));
-    nodes.restartNode(COORDINATOR_ID);
+    nodes.launchNode(COORDINATOR_ID);
     waitForGateReason("has seen newer state");
     return CLUSTER.runCommand("coordinator", "restore").assertSuccess().stdout();
   }

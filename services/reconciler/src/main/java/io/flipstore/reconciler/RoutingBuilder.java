@@ -151,12 +151,14 @@ final class RoutingBuilder {
   private VersionRouting createVersion(
       long number, BuildSummary build, VersionPhase phase, boolean isStagedReadinessDue) {
     return new VersionRouting(
-        number,
-        build.buildId(),
-        build.hashSeed(),
-        phase,
-        requireNonNull(cluster.placements.get(build.buildId()))
-            .getReplicaLists(phase == VersionPhase.STAGING && !isStagedReadinessDue));
+            number,
+            build.buildId(),
+            build.hashSeed(),
+            phase,
+            requireNonNull(cluster.placements.get(build.buildId()))
+                .getReplicaLists(phase == VersionPhase.STAGING && !isStagedReadinessDue))
+        .withFields(
+            TaggedFields.EMPTY.withValue(VersionRouting.BUILT_AT_MILLIS, build.builtAtMillis()));
   }
 
   private static <T> T reuseIfEqual(@Nullable T previous, T next) {

@@ -1,8 +1,8 @@
 package io.flipstore.server;
 
 import io.flipstore.protocol.net.Transport;
+import io.flipstore.server.lookup.DirectFiles;
 import io.flipstore.server.lookup.LookupSettings;
-import io.flipstore.server.storage.PacedDisk;
 import io.flipstore.service.Configuration;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ record IoSupport(boolean supportsDirectIo, LookupSettings lookupSettings, List<S
   static IoSupport probe(Configuration configuration, Path existingFile) {
     List<String> fallbacks = new ArrayList<>();
     Configuration effective = configuration;
-    String directIoFailure = PacedDisk.probeDirectIo(existingFile);
+    String directIoFailure = DirectFiles.probeDirectIo(existingFile);
     if (directIoFailure != null) {
       fallbacks.add(
           "Direct I/O is unavailable ("

@@ -15,7 +15,6 @@ import io.flipstore.server.heartbeat.HeartbeatFactory;
 import io.flipstore.server.heartbeat.HeartbeatLoop;
 import io.flipstore.server.heartbeat.ResourceMonitor;
 import io.flipstore.server.lookup.BootClock;
-import io.flipstore.server.lookup.Disk;
 import io.flipstore.server.lookup.LookupEndpoint;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.LookupStatistics;
@@ -24,6 +23,9 @@ import io.flipstore.server.recovery.RecoveryRoutes;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.PeerUploads;
 import io.flipstore.server.storage.DataDirectory;
+import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.Volume;
+import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.FileReconciler;
 import io.flipstore.server.transfer.TransferContext;
 import io.flipstore.service.ByteSize;
@@ -80,16 +82,14 @@ public final class Server implements AutoCloseable {
       settings = configuration.getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
       LookupEndpoint endpoint = LookupEndpoints.createEndpoint(node, addresses.lookupAddress());
       DataDirectory directory =
-          new DataDirectory(
-              node.getDataDirectory(),
-              configuration.getClusterId(),
-              node.getId(),
-              settings.maxDiskUsage());
+          new DataDirectory(node.getDataDirectory(), configuration.getClusterId(), node.getId());
+      long diskId = directory.initializeDirectory();
       RoutingStore routingStore =
           new RoutingStore(directory.getRoutingFile(), configuration.getClusterId(), node.getId());
       IoSupport ioSupport = IoSupport.probe(configuration, directory.getIdentityFile());
-      TransferContext transfers =
-          TransferContext.create(settings, directory, ioSupport.supportsDirectIo());
+      Volumes volumes = new Volumes(directory, settings);
+      closeActions.push(volumes::close);
+      TransferContext transfers = TransferContext.create(settings, volumes);
 
       RoutingLog clientRouting = new RoutingLog();
       lookupServer =
@@ -98,23 +98,20 @@ public final class Server implements AutoCloseable {
       state = new ServingState(node.getId(), routingStore, clientRouting, lookupServer);
       ResourceMonitor resources = new ResourceMonitor(transfers, lookupServer.getStatistics());
       FileSources sources =
-          new FileSources(blobStore, new ServiceClient(configuration), transfers, state::getView);
-      Disk disk = new Disk(0);
-      reconciler =
-          new FileReconciler(
-              transfers,
-              state,
-              resources,
-              sources,
-              (path, buildId, partition) ->
-                  lookupServer.openPartition(
-                      path, buildId, partition, disk, ioSupport.supportsDirectIo()));
+          new FileSources(
+              blobStore,
+              new ServiceClient(configuration),
+              settings,
+              transfers.statistics(),
+              state::getView);
+
+      reconciler = new FileReconciler(transfers, state, sources, this::openPartition);
       closeActions.push(reconciler::close);
 
       canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration));
       closeActions.push(canary::close);
 
-      ServerIdentity identity = createIdentity(node, zone, addresses, directory, ioSupport);
+      ServerIdentity identity = createIdentity(node, zone, addresses, diskId, ioSupport);
       heartbeats =
           new HeartbeatLoop(
               sender,
@@ -165,34 +162,40 @@ public final class Server implements AutoCloseable {
     ServerMetrics metrics = new ServerMetrics(node.getMetricsRegistry());
     metrics.addLookupMetrics(lookupServer.getStatistics(), resources);
     metrics.addTransferMetrics(transfers);
-    metrics.addStateMetrics(state, transfers.directory());
+    metrics.addStateMetrics(state, transfers.volumes());
     HttpService service =
         node.createHttpService(
             addresses.getHttpAddress(),
             () -> !heartbeats.isStopping() && state.isReady(BootClock.readNanos()));
     closeActions.push(service::close);
-    new PeerUploads(transfers).addRoutes(service);
+    new PeerUploads(transfers.volumes(), state::getInventory, transfers.statistics())
+        .addRoutes(service);
     new RecoveryRoutes(routingStore, state).addRoutes(service);
     canary.addRoutes(service);
     service.start();
   }
 
   private static ServerIdentity createIdentity(
-      NodeContext node,
-      String zone,
-      ServerAddresses addresses,
-      DataDirectory directory,
-      IoSupport ioSupport) {
+      NodeContext node, String zone, ServerAddresses addresses, long diskId, IoSupport ioSupport) {
     return new ServerIdentity(
         node.getConfiguration().getClusterId(),
         node.getId(),
         Limits.checkName("zone", zone),
         new SecureRandom().nextLong(),
-        directory.getDiskId(),
+        diskId,
         addresses.getAdvertisedLookupAddress(),
         Addresses.getNextPortAddress(addresses.getAdvertisedLookupAddress()),
         Manifest.FORMAT_VERSION,
         ioSupport.fallbacks());
+  }
+
+  private OpenPartition openPartition(Volume volume, FileKey file) throws IOException {
+    return lookupServer.openPartition(
+        volume.getDirectory().getFile(file),
+        file.build().buildId(),
+        file.partition(),
+        volume.getDisk(),
+        volume.supportsDirectIo());
   }
 
   private void reportDamage(OpenPartition file, IOException failure) {

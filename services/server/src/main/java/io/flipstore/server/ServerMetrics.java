@@ -8,7 +8,7 @@ import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.lookup.LookupStatistics;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.source.TransferStatistics;
-import io.flipstore.server.storage.DataDirectory;
+import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.TransferContext;
 import io.flipstore.service.CallbackMetrics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -78,16 +78,25 @@ final class ServerMetrics {
     metrics.addGauge(
         "transfer_limit_bytes_per_second",
         "Present rate of the transfer budget.",
-        context.budget()::getBytesPerSecond);
+        context.volumes()::getBytesPerSecond);
+    metrics.addCounter(
+        "staged_bytes_total", "Bytes written to new partition files.", statistics.stagedBytes::sum);
+    metrics.addGauge(
+        "disks_unavailable",
+        "Disks that have failed or do not respond.",
+        () ->
+            context.volumes().getAll().stream()
+                .filter(volume -> volume.findFailure() != null)
+                .count());
   }
 
-  void addStateMetrics(ServingState state, DataDirectory directory) {
+  void addStateMetrics(ServingState state, Volumes volumes) {
     metrics.addGauge(
         "disk_used_bytes", "Size of all partition files.", () -> state.getInventory().usedBytes());
     metrics.addGauge(
         "disk_free_bytes",
         "Space for more partition files.",
-        () -> directory.getFreeBytes(state.getInventory().usedBytes()));
+        () -> volumes.getFreeBytes(state.getInventory().usedBytes()));
     metrics.addGauge("partitions", "Open partition files.", () -> streamPartitions(state).count());
     metrics.addGauge(
         "index_memory_bytes",

@@ -2,12 +2,22 @@ package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.server.FaultyBlobStore.Fault;
 import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.ServiceClient;
 import io.flipstore.storage.Manifest;
+import io.flipstore.storage.ManifestCodec;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,7 +35,11 @@ class DownloadFaultTest extends ServerFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"CORRUPT,checksum is", "TRICKLE,expected at least 1.0 MB/s", "REFUSE,refused"})
+  @CsvSource({
+    "CORRUPT,checksum of the file is",
+    "TRICKLE,expected at least 1.0 MB/s",
+    "REFUSE,refused"
+  })
   void reportsFaultAndFallsBackToPeer(Fault fault, String expectedProblem) throws IOException {
     startServer();
     TestServer server = startServer("server.progress_timeout=300ms");
@@ -94,5 +108,41 @@ class DownloadFaultTest extends ServerFixture {
     assertThat(server.getHttpStatus(buildPath + "/00000.partition?offset=7", Right.NODE))
         .isEqualTo(400);
     assertThat(server.getHttpStatus(buildPath + "/identity.json", Right.NODE)).isEqualTo(400);
+  }
+
+  @Test
+  void refusesIntactFileWithOtherValuesAndTheSameCrc() throws IOException {
+    TestServer server = startServer();
+    Manifest build = uploadBuild(1);
+    Manifest other = uploadBuild(1, 0, build.buildId(), Instant.ofEpochSecond(2));
+    assertThat(other.partitions().getFirst().crc32c())
+        .isEqualTo(build.partitions().getFirst().crc32c());
+    blobStore.put(
+        BucketLayout.getManifestKey(build.table(), build.buildId()), ManifestCodec.encode(build));
+
+    coordinator.putVersion(1, build, VersionPhase.ACTIVATED, 0);
+    waitUntil(() -> assertThat(server.getReport(build).problem()).contains("SHA-256"));
+    assertThat(server.lookUpKey(1, build, 0)).startsWith("PARTITION_NOT_HELD");
+  }
+
+  @Test
+  void refusesFifthUploadUntilOneEnds() throws IOException {
+    TestServer server = startServer();
+    // Larger than the socket buffers, so an upload runs until its peer reads or disconnects.
+    String path =
+        "/v1/files/t/" + activateBuild(uploadBuild(1, 16_000_000)).buildId() + "/00000.partition";
+    ServiceClient peer = new ServiceClient(createConfiguration(Right.NODE));
+    String address = Addresses.getNextPortAddress(server.getLookupAddress());
+    List<InputStream> uploads = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      uploads.add(peer.openStream(address, path, Map.of(), Duration.ofSeconds(30)));
+    }
+    assertThat(server.getHttpStatus(path, Right.NODE)).isEqualTo(503);
+
+    uploads.removeLast().close();
+    waitUntil(() -> assertThat(server.getHttpStatus(path, Right.NODE)).isEqualTo(200));
+    for (InputStream upload : uploads) {
+      upload.close();
+    }
   }
 }

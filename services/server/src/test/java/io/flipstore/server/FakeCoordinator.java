@@ -10,6 +10,7 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.TaggedFields;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.storage.Manifest;
@@ -91,7 +92,9 @@ final class FakeCoordinator {
             build.buildId(),
             build.hashSeed(),
             phase,
-            Collections.nCopies(build.getPartitionCount(), replicas)));
+            Collections.nCopies(build.getPartitionCount(), replicas),
+            TaggedFields.EMPTY.withValue(
+                VersionRouting.BUILT_AT_MILLIS, build.createdAt().toEpochMilli())));
     publishRouting();
   }
 

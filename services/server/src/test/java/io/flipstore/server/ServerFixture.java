@@ -109,11 +109,18 @@ abstract class ServerFixture {
 
   /** Uploads a build of {@link #KEY_COUNT} small records and one of {@code paddingBytes}. */
   Manifest uploadBuild(int partitionCount, int paddingBytes) throws IOException {
-    BuildId buildId = BuildId.createRandom();
+    return uploadBuild(
+        partitionCount, paddingBytes, BuildId.createRandom(), Instant.ofEpochSecond(1));
+  }
+
+  Manifest uploadBuild(int partitionCount, int paddingBytes, BuildId buildId, Instant createdAt)
+      throws IOException {
     long hashSeed = 42;
     List<Map.Entry<byte[], byte[]>> records = new ArrayList<>();
     for (int keyIndex = 0; keyIndex < KEY_COUNT; keyIndex++) {
-      records.add(Map.entry(createKey(keyIndex), createValue(buildId, keyIndex).getBytes(UTF_8)));
+      records.add(
+          Map.entry(
+              createKey(keyIndex), createValue(buildId, createdAt, keyIndex).getBytes(UTF_8)));
     }
     byte[] padding = new byte[paddingBytes];
     new Random(1).nextBytes(padding);
@@ -133,7 +140,7 @@ abstract class ServerFixture {
             FakeCoordinator.TABLE,
             buildId,
             hashSeed,
-            Instant.EPOCH,
+            createdAt,
             "key",
             List.of("value"),
             partitions);
@@ -154,7 +161,7 @@ abstract class ServerFixture {
     return ("key-" + keyIndex).getBytes(UTF_8);
   }
 
-  static String createValue(BuildId buildId, int keyIndex) {
-    return buildId + "-" + keyIndex;
+  static String createValue(BuildId buildId, Instant createdAt, int keyIndex) {
+    return buildId + "-" + createdAt.getEpochSecond() + "-" + keyIndex;
   }
 }

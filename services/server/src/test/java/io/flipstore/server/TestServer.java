@@ -128,7 +128,7 @@ final class TestServer {
   void assertAnswersKeys(long version, Manifest build) throws IOException {
     for (int keyIndex = 0; keyIndex < ServerFixture.KEY_COUNT; keyIndex += 7) {
       assertThat(lookUpKey(version, build, keyIndex))
-          .isEqualTo(ServerFixture.createValue(build.buildId(), keyIndex));
+          .isEqualTo(ServerFixture.createValue(build.buildId(), build.createdAt(), keyIndex));
     }
   }
 

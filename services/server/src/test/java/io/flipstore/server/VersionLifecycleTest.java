@@ -7,7 +7,11 @@ import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionLifecycleTest extends ServerFixture {
   @Test
@@ -132,5 +136,45 @@ class VersionLifecycleTest extends ServerFixture {
             "server.pacing=none", "server.direct_io=false", "server.transfer_priority=normal");
 
     server.assertAnswersKeys(1, activateBuild(uploadBuild(2, 1_000_000)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesFilesOfDroppedBuildWithTheSameId(boolean losesManifest) throws IOException {
+    TestServer server = startServer();
+    Manifest dropped = activateBuild(uploadBuild(2));
+    server.stop();
+    if (losesManifest) {
+      Files.delete(server.getFile(dropped, "manifest.json"));
+    }
+    coordinator.removeVersion(1);
+    Manifest rebuilt = uploadBuild(2, 0, dropped.buildId(), Instant.ofEpochSecond(2));
+    coordinator.putVersion(2, rebuilt, VersionPhase.ACTIVATED, 0);
+    blobStore.fault = FaultyBlobStore.Fault.REFUSE;
+
+    server.start();
+    assertThat(server.lookUpKey(2, rebuilt, 0)).startsWith("PARTITION_NOT_HELD");
+
+    blobStore.fault = FaultyBlobStore.Fault.NONE;
+    server.waitUntilReady(rebuilt);
+    server.assertAnswersKeys(2, rebuilt);
+  }
+
+  @Test
+  void newAndExistingFilesAreForTheOwnerOnly() throws IOException {
+    TestServer server = startServer();
+    Path file = server.getFile(activateBuild(uploadBuild(1)), "00000.partition");
+    Path root = server.getDataDirectory();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    server.stop();
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    server.start();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
+        .isEqualTo("rwx------");
   }
 }

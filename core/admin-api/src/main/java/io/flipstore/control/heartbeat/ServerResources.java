@@ -5,7 +5,8 @@ package io.flipstore.control.heartbeat;
  *
  * @param diskUsedBytes the size of all its partition files, partial ones included
  * @param diskFreeBytes the space left for more
- * @param maxTransferBytesPerSecond the configured transfer budget
+ * @param maxTransferBytesPerSecond the rate at which the server can stage files, as it last
+ *     measured it
  * @param downloadedBytes the bytes received from the blob store and from peers
  * @param downloadMillis the time during which a download was running, waits for a turn excluded
  * @param readLatencyP99Micros the 99th percentile of recent disk reads for lookups

@@ -1,6 +1,7 @@
 package io.flipstore.protocol.routing;
 
 import io.flipstore.protocol.BuildId;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -21,6 +22,10 @@ public record VersionRouting(
    * minimum version, and servers answer no lookup from it.
    */
   public static final long UNPUBLISHED = -1;
+
+  /** The creation time in the build's manifest. Coordinators of release 0.1.0 leave it at 0. */
+  public static final TaggedField<Long> BUILT_AT_MILLIS =
+      new TaggedField<>(7, 0L, ByteBuf::writeLong, ByteBuf::readLong);
 
   public VersionRouting {
     partitions = List.copyOf(partitions);

@@ -146,7 +146,8 @@ public final class HeartbeatProcessor {
         continue;
       }
       reports.put(version, report);
-      version.datasetVersion.expiry.addWitness(server.sentAfterMillis + report.leaseRemainingMillis());
+      version.datasetVersion.expiry.addWitness(
+          server.sentAfterMillis + report.leaseRemainingMillis());
       if (isFirstReport) {
         addExpiryEstimate(version, heartbeat, report);
       }

@@ -10,6 +10,7 @@ import java.util.List;
 public final class Rollout {
   /** How long past the soak time a swap waits for canary results that are due. */
   private static final long MAX_RESULT_DELAY_MILLIS = 10_000;
+
   /**
    * The heartbeat intervals that a zone gets to report a rollback's version before it is flipped.
    */
@@ -96,15 +97,18 @@ public final class Rollout {
             active.hasFlag(Flag.ABANDONED) && !next.getBuildIds().contains(active.buildId));
   }
 
-private boolean isSoaking(Version version) {
+  private boolean isSoaking(Version version) {
     long soakMillis = version.table.getPolicy().soakMillis();
-    return (version.soakStartMillis != null && cluster.nowMillis - version.soakStartMillis < soakMillis)
-        || (version.isAwaitingCanaryResults && cluster.nowMillis - version.table.getDataset().lastFlipMillis < soakMillis + MAX_RESULT_DELAY_MILLIS);
+    return (version.soakStartMillis != null
+            && cluster.nowMillis - version.soakStartMillis < soakMillis)
+        || (version.isAwaitingCanaryResults
+            && cluster.nowMillis - version.table.getDataset().lastFlipMillis
+                < soakMillis + MAX_RESULT_DELAY_MILLIS);
   }
 
   /** Judges each table whose build changes by its own policy. One failure rolls all tables back. */
   private void checkCanary(DatasetVersion version) {
-version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
+    version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
     if (!version.isPending()
         || version.isRollback()
         || version.getDataset().findNewest(VersionStage.STAGING) != null) {
@@ -121,7 +125,7 @@ version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false)
         next.soakStartMillis = cluster.nowMillis;
       }
       next.isAwaitingCanaryResults = check.isAwaitingResults();
-String failure = check.findFailure();
+      String failure = check.findFailure();
       if (failure != null) {
         rollbacks.rollBackAutomatically(predecessors, next.table.qualifyReason(failure));
         return;

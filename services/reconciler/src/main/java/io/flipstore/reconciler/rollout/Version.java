@@ -6,9 +6,7 @@ import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.EnumSet;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One table's part of a {@link DatasetVersion}: the build that the version number names. */
@@ -60,7 +58,7 @@ public final class Version {
     return flags.contains(flag) || datasetVersion.hasFlag(flag);
   }
 
-/** Adds a flag that is not {@linkplain Flag#isShared() shared}. */
+  /** Adds a flag that is not {@linkplain Flag#isShared() shared}. */
   void addFlag(Flag flag) {
     if (flags.add(flag)) {
       table.markChanged();

@@ -40,6 +40,6 @@ final class Readiness {
 
   private static boolean holdsAllPartitions(Inventory inventory, AssignedVersion version) {
     return version.partitions().stream()
-        .allMatch(inventory.getPartitions(version.build())::containsKey);
+        .allMatch(inventory.getPartitions(version.build(), version.routing())::containsKey);
   }
 }

@@ -7,6 +7,7 @@ import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.server.storage.BuildIdentity;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import java.util.ArrayList;
@@ -102,14 +103,25 @@ public final class ServerAssignment {
     return versionsByBuild.keySet();
   }
 
-  /** Returns the partitions whose files must not be deleted. */
-  public BitSet getKeptPartitions(BuildKey build) {
-    return mergePartitions(build, _ -> true);
+  /**
+   * Returns whether the routing means another build by {@code build} than {@code identity} does.
+   */
+  public boolean namesOtherBuild(BuildKey build, @Nullable BuildIdentity identity) {
+    return identity != null
+        && !getVersions(build).stream()
+            .allMatch(version -> identity.matchesVersion(version.routing()));
+  }
+
+  /** Returns the partitions whose files must not be deleted. A null {@code identity} is unknown. */
+  public BitSet getKeptPartitions(BuildKey build, @Nullable BuildIdentity identity) {
+    return namesOtherBuild(build, identity) ? new BitSet() : mergePartitions(build, _ -> true);
   }
 
   /** Returns the partitions whose files must be downloaded if they are missing. */
-  public BitSet getRequiredPartitions(BuildKey build) {
-    return mergePartitions(build, version -> !version.isRetained());
+  public BitSet getRequiredPartitions(BuildKey build, @Nullable BuildIdentity identity) {
+    return namesOtherBuild(build, identity)
+        ? new BitSet()
+        : mergePartitions(build, version -> !version.isRetained());
   }
 
   /** Returns the versions that the clients in this server's zone ask for. */
@@ -150,11 +162,10 @@ public final class ServerAssignment {
             .map(replica -> routing.servers().get(replica.serverNumber()))
             .filter(peer -> peer != null && peer.state() != ServerState.UNAVAILABLE)
             .distinct()
-            .limit(MAX_PEER_COUNT)
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(peers);
     peers.sort(Comparator.comparing(peer -> !peer.zone().equals(server.zone())));
-    return peers;
+    return peers.subList(0, Math.min(peers.size(), MAX_PEER_COUNT));
   }
 
   /**

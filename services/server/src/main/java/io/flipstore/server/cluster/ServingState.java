@@ -129,7 +129,9 @@ public final class ServingState {
               routing.buildId(),
               routing.hashSeed(),
               routing.partitionCount(),
-              version.isRetained() ? Map.of() : nextInventory.getPartitions(version.build()),
+              version.isRetained()
+                  ? Map.of()
+                  : nextInventory.getPartitions(version.build(), routing),
               nextView.leases().getExpiryNanos(table, routing.version()),
               version.isRetained()
                   ? nextView.assignment().findActivatedSuccessor(version)

@@ -3,27 +3,34 @@ package io.flipstore.server.config;
 import io.flipstore.protocol.Durations;
 import io.flipstore.service.ByteSize;
 import io.flipstore.storage.PartitionIndex;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code server} section of the configuration. Rates are per second.
  *
- * @param transferRate the one budget for downloads, uploads to peers, scrub and deletion
- * @param readLatencyTarget the read latency of lookups above which adaptive pacing backs off
+ * @param disks one directory per disk for new partition files; if empty, the data directory
+ * @param transferRate a limit on the sum of downloads, uploads to peers, scrub and deletion, or
+ *     null
+ * @param readLatencyTarget the p90 of reads that adaptive pacing allows, or null to derive it from
+ *     the p90 without transfers
  * @param directIo whether transfers bypass the page cache
- * @param writeSize the size of each paced write and read
- * @param downloadThreads the number of files that are downloaded at once
+ * @param writeSize the largest paced write or read
+ * @param downloadThreads the number of files that are downloaded at once to each disk
  * @param preferPeers whether a peer that holds a file is asked before the blob store
  * @param progressTimeout how long a source may stall, or stay under {@code minDownloadRate}
  * @param scrubInterval the time from one verification of a file to the next, or 0 for no scrub
+ * @param scrubRate the rate of the scrub, or null to cover all files twice a week
  * @param maxDiskUsage a limit on the total size of partition files, or null for none
  * @param drainTimeout the longest wait, at shutdown, for clients to stop sending lookups
  */
 public record ServerSettings(
-    ByteSize transferRate,
+    List<Path> disks,
+    @Nullable ByteSize transferRate,
     Pacing pacing,
-    Duration readLatencyTarget,
+    @Nullable Duration readLatencyTarget,
     boolean directIo,
     ByteSize writeSize,
     int downloadThreads,
@@ -32,18 +39,19 @@ public record ServerSettings(
     Duration progressTimeout,
     ByteSize minDownloadRate,
     Duration scrubInterval,
-    ByteSize scrubRate,
+    @Nullable ByteSize scrubRate,
     @Nullable ByteSize maxDiskUsage,
     Duration drainTimeout) {
   public static final String SECTION = "server";
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
-          /* transferRate= */ ByteSize.parse("160MB"),
+          /* disks= */ List.of(),
+          /* transferRate= */ null,
           Pacing.ADAPTIVE,
-          /* readLatencyTarget= */ Duration.ofMillis(2),
+          /* readLatencyTarget= */ null,
           /* directIo= */ true,
-          /* writeSize= */ ByteSize.parse("128KiB"),
-          /* downloadThreads= */ 3,
+          /* writeSize= */ ByteSize.parse("1MiB"),
+          /* downloadThreads= */ 4,
           TransferPriority.BATCH,
           // Peers take at least half of the load off the blob store. It is off because uploads use
           // the disks of servers that are answering lookups, and may cross zones. Turn it on when
@@ -52,16 +60,24 @@ public record ServerSettings(
           /* progressTimeout= */ Duration.ofSeconds(5),
           /* minDownloadRate= */ ByteSize.parse("1MB"),
           /* scrubInterval= */ Duration.ofHours(1),
-          /* scrubRate= */ ByteSize.parse("8MB"),
+          /* scrubRate= */ null,
           /* maxDiskUsage= */ null,
           /* drainTimeout= */ Duration.ofSeconds(5));
+
+  /**
+   * The rate of fixed pacing without {@code transferRate}, and of a server that has measured none.
+   */
+  public static final long ASSUMED_BYTES_PER_SECOND = 160_000_000;
+
+  /** Includes the data directory. */
+  public static final int MAX_DISK_COUNT = 32;
 
   private static final long MAX_WRITE_BYTES = 4 << 20;
   private static final int MAX_DOWNLOAD_THREADS = 32;
 
   /** How the rate of transfers is chosen. */
   public enum Pacing {
-    /** At most {@code transferRate}; less while lookups are slow and the deadlines allow. */
+    /** The highest rate that adds little latency to lookups, or what the deadlines need. */
     ADAPTIVE,
     /**
      * Always {@code transferRate}, which makes the swap time predictable. Off because it ignores
@@ -89,8 +105,18 @@ public record ServerSettings(
   }
 
   public ServerSettings {
-    checkSetting(transferRate.bytes() > 0, "transfer_rate", transferRate, "a positive size");
-    checkSetting(scrubRate.bytes() > 0, "scrub_rate", scrubRate, "a positive size");
+    checkSetting(
+        disks.size() < MAX_DISK_COUNT,
+        "disks",
+        disks,
+        "fewer than " + MAX_DISK_COUNT + " directories");
+    checkSetting(
+        transferRate == null || transferRate.bytes() > 0,
+        "transfer_rate",
+        transferRate,
+        "a positive size");
+    checkSetting(
+        scrubRate == null || scrubRate.bytes() > 0, "scrub_rate", scrubRate, "a positive size");
     checkSetting(
         progressTimeout.isPositive(),
         "progress_timeout",
@@ -110,7 +136,19 @@ public record ServerSettings(
         "a multiple of 4KiB up to 4MiB");
   }
 
-  private static void checkSetting(boolean isValid, String name, Object value, String expected) {
+  /** Returns the limit on all transfers of the server, which is {@link Long#MAX_VALUE} for none. */
+  public long computeMaxBytesPerSecond() {
+    if (pacing == Pacing.NONE) {
+      return Long.MAX_VALUE;
+    }
+    if (transferRate != null) {
+      return transferRate.bytes();
+    }
+    return pacing == Pacing.FIXED ? ASSUMED_BYTES_PER_SECOND : Long.MAX_VALUE;
+  }
+
+  private static void checkSetting(
+      boolean isValid, String name, @Nullable Object value, String expected) {
     if (!isValid) {
       throw new IllegalArgumentException(name + " is " + value + ", expected " + expected);
     }

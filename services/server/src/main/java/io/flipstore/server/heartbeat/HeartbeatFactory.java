@@ -64,7 +64,7 @@ public final class HeartbeatFactory {
         .builds()
         .forEach((build, files) -> {
           // An unassigned file is about to be deleted, so the leader must not count on it.
-          BitSet kept = view.assignment().getKeptPartitions(build);
+          BitSet kept = view.assignment().getKeptPartitions(build, files.identity());
           List<Integer> ready =
               files.partitions().keySet().stream()
                   .filter(partition -> !view.isMember() || kept.get(partition))

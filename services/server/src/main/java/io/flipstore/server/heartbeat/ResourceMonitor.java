@@ -7,9 +7,9 @@ import io.flipstore.server.lookup.LookupStatistics;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.transfer.TransferContext;
 
-/** Samples the server's capacity and load for heartbeats, pacing and metrics. Thread-safe. */
+/** Samples the server's capacity and load for heartbeats and metrics. Thread-safe. */
 public final class ResourceMonitor {
-  public static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   private final TransferContext transfers;
   private final LookupStatistics lookups;
@@ -37,8 +37,8 @@ public final class ResourceMonitor {
   ServerResources getResources(Inventory inventory) {
     return new ServerResources(
         inventory.usedBytes(),
-        transfers.directory().getFreeBytes(inventory.usedBytes()),
-        transfers.settings().transferRate().bytes(),
+        transfers.volumes().getFreeBytes(inventory.usedBytes()),
+        transfers.stagingRate().getBytesPerSecond(),
         transfers.statistics().downloadedBytes.sum(),
         transfers.statistics().getDownloadMillis(),
         lookups.getLookupCount(),

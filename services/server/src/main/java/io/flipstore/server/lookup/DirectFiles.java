@@ -1,6 +1,9 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.service.Errors;
+import io.flipstore.storage.PartitionIndex;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -36,6 +39,24 @@ public final class DirectFiles {
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("The jdk.unsupported module is missing", e);
+    }
+  }
+
+  /** Returns why an aligned direct read of {@code file} fails, or null if it succeeds. */
+  public static @Nullable String probeDirectIo(Path file) {
+    try {
+      readFirstBlock(file, DIRECT);
+      return null;
+    } catch (IOException | UnsupportedOperationException e) {
+      return Errors.describe(e);
+    }
+  }
+
+  public static void readFirstBlock(Path file, OpenOption option) throws IOException {
+    int blockBytes = PartitionIndex.ALIGNMENT_BYTES;
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = FileChannel.open(file, option)) {
+      channel.read(arena.allocate(blockBytes, blockBytes).asByteBuffer(), 0);
     }
   }
 }

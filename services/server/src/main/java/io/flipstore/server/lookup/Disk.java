@@ -1,10 +1,11 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.server.config.ServerSettings;
 import java.util.Objects;
 
 /** One disk as the read path sees it: a read queue and a latency distribution. Thread-safe. */
 public final class Disk {
-  public static final int MAX_COUNT = 32;
+  public static final int MAX_COUNT = ServerSettings.MAX_DISK_COUNT;
 
   private final LatencyHistogram readLatencies = new LatencyHistogram();
   private final int index;

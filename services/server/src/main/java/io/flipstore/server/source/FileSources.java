@@ -6,16 +6,15 @@ import io.flipstore.blobstore.BlobStore;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
+import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
-import io.flipstore.server.transfer.TransferContext;
 import io.flipstore.service.Errors;
-import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.time.Duration;
+import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,13 +24,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Chooses between the blob store and peers, and avoids sources that failed. Thread-safe. */
 public final class FileSources {
-  private static final String BLOB_STORE_NAME = "the blob store";
+
   private static final long MIN_PENALTY_NANOS = SECONDS.toNanos(5);
   private static final long MAX_PENALTY_NANOS = SECONDS.toNanos(60);
   private static final int PEER_WAIT_TIMEOUT_COUNT = 6;
@@ -40,28 +38,28 @@ public final class FileSources {
   /** Consumes a stream. It throws {@link SourceException} for a fault of the source. */
   @FunctionalInterface
   public interface StreamReader {
-    void readStream(SourceStream stream) throws IOException;
+    void readStream(ReadableByteChannel stream) throws IOException;
   }
-
-  /** A peer, or the blob store if {@code peer} is null. */
-  private record Source(String name, @Nullable ServerInfo peer) {}
 
   private record Penalty(long startNanos, long durationNanos) {}
 
   private final Map<String, Penalty> penaltiesBySource = new ConcurrentHashMap<>();
-  private final BlobStore blobStore;
+  private final BucketSource bucket;
   private final ServiceClient peerClient;
-  private final TransferContext context;
+  private final ServerSettings settings;
+  private final TransferStatistics statistics;
   private final Supplier<ClusterView> view;
 
   public FileSources(
       BlobStore blobStore,
       ServiceClient peerClient,
-      TransferContext context,
+      ServerSettings settings,
+      TransferStatistics statistics,
       Supplier<ClusterView> view) {
-    this.blobStore = blobStore;
+    bucket = new BucketSource(blobStore, settings, statistics);
     this.peerClient = peerClient;
-    this.context = context;
+    this.settings = settings;
+    this.statistics = statistics;
     this.view = view;
   }
 
@@ -77,7 +75,7 @@ public final class FileSources {
         .daemon()
         .start(() -> {
           try (InputStream input =
-              blobStore.openRange(key, 0, 1, context.settings().progressTimeout())) {
+              bucket.blobStore().openRange(key, 0, 1, settings.progressTimeout())) {
             input.transferTo(OutputStream.nullOutputStream());
           } catch (IOException e) {
             LOG.info("The warm-up request to the blob store failed: {}", Errors.describe(e));
@@ -115,71 +113,51 @@ public final class FileSources {
 
     /** Passes the best source's bytes from {@code offset} to {@code reader}. */
     public void readFrom(long offset, StreamReader reader) throws IOException {
-      for (Source source : rankSources()) {
+      for (PartitionSource source : rankSources()) {
         long startNanos = System.nanoTime();
-        try (SourceStream stream = openStream(source, offset)) {
+        try (ReadableByteChannel stream = source.openFile(file, offset)) {
           if (stream != null) {
             reader.readStream(stream);
-            penaltiesBySource.remove(source.name());
+            penaltiesBySource.remove(source.getName());
             return;
           }
         } catch (SourceException e) {
           recordFailure(source);
-          if (source.peer() == null) {
+          if (source.equals(bucket)) {
             startPeerWaitIfSlow(startNanos);
           }
-          throw new IOException("Download from " + source.name() + " failed: " + e.getMessage(), e);
+          throw new SourceException(
+              "Download from " + source.getName() + " failed: " + e.getMessage(), e);
         }
       }
     }
 
     /** The list always includes the blob store. */
-    private List<Source> rankSources() {
-      List<Source> sources = new ArrayList<>();
+    private List<PartitionSource> rankSources() {
+      List<PartitionSource> sources = new ArrayList<>();
       for (ServerInfo peer : view.get().assignment().findPeers(file)) {
-        sources.add(new Source("peer " + peer.id(), peer));
+        sources.add(new PeerSource(peer, peerClient, settings, statistics));
       }
-      sources.add(
-          context.settings().preferPeers() ? sources.size() : 0, new Source(BLOB_STORE_NAME, null));
+      sources.add(settings.preferPeers() ? sources.size() : 0, bucket);
       Set<String> penalized = findPenalizedSources();
       sources.sort(
-          Comparator.comparing((Source source) -> failureCounts.getOrDefault(source.name(), 0))
-              .thenComparing(source -> penalized.contains(source.name())));
+          Comparator.comparing(
+                  (PartitionSource source) -> failureCounts.getOrDefault(source.getName(), 0))
+              .thenComparing(source -> penalized.contains(source.getName())));
       return sources;
     }
 
-    /** Returns null if {@code source} is a peer that is busy or no longer holds the file. */
-    private @Nullable SourceStream openStream(Source source, long offset) throws SourceException {
-      Duration timeout = context.settings().progressTimeout();
-      ServerInfo peer = source.peer();
-      try {
-        InputStream input =
-            peer == null
-                ? blobStore.openRange(file.getObjectKey(), offset, Long.MAX_VALUE, timeout)
-                : peerClient.openStream(
-                    peer.httpAddress(), PeerUploads.formatPath(file, offset), Map.of(), timeout);
-        return new SourceStream(input, peer != null, context);
-      } catch (HttpException e) {
-        if (PeerUploads.isRoutineRefusal(e)) {
-          return null;
-        }
-        throw new SourceException(e);
-      } catch (IOException e) {
-        throw new SourceException(e);
-      }
-    }
-
     private void startPeerWaitIfSlow(long attemptStartNanos) {
-      long timeoutNanos = context.settings().progressTimeout().toNanos();
+      long timeoutNanos = settings.progressTimeout().toNanos();
       if (System.nanoTime() - attemptStartNanos >= timeoutNanos) {
         peerWaitEndNanos = System.nanoTime() + PEER_WAIT_TIMEOUT_COUNT * timeoutNanos;
       }
     }
 
-    private void recordFailure(Source source) {
-      failureCounts.merge(source.name(), 1, Integer::sum);
+    private void recordFailure(PartitionSource source) {
+      failureCounts.merge(source.getName(), 1, Integer::sum);
       penaltiesBySource.compute(
-          source.name(),
+          source.getName(),
           (_, previous) ->
               new Penalty(
                   System.nanoTime(),

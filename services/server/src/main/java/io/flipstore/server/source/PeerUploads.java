@@ -3,14 +3,17 @@ package io.flipstore.server.source;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
-import io.flipstore.server.storage.PacedDisk;
-import io.flipstore.server.transfer.TransferContext;
+import io.flipstore.server.storage.Inventory;
+import io.flipstore.server.storage.PacedFile;
+import io.flipstore.server.storage.Volumes;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.HttpService;
+import io.flipstore.storage.PartitionIndex;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,10 +21,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Serves this server's verified files to its peers, within the transfer budget. Thread-safe. */
 public final class PeerUploads {
@@ -30,16 +33,22 @@ public final class PeerUploads {
   private static final String BUSY_CODE = "too_many_uploads";
   private static final String MISSING_CODE = "file_not_held";
   private static final int MAX_ACTIVE_UPLOADS = 4;
+  private static final int SEND_BYTES = 128 << 10;
 
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   /** For each upload's thread, when it last sent a chunk. */
   private final Map<Thread, AtomicLong> progressNanosByUpload = new HashMap<>();
 
-  private final TransferContext context;
+  private final Volumes volumes;
+  private final Supplier<Inventory> inventory;
+  private final TransferStatistics statistics;
 
-  public PeerUploads(TransferContext context) {
-    this.context = context;
+  public PeerUploads(
+      Volumes volumes, Supplier<Inventory> inventory, TransferStatistics statistics) {
+    this.volumes = volumes;
+    this.inventory = inventory;
+    this.statistics = statistics;
   }
 
   static String formatPath(FileKey file, long offset) {
@@ -64,42 +73,53 @@ public final class PeerUploads {
     if (file == null) {
       throw HttpException.createBadRequest("Expected the name of a manifest or a partition file");
     }
-    Path path = context.directory().getFile(file);
+
     try {
       if (file.isManifest()) {
-        exchange.sendBytes(200, CONTENT_TYPE, Files.readAllBytes(path));
+        exchange.sendBytes(
+            200,
+            CONTENT_TYPE,
+            Files.readAllBytes(volumes.getPrimary().getDirectory().getFile(file)));
       } else {
         sendPartition(
-            exchange, path, exchange.findQueryParameter("offset").map(Long::parseLong).orElse(0L));
+            exchange, file, exchange.findQueryParameter("offset").map(Long::parseLong).orElse(0L));
       }
     } catch (NoSuchFileException e) {
       throw new HttpException(404, MISSING_CODE, "This server does not hold " + file);
     }
   }
 
-  private void sendPartition(Exchange exchange, Path path, long startOffset) throws IOException {
+  private void sendPartition(Exchange exchange, FileKey file, long startOffset) throws IOException {
+    OpenPartition partition = inventory.get().getPartitions(file.build()).get(file.partition());
+    if (partition == null) {
+      throw new NoSuchFileException(file.toString());
+    }
+    Path path = partition.getPath();
     AtomicLong progressNanos = beginUpload();
-    try (PacedDisk.PacedFile input = context.disk().openFile(path, StandardOpenOption.READ)) {
+    try (PacedFile input = volumes.getVolume(partition).openForReading(path)) {
       long sizeBytes = input.getSizeBytes();
       if (startOffset < 0
           || startOffset > sizeBytes
-          || startOffset % PacedDisk.ALIGNMENT_BYTES != 0) {
+          || startOffset % PartitionIndex.ALIGNMENT_BYTES != 0) {
         throw HttpException.createBadRequest(
             "offset is %d, expected a multiple of %d up to %d"
-                .formatted(startOffset, PacedDisk.ALIGNMENT_BYTES, sizeBytes));
+                .formatted(startOffset, PartitionIndex.ALIGNMENT_BYTES, sizeBytes));
       }
       OutputStream output = exchange.startResponse(200, CONTENT_TYPE, sizeBytes - startOffset);
-      byte[] bytes = new byte[context.disk().getChunkBytes()];
+      byte[] bytes = new byte[SEND_BYTES];
       for (long offset = startOffset; offset < sizeBytes; ) {
         ByteBuffer chunk = input.readChunk(offset);
         int byteCount = chunk.remaining();
         if (byteCount == 0) {
           throw new EOFException(path + " was truncated during its upload");
         }
-        chunk.get(bytes, 0, byteCount);
-        output.write(bytes, 0, byteCount);
+        while (chunk.hasRemaining()) {
+          int length = Math.min(bytes.length, chunk.remaining());
+          chunk.get(bytes, 0, length);
+          output.write(bytes, 0, length);
+        }
         offset += byteCount;
-        context.statistics().uploadedBytes.add(byteCount);
+        statistics.uploadedBytes.add(byteCount);
         progressNanos.set(System.nanoTime());
       }
     } finally {

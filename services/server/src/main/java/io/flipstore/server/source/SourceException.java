@@ -14,4 +14,8 @@ public final class SourceException extends IOException {
   public SourceException(Exception cause) {
     super(Errors.describe(cause), cause);
   }
+
+  SourceException(String message, Exception cause) {
+    super(message, cause);
+  }
 }

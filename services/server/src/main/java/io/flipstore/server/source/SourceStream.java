@@ -1,24 +1,54 @@
 package io.flipstore.server.source;
 
-import io.flipstore.server.transfer.TransferContext;
+import io.flipstore.server.config.ServerSettings;
 import io.flipstore.service.ByteSize;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
+import java.util.function.LongConsumer;
 
 /** The body of one download request. It counts bytes and fails if the source is too slow. */
-public final class SourceStream extends FilterInputStream {
-  private final boolean isFromPeer;
-  private final TransferContext context;
+public final class SourceStream extends FilterInputStream implements ReadableByteChannel {
+  /** The most that one read of a JDK socket returns. */
+  private static final int MAX_READ_BYTES = 128 << 10;
+
+  private final ServerSettings settings;
+  private final LongConsumer byteCounter;
+  private byte[] heapBuffer = new byte[0];
+  private boolean isOpen = true;
 
   // Only time spent blocked on the source counts, so pacing never makes a source look slow.
   private long windowBlockedNanos;
   private long windowBytes;
 
-  public SourceStream(InputStream input, boolean isFromPeer, TransferContext context) {
+  public SourceStream(InputStream input, ServerSettings settings, LongConsumer byteCounter) {
     super(input);
-    this.isFromPeer = isFromPeer;
-    this.context = context;
+    this.settings = settings;
+    this.byteCounter = byteCounter;
+  }
+
+  @Override
+  public int read(ByteBuffer target) throws SourceException {
+    int length = Math.min(target.remaining(), MAX_READ_BYTES);
+    if (heapBuffer.length < length) {
+      heapBuffer = new byte[length];
+    }
+    int byteCount = read(heapBuffer, 0, length);
+    target.put(heapBuffer, 0, Math.max(0, byteCount));
+    return byteCount;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  @Override
+  public void close() throws IOException {
+    isOpen = false;
+    super.close();
   }
 
   @Override
@@ -34,18 +64,17 @@ public final class SourceStream extends FilterInputStream {
     windowBlockedNanos += System.nanoTime() - startNanos;
     if (byteCount > 0) {
       windowBytes += byteCount;
-      context.statistics().downloadedBytes.add(byteCount);
-      context.statistics().peerDownloadedBytes.add(isFromPeer ? byteCount : 0);
+      byteCounter.accept(byteCount);
     }
     return byteCount;
   }
 
   private void checkRate() throws SourceException {
-    if (windowBlockedNanos < context.settings().progressTimeout().toNanos()) {
+    if (windowBlockedNanos < settings.progressTimeout().toNanos()) {
       return;
     }
     long bytesPerSecond = (long) (windowBytes * 1e9 / windowBlockedNanos);
-    long minBytesPerSecond = context.settings().minDownloadRate().bytes();
+    long minBytesPerSecond = settings.minDownloadRate().bytes();
     if (bytesPerSecond < minBytesPerSecond) {
       throw new SourceException(
           "received %s/s, expected at least %s/s"

@@ -2,31 +2,34 @@ package io.flipstore.server.storage;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.ByteSize;
 import io.flipstore.service.Errors;
 import io.flipstore.service.Json;
+import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The layout and identity of a server's data directory. Thread-safe.
+ * The layout and identity of a server's data directory, or of its directory on another disk, which
+ * has no routing file and no manifests. Only the owner may enter it. Thread-safe.
  *
  * <pre>
  * identity.json                              format version, cluster id, server id, disk id
  * routing.bin                                see RoutingStore
+ * staging-rate.json                          see StagingRate
  * tables/TABLE/BUILD_ID/manifest.json
  * tables/TABLE/BUILD_ID/00000.partition      verified and synced before it got this name
  * tables/TABLE/BUILD_ID/*.partial, *.deleted being downloaded or deleted
@@ -35,30 +38,36 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory {
   private static final int FORMAT_VERSION = 1;
 
-  /** Left free for the routing file, manifests and logs. */
-  private static final long RESERVED_BYTES = 64L << 20;
-
-  /** For file systems that report a size of 0, such as ramfs and some FUSE mounts. */
-  private static final long ASSUMED_CAPACITY_BYTES = 1L << 40;
+  private static final Set<PosixFilePermission> OWNER_ONLY =
+      PosixFilePermissions.fromString("rwx------");
 
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+
+  private static final RepeatedErrorLog ERRORS = new RepeatedErrorLog(LOG);
 
   record StoredIdentity(int formatVersion, String clusterId, String serverId, long diskId) {}
 
   private final Path root;
-  private final FileStore fileStore;
-  private final boolean reportsCapacity;
-  private final long maxUsedBytes;
-  private final long diskId;
+  private final String clusterId;
+  private final String serverId;
 
-  /** Initializes an empty directory, and refuses one that belongs to another server. */
-  public DataDirectory(
-      Path root, String clusterId, String serverId, @Nullable ByteSize maxDiskUsage)
-      throws IOException {
+  /** The directory belongs to another server, another cluster or another release. */
+  static final class IdentityException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    IdentityException(String message) {
+      super(message);
+    }
+  }
+
+  public DataDirectory(Path root, String clusterId, String serverId) {
     this.root = root;
-    fileStore = Files.getFileStore(root);
-    reportsCapacity = fileStore.getTotalSpace() > 0;
-    maxUsedBytes = maxDiskUsage == null ? Long.MAX_VALUE : maxDiskUsage.bytes();
+    this.clusterId = clusterId;
+    this.serverId = serverId;
+  }
+
+  /** Initializes an empty directory, refuses one of another server, and returns the disk id. */
+  public long initializeDirectory() throws IOException {
     if (Files.notExists(getIdentityFile())) {
       AtomicFiles.write(
           getIdentityFile(),
@@ -70,16 +79,26 @@ public final class DataDirectory {
     checkIdentity("format version", FORMAT_VERSION, identity.formatVersion());
     checkIdentity("cluster id", clusterId, identity.clusterId());
     checkIdentity("server id", serverId, identity.serverId());
-    diskId = identity.diskId();
     createDirectory(getTablesDirectory());
+    restrictAccess(getTablesDirectory());
+    restrictAccess(root);
+    return identity.diskId();
   }
 
-  public long getDiskId() {
-    return diskId;
+  DataDirectory withRoot(Path otherRoot) {
+    return new DataDirectory(otherRoot, clusterId, serverId);
+  }
+
+  public Path getRoot() {
+    return root;
   }
 
   public Path getIdentityFile() {
     return root.resolve("identity.json");
+  }
+
+  public Path getStagingRateFile() {
+    return root.resolve("staging-rate.json");
   }
 
   public Path getRoutingFile() {
@@ -95,17 +114,6 @@ public final class DataDirectory {
     String suffix = Long.toHexString(ThreadLocalRandom.current().nextLong());
     return getBuildDirectory(file.build())
         .resolve(file.getFileName() + "." + suffix + "." + extension);
-  }
-
-  /** Returns the space for more partition files, given the size of the present ones. */
-  public long getFreeBytes(long usedBytes) {
-    try {
-      long usableBytes =
-          reportsCapacity ? fileStore.getUsableSpace() : ASSUMED_CAPACITY_BYTES - usedBytes;
-      return Math.max(0, Math.min(usableBytes - RESERVED_BYTES, maxUsedBytes - usedBytes));
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot read the free space of " + root, e);
-    }
   }
 
   public List<BuildKey> listBuilds() throws IOException {
@@ -133,10 +141,8 @@ public final class DataDirectory {
     createDirectory(getBuildDirectory(build));
   }
 
-  /** Gives a verified and synced file its final name, durably. */
-  public void commitFile(Path partialFile, FileKey file) throws IOException {
-    Files.move(partialFile, getFile(file), StandardCopyOption.ATOMIC_MOVE);
-    AtomicFiles.syncPath(getBuildDirectory(file.build()));
+  void syncBuildDirectory(BuildKey build) throws IOException {
+    AtomicFiles.syncPath(getBuildDirectory(build));
   }
 
   /** Deletes the directory of a build, with its remaining files, and that of its table if empty. */
@@ -148,6 +154,19 @@ public final class DataDirectory {
     Path tableDirectory = getTablesDirectory().resolve(build.table());
     if (listEntries(tableDirectory).isEmpty()) {
       Files.deleteIfExists(tableDirectory);
+    }
+  }
+
+  /** Removes the permissions of the group and of others, which release 0.1.0 left to the umask. */
+  public static void restrictAccess(Path path) throws IOException {
+    Set<PosixFilePermission> permissions = new HashSet<>(Files.getPosixFilePermissions(path));
+    try {
+      if (permissions.retainAll(OWNER_ONLY)) {
+        Files.setPosixFilePermissions(path, permissions);
+      }
+    } catch (FileSystemException e) {
+      // A mount point may belong to another user.
+      ERRORS.warn("Cannot restrict the permissions of a path", e);
     }
   }
 
@@ -187,7 +206,7 @@ public final class DataDirectory {
     if (!Files.isDirectory(directory)) {
       Path parent = Objects.requireNonNull(directory.getParent());
       createDirectory(parent);
-      Files.createDirectory(directory);
+      Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
       AtomicFiles.syncPath(parent);
     }
   }

@@ -1,5 +1,6 @@
 package io.flipstore.server.storage;
 
+import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.server.lookup.OpenPartition;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,21 @@ public record Inventory(Map<BuildKey, BuildFiles> builds, long usedBytes) {
 
   /** The files of one build, in the terms of {@link io.flipstore.control.heartbeat.BuildReport}. */
   public record BuildFiles(
-      Map<Integer, OpenPartition> partitions, long partialBytes, @Nullable String problem) {}
+      @Nullable BuildIdentity identity,
+      Map<Integer, OpenPartition> partitions,
+      long partialBytes,
+      @Nullable String problem) {}
 
   public Map<Integer, OpenPartition> getPartitions(BuildKey build) {
     BuildFiles files = builds.get(build);
     return files == null ? Map.of() : files.partitions();
+  }
+
+  /** Returns the files of {@code version}; none if they are of another build with the same id. */
+  public Map<Integer, OpenPartition> getPartitions(BuildKey build, VersionRouting version) {
+    BuildFiles files = builds.get(build);
+    return files != null && files.identity() != null && files.identity().matchesVersion(version)
+        ? files.partitions()
+        : Map.of();
   }
 }

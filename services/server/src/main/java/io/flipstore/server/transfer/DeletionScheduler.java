@@ -4,20 +4,22 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.control.heartbeat.TransferTurnRules;
 import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.storage.Volume;
 import io.flipstore.service.RepeatedErrorLog;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 import org.slf4j.LoggerFactory;
 
-/** Runs the pending deletions one at a time. Owned by the reconciler's thread. */
+/** Runs the pending deletions, one at a time on each disk. Owned by the reconciler's thread. */
 final class DeletionScheduler {
   /** Longer than any turn of another group. A purge or a publish may be waiting for a deletion. */
   private static final long MAX_DELAY_NANOS = SECONDS.toNanos(90);
 
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(DeletionScheduler.class));
+  private final Map<Volume, FileDeletion> running = new HashMap<>();
   private final LocalFiles files;
   private final TransferPool pool;
-  private @Nullable FileDeletion running;
   private long permittedAtNanos = BootClock.readNanos();
 
   DeletionScheduler(LocalFiles files, TransferPool pool) {
@@ -26,41 +28,34 @@ final class DeletionScheduler {
   }
 
   boolean hasPendingDeletions() {
-    return files.getBuilds().stream().anyMatch(build -> !build.deletions.isEmpty());
+    return files.getBuilds().values().stream()
+        .anyMatch(build -> !build.deletions.isEmpty() || build.isBeingRemoved());
   }
 
-  void scheduleDeletion(boolean hasTurn, long nowNanos) {
-    long pendingBytes = files.getBuilds().stream().mapToLong(LocalBuild::getDeletionBytes).sum();
+  void scheduleDeletions(boolean hasTurn, long nowNanos) {
+    long pendingBytes =
+        files.getBuilds().values().stream().mapToLong(LocalBuild::getDeletionBytes).sum();
     if (hasTurn || pendingBytes <= TransferTurnRules.SMALL_WORK_BYTES) {
       permittedAtNanos = nowNanos;
     } else if (nowNanos - permittedAtNanos < MAX_DELAY_NANOS) {
-      if (running != null) {
-        running.requestPause();
-      }
+      running.values().forEach(Transfer::requestPause);
       return;
     }
-    if (running == null) {
-      startNextDeletion(nowNanos);
-    }
-  }
-
-  private void startNextDeletion(long nowNanos) {
-    for (LocalBuild build : files.getBuilds()) {
+    for (LocalBuild build : files.getBuilds().values()) {
       for (FileDeletion deletion : build.deletions) {
-        if (!deletion.isAwaitingRetry(nowNanos)) {
+        if (!running.containsKey(deletion.volume) && !deletion.isAwaitingRetry(nowNanos)) {
           startDeletion(build, deletion);
-          return;
         }
       }
     }
   }
 
   private void startDeletion(LocalBuild build, FileDeletion deletion) {
-    running = deletion;
+    running.put(deletion.volume, deletion);
     pool.startAttempt(
         deletion,
         failure -> {
-          running = null;
+          running.remove(deletion.volume);
           if (failure != null) {
             errorLog.warn("Cannot delete a file of build " + build.key, failure);
           } else if (deletion.isComplete()) {

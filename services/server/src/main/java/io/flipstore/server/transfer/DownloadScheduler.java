@@ -2,105 +2,91 @@ package io.flipstore.server.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flipstore.server.cluster.ClusterView;
-import io.flipstore.server.cluster.ServerAssignment;
+import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.plan.TransferPlan;
 import io.flipstore.server.source.FileSources;
-import io.flipstore.server.storage.BuildKey;
+import io.flipstore.server.source.SourceException;
 import io.flipstore.server.storage.FileKey;
-import io.flipstore.server.transfer.DownloadOrder.PendingBuild;
+import io.flipstore.server.storage.Volume;
 import io.flipstore.service.ByteSize;
 import io.flipstore.service.Errors;
 import io.flipstore.service.RepeatedErrorLog;
-import io.flipstore.storage.PartitionInfo;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import org.slf4j.Logger;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the most urgent missing files downloading, and pauses all others. Owned by the reconciler's
- * thread.
+ * Keeps the most urgent missing files downloading, pauses all others, and chooses the disk of each.
+ * Owned by the reconciler's thread.
  */
 final class DownloadScheduler {
   /** Bounds the request rate when every file fails at once. */
   private static final long FAILURE_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
-  private static final Logger LOG = LoggerFactory.getLogger(DownloadScheduler.class);
-
-  private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
+  private final RepeatedErrorLog errorLog =
+      new RepeatedErrorLog(LoggerFactory.getLogger(DownloadScheduler.class));
   private final TransferContext context;
+  private final ServingState state;
   private final LocalFiles files;
   private final FileSources sources;
   private final PartitionOpener opener;
   private final TransferPool pool;
+
   private Set<Transfer> selected = new HashSet<>();
+  private List<Volume> targets = List.of();
   private long nextStartNanos = Long.MIN_VALUE;
 
   DownloadScheduler(
       TransferContext context,
+      ServingState state,
       LocalFiles files,
       FileSources sources,
       PartitionOpener opener,
       TransferPool pool) {
     this.context = context;
+    this.state = state;
     this.files = files;
     this.sources = sources;
     this.opener = opener;
     this.pool = pool;
   }
 
-  /** Returns the builds that lack a required partition, or the manifest for their partitions. */
-  List<PendingBuild> findPendingBuilds(ClusterView view, long nowNanos) {
-    List<PendingBuild> pending = new ArrayList<>();
-    for (BuildKey key : view.assignment().getBuilds()) {
-      if (!view.isMember() || view.assignment().getRequiredPartitions(key).isEmpty()) {
-        continue;
-      }
-      LocalBuild build = files.getOrCreateBuild(key);
-      BitSet missing = findMissingPartitions(build, view.assignment());
-      if (build.manifest == null) {
-        pending.add(new PendingBuild(key, 0, Long.MAX_VALUE));
-      } else if (!missing.isEmpty()) {
-        long missingBytes =
-            missing.stream()
-                .mapToLong(partition -> build.getPartitionInfo(partition).sizeBytes())
-                .sum();
-        pending.add(
-            new PendingBuild(
-                key,
-                Math.max(0, missingBytes - build.getPartialBytes()),
-                findDeadlineMillis(view, key, nowNanos)));
-      }
-    }
-    return pending;
-  }
-
-  /** Runs the first downloads of {@code builds}, and pauses those that no longer come first. */
-  void scheduleDownloads(List<PendingBuild> builds, ServerAssignment assignment, long nowNanos) {
+  /** Runs the first downloads of {@code plan}, and pauses those that no longer come first. */
+  void scheduleDownloads(TransferPlan plan, List<Volume> volumes, long nowNanos) {
+    List<Volume> writable =
+        volumes.stream().filter(volume -> !volume.hasRecentWriteFailure()).toList();
+    targets = writable.isEmpty() ? volumes : writable;
     Set<Transfer> previous = selected;
     selected = new HashSet<>();
-    for (PendingBuild pending : builds) {
-      LocalBuild build = files.getOrCreateBuild(pending.build());
-      if (build.manifest == null) {
-        selectManifest(build, nowNanos);
-      } else {
-        selectPartitions(build, findMissingPartitions(build, assignment), nowNanos);
-      }
-    }
+    plan.downloads()
+        .forEach((key, missing) -> {
+          LocalBuild build = files.getOrCreateBuild(key);
+          if (build.isBeingRemoved()) {
+            return;
+          }
+          if (build.manifest == null) {
+            selectManifest(build, nowNanos);
+          } else {
+            selectPartitions(build, (BitSet) missing.clone(), nowNanos);
+          }
+        });
     previous.removeAll(selected);
     previous.forEach(Transfer::requestPause);
   }
 
   private void selectManifest(LocalBuild build, long nowNanos) {
     if (build.manifestDownload == null) {
-      build.manifestDownload = new ManifestDownload(build.key, sources, context.directory());
+      Volume primary = context.volumes().getPrimary();
+      build.volumes.add(primary);
+      build.manifestDownload = new ManifestDownload(build.key, sources, primary, state::getView);
     }
     ManifestDownload download = build.manifestDownload;
     selectDownload(
@@ -109,7 +95,7 @@ final class DownloadScheduler {
         download,
         nowNanos,
         () -> {
-          build.manifest = download.getResult();
+          build.setManifest(download.getResult(), download.getStoredAtMillis());
           build.manifestDownload = null;
           build.clearProblem(FileKey.MANIFEST);
         });
@@ -117,6 +103,8 @@ final class DownloadScheduler {
 
   /** Prefers running downloads to paused or failed ones, and those to new ones. */
   private void selectPartitions(LocalBuild build, BitSet missing, long nowNanos) {
+    build.abandonDownloads((partition, download) ->
+        !missing.get(partition) || (!targets.isEmpty() && !targets.contains(download.volume)));
     build.downloads.entrySet().stream()
         .filter(entry -> missing.get(entry.getKey()))
         .sorted(Comparator.comparing(entry -> !entry.getValue().isRunning()))
@@ -125,20 +113,20 @@ final class DownloadScheduler {
     while (hasFreeThread() && !missing.isEmpty()) {
       int partition = choosePartition(missing);
       missing.clear(partition);
-      PartitionInfo expected = build.getPartitionInfo(partition);
-      long freeBytes = context.directory().getFreeBytes(files.getUsedBytes());
-      if (freeBytes < expected.sizeBytes()) {
-        files.recordProblem(
-            build,
-            partition,
-            "Disk full: needs %s, %s is free"
-                .formatted(ByteSize.format(expected.sizeBytes()), ByteSize.format(freeBytes)));
-        errorLog.warn("The disk has no space for build " + build.key);
+      Volume volume = chooseVolume(build, partition);
+      if (volume == null) {
         return;
       }
+      FileKey file = new FileKey(build.key, partition);
       PartitionDownload download =
           new PartitionDownload(
-              new FileKey(build.key, partition), expected, sources, context, opener);
+              file,
+              build.getPartitionInfo(partition),
+              sources.locateFile(file),
+              volume,
+              context.statistics(),
+              opener);
+      build.volumes.add(volume);
       build.downloads.put(partition, download);
       selectPartition(build, partition, download, nowNanos);
     }
@@ -152,6 +140,45 @@ final class DownloadScheduler {
             : 0);
   }
 
+  /**
+   * Spreads each build, and so its lookups, evenly over the disks with space. A slow disk keeps
+   * only its own share of the threads. Records a problem and returns null if the file fits on no
+   * disk.
+   */
+  private @Nullable Volume chooseVolume(LocalBuild build, int partition) {
+    long sizeBytes = build.getPartitionBytes(partition);
+    long usedBytes = files.getUsedBytes();
+    ToLongFunction<Volume> freeBytes =
+        volume -> context.volumes().getFreeBytes(List.of(volume), usedBytes);
+    Volume best =
+        targets.stream()
+            .filter(volume -> freeBytes.applyAsLong(volume) >= sizeBytes)
+            .min(
+                Comparator.comparing(this::isSaturated)
+                    .thenComparingInt(build::countFiles)
+                    .thenComparing(Comparator.comparingLong(freeBytes).reversed()))
+            .orElse(null);
+    if (best == null) {
+      files.recordProblem(
+          build,
+          partition,
+          "Disk full: needs %s, %s is free"
+              .formatted(
+                  ByteSize.format(sizeBytes),
+                  ByteSize.format(targets.stream().mapToLong(freeBytes).max().orElse(0))));
+      errorLog.warn("The disk has no space for build " + build.key);
+    }
+    return best;
+  }
+
+  private boolean isSaturated(Volume volume) {
+    return selected.stream()
+            .filter(transfer ->
+                transfer instanceof PartitionDownload download && download.volume.equals(volume))
+            .count()
+        >= context.settings().downloadThreads();
+  }
+
   private void selectPartition(
       LocalBuild build, int partition, PartitionDownload download, long nowNanos) {
     selectDownload(
@@ -161,11 +188,14 @@ final class DownloadScheduler {
         nowNanos,
         () -> {
           OpenPartition file = download.getResult();
-          if (file != null) {
-            build.downloads.remove(partition);
-            build.putFile(
-                partition,
-                new LocalBuild.ReadyFile(file, download.getSizeBytes(), BootClock.readNanos()));
+          if (file == null) {
+            return;
+          }
+          if (build.downloads.remove(partition, download)) {
+            files.addFile(build, file, System.currentTimeMillis());
+          } else {
+            // Its disk was taken out of service meanwhile.
+            file.close();
           }
         });
   }
@@ -185,38 +215,23 @@ final class DownloadScheduler {
           if (failure == null) {
             resultHandler.run();
           } else {
-            recordFailure(build, partition, failure);
+            recordFailure(build, partition, download, failure);
           }
         });
   }
 
-  private void recordFailure(LocalBuild build, int partition, Exception failure) {
+  private void recordFailure(
+      LocalBuild build, int partition, Transfer transfer, Throwable failure) {
+    if (transfer instanceof PartitionDownload download && !(failure instanceof SourceException)) {
+      download.volume.recordWriteFailure();
+    }
     context.statistics().downloadFailures.increment();
     files.recordProblem(build, partition, Errors.describe(failure));
-    errorLog.warn("Cannot download a file of build " + build.key, failure);
+    errorLog.warn("Cannot download a file of table " + build.key.table(), failure);
     nextStartNanos = BootClock.readNanos() + FAILURE_DELAY_NANOS;
   }
 
   private boolean hasFreeThread() {
-    return selected.size() < context.settings().downloadThreads();
-  }
-
-  private static BitSet findMissingPartitions(LocalBuild build, ServerAssignment assignment) {
-    BitSet missing = assignment.getRequiredPartitions(build.key);
-    missing.andNot(build.getReadyPartitions());
-    return missing;
-  }
-
-  private static long findDeadlineMillis(ClusterView view, BuildKey build, long nowNanos) {
-    long earliestMillis = Long.MAX_VALUE;
-    for (ServerAssignment.AssignedVersion version : view.assignment().getVersions(build)) {
-      Long remainingMillis =
-          view.leases()
-              .getDeadlineRemainingMillis(build.table(), version.routing().version(), nowNanos);
-      if (remainingMillis != null) {
-        earliestMillis = Math.min(earliestMillis, remainingMillis);
-      }
-    }
-    return earliestMillis;
+    return selected.size() < context.settings().downloadThreads() * targets.size();
   }
 }

@@ -1,12 +1,18 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.server.storage.RateLimiter;
+import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.Volume;
+import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Future;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes one file by truncating it in steps. Unlinking a large file at once frees all its blocks
@@ -21,14 +27,45 @@ final class FileDeletion extends Transfer {
    */
   private static final long COST_DIVISOR = 2;
 
-  private final Path path;
-  private final RateLimiter budget;
-  private volatile long remainingBytes;
+  private static final RepeatedErrorLog ERRORS =
+      new RepeatedErrorLog(LoggerFactory.getLogger(FileDeletion.class));
 
-  FileDeletion(Path path, long sizeBytes, RateLimiter budget) {
+  final Volume volume;
+
+  private final Path path;
+  private final Future<?> rename;
+  private volatile long remainingBytes;
+  private boolean isComplete;
+
+  /** Deletes a file that has a temporary name. */
+  FileDeletion(Volume volume, Path path, long sizeBytes) {
+    this(volume, path, path, sizeBytes);
+  }
+
+  /** Renames the file at once, so that a restart does not find it half truncated. */
+  FileDeletion(Volume volume, FileKey file, long sizeBytes) {
+    this(
+        volume,
+        volume.getDirectory().getFile(file),
+        volume.getDirectory().createTemporaryPath(file, "deleted"),
+        sizeBytes);
+  }
+
+  private FileDeletion(Volume volume, Path originalPath, Path path, long sizeBytes) {
+    this.volume = volume;
     this.path = path;
-    this.budget = budget;
     remainingBytes = sizeBytes;
+    rename =
+        volume.submitChange(() -> {
+          try {
+            Files.move(originalPath, path, StandardCopyOption.ATOMIC_MOVE);
+          } catch (NoSuchFileException e) {
+            // There is nothing to delete.
+          } catch (IOException e) {
+            // A download replaces the file, or it is deleted with its directory.
+            ERRORS.warn("Cannot rename a file for deletion", e);
+          }
+        });
   }
 
   long getRemainingBytes() {
@@ -36,13 +73,15 @@ final class FileDeletion extends Transfer {
   }
 
   boolean isComplete() {
-    return Files.notExists(path, LinkOption.NOFOLLOW_LINKS);
+    return isComplete;
   }
 
   @Override
   void runAttempt() throws IOException {
+    Volume.awaitOperation(rename);
     if (!isTruncatable() || truncateFile()) {
       Files.deleteIfExists(path);
+      isComplete = true;
     }
   }
 
@@ -59,14 +98,20 @@ final class FileDeletion extends Transfer {
       long sizeBytes = channel.size();
       while (sizeBytes > 0 && !isPauseRequested()) {
         long stepBytes = Math.min(sizeBytes, STEP_BYTES);
-        budget.acquireBytes(stepBytes / COST_DIVISOR);
         sizeBytes -= stepBytes;
-        channel.truncate(sizeBytes);
+        long nextSizeBytes = sizeBytes;
+        volume
+            .getPacer()
+            .runOperation(
+                stepBytes / COST_DIVISOR,
+                () -> {
+                  channel.truncate(nextSizeBytes);
+                  if (stepBytes == STEP_BYTES) {
+                    // Otherwise one later journal commit would free the blocks of many steps.
+                    channel.force(true);
+                  }
+                });
         remainingBytes = sizeBytes;
-        if (stepBytes == STEP_BYTES) {
-          // Otherwise one later journal commit would free the blocks of many steps.
-          channel.force(true);
-        }
       }
       return sizeBytes == 0;
     }

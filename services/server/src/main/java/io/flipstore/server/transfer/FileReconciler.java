@@ -4,15 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServingState;
-import io.flipstore.server.heartbeat.ResourceMonitor;
 import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.plan.TransferPlan;
+import io.flipstore.server.plan.TransferPlanner;
 import io.flipstore.server.source.FileSources;
-import io.flipstore.server.storage.TransferPacer;
-import io.flipstore.server.transfer.DownloadOrder.PendingBuild;
+import io.flipstore.server.source.TransferStatistics;
+import io.flipstore.server.storage.BuildKey;
+import io.flipstore.server.storage.Volume;
 import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -26,42 +30,42 @@ import org.slf4j.LoggerFactory;
 public final class FileReconciler implements AutoCloseable {
   private static final long BUSY_INTERVAL_MILLIS = 250;
   private static final long IDLE_INTERVAL_MILLIS = 2_000;
+
+  /** Each new inventory rebuilds the catalog, so the files that complete in this time share one. */
+  private static final long INVENTORY_INTERVAL_MILLIS = 50;
+
   private static final Logger LOG = LoggerFactory.getLogger(FileReconciler.class);
 
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   private final Thread thread =
       Thread.ofPlatform().name("file-reconciler").daemon().unstarted(this::runLoop);
-  private final TransferTurns turns = new TransferTurns();
+  private final TransferPlanner planner = new TransferPlanner();
   private final TransferContext context;
   private final ServingState state;
-  private final ResourceMonitor resources;
-  private final PartitionOpener opener;
+
   private final LocalFiles files;
   private final TransferPool pool;
-  private final TransferPacer pacer;
+  private final VolumeTracker volumes;
   private final DownloadScheduler downloads;
   private final DeletionScheduler deletions;
   private final ScrubScheduler scrubs;
   private Runnable reportListener = () -> {};
-  private List<PendingBuild> pendingBuilds = List.of();
-  private long pacedAtNanos;
+  private Set<BuildKey> pendingBuilds = Set.of();
+  private long publishedAtNanos = BootClock.readNanos();
+  private boolean isInventoryDelayed;
   private volatile boolean isClosed;
 
   public FileReconciler(
-      TransferContext context,
-      ServingState state,
-      ResourceMonitor resources,
-      FileSources sources,
-      PartitionOpener opener) {
+      TransferContext context, ServingState state, FileSources sources, PartitionOpener opener) {
+
     this.context = context;
     this.state = state;
-    this.resources = resources;
-    this.opener = opener;
+
     files = new LocalFiles(context, state);
     pool = new TransferPool(context.settings().transferPriority(), events::add);
-    pacer = new TransferPacer(context.settings());
-    downloads = new DownloadScheduler(context, files, sources, opener, pool);
+    volumes = new VolumeTracker(context.volumes(), files, opener, pool);
+    downloads = new DownloadScheduler(context, state, files, sources, opener, pool);
     deletions = new DeletionScheduler(files, pool);
     scrubs = new ScrubScheduler(context, files, pool);
   }
@@ -73,7 +77,17 @@ public final class FileReconciler implements AutoCloseable {
    */
   public void start(Runnable listener) throws IOException {
     reportListener = listener;
-    files.loadBuilds(opener, BootClock.readNanos());
+    volumes.loadPrimaryVolume();
+    volumes.checkVolumes(BootClock.readNanos());
+    try {
+      while (volumes.isScanning()) {
+        runEvents(events.poll(BUSY_INTERVAL_MILLIS, MILLISECONDS));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+    files.publishInventory();
     thread.start();
   }
 
@@ -105,7 +119,10 @@ public final class FileReconciler implements AutoCloseable {
     while (!isClosed) {
       try {
         boolean isIdle = pendingBuilds.isEmpty() && !deletions.hasPendingDeletions();
-        runEvents(events.poll(isIdle ? IDLE_INTERVAL_MILLIS : BUSY_INTERVAL_MILLIS, MILLISECONDS));
+        long intervalMillis = isIdle ? IDLE_INTERVAL_MILLIS : BUSY_INTERVAL_MILLIS;
+        runEvents(
+            events.poll(
+                isInventoryDelayed ? INVENTORY_INTERVAL_MILLIS : intervalMillis, MILLISECONDS));
         runPass(state.getView(), BootClock.readNanos());
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
@@ -123,49 +140,57 @@ public final class FileReconciler implements AutoCloseable {
   }
 
   private void runPass(ClusterView view, long nowNanos) {
-    if (view.isCurrent(nowNanos)) {
-      files.discardUnassignedFiles(view.assignment());
-    }
-    updatePendingBuilds(view, nowNanos);
-    // This closes the discarded files, so it must precede their truncation.
-    if (files.publishInventory()) {
-      reportListener.run();
-    }
-
-    TransferTurns.Permission permission = turns.updatePermission(view, nowNanos);
-    boolean hasTurn = permission == TransferTurns.Permission.ALL;
-    updateRate(view, hasTurn, nowNanos);
-    downloads.scheduleDownloads(
-        hasTurn ? pendingBuilds : pendingBuilds.stream().filter(PendingBuild::isSmall).toList(),
-        view.assignment(),
-        nowNanos);
-    deletions.scheduleDeletion(hasTurn, nowNanos);
-    scrubs.scheduleScrub(permission != TransferTurns.Permission.NONE, nowNanos);
-  }
-
-  private void updatePendingBuilds(ClusterView view, long nowNanos) {
-    List<PendingBuild> next = downloads.findPendingBuilds(view, nowNanos);
-    for (PendingBuild previous : pendingBuilds) {
-      if (next.stream().noneMatch(build -> build.build().equals(previous.build()))) {
-        LOG.info("No downloads remain for build {}", previous.build());
+    volumes.checkVolumes(nowNanos);
+    TransferStatistics statistics = context.statistics();
+    context
+        .stagingRate()
+        .recordTotals(statistics.stagedBytes.sum(), statistics.getDownloadMillis());
+    TransferPlan plan =
+        planner.createPlan(
+            view, files.getBuilds(), context.stagingRate().getBytesPerSecond(), nowNanos);
+    files.discardUnassignedFiles(plan, view.assignment());
+    for (BuildKey build : pendingBuilds) {
+      if (!plan.pendingBuilds().contains(build)) {
+        LOG.info("No downloads remain for build {}", build);
         files.requestReport();
       }
     }
-    pendingBuilds =
-        next.isEmpty()
-            ? next
-            : DownloadOrder.sortBuilds(
-                next, context.settings().transferRate().bytes() / view.countTransferGroups());
+    pendingBuilds = plan.pendingBuilds();
+    // This closes the discarded files, so it must precede their truncation.
+    publishInventory(nowNanos);
+
+    List<Volume> targets = volumes.findTargets();
+    updateRates(plan, targets.size());
+    downloads.scheduleDownloads(plan, targets, nowNanos);
+    deletions.scheduleDeletions(plan.hasTurn(), nowNanos);
+    scrubs.scheduleScrub(plan.isScrubPermitted(), nowNanos);
   }
 
-  private void updateRate(ClusterView view, boolean hasTurn, long nowNanos) {
-    if (nowNanos - pacedAtNanos >= ResourceMonitor.SAMPLE_INTERVAL_NANOS) {
-      pacedAtNanos = nowNanos;
-      pacer.adaptToLatency(resources.getReadLatency());
+  private void publishInventory(long nowNanos) {
+    isInventoryDelayed =
+        !files.hasUrgentChange()
+            && nowNanos - publishedAtNanos < MILLISECONDS.toNanos(INVENTORY_INTERVAL_MILLIS);
+    if (!isInventoryDelayed) {
+      publishedAtNanos = nowNanos;
+      if (files.publishInventory()) {
+        reportListener.run();
+      }
     }
-    long requiredRate =
-        hasTurn ? DownloadOrder.computeRequiredRate(pendingBuilds) * view.countTransferGroups() : 0;
-    boolean isOutOfTurn = view.usesTransferTurns() && !(hasTurn && view.isCurrent(nowNanos));
-    context.budget().setBytesPerSecond(pacer.getRate(requiredRate, isOutOfTurn));
+  }
+
+  /** Out of its turn, a server with a limit uses half of it, or what the deadlines need. */
+  private void updateRates(TransferPlan plan, int targetCount) {
+    long requiredRate = plan.requiredBytesPerSecond();
+    long maxRate = context.settings().computeMaxBytesPerSecond();
+    context
+        .volumes()
+        .getBudget()
+        .setBytesPerSecond(
+            plan.isOutOfTurn()
+                ? Math.clamp(requiredRate, Math.ceilDiv(maxRate, 2), maxRate)
+                : maxRate);
+    for (Volume volume : context.volumes().getAll()) {
+      volume.getPacer().setRequiredRate(requiredRate / Math.max(1, targetCount));
+    }
   }
 }

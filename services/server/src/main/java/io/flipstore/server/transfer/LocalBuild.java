@@ -1,48 +1,130 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.server.lookup.Disk;
 import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.plan.BuildProgress;
+import io.flipstore.server.storage.BuildIdentity;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
+import io.flipstore.server.storage.PartitionMap;
+import io.flipstore.server.storage.Volume;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionInfo;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Future;
+import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one build and the work in progress on them. Owned by the reconciler's thread. */
-final class LocalBuild {
-  /** A verified, open partition file. */
-  record ReadyFile(OpenPartition partition, long sizeBytes, long verifiedAtNanos) {}
+final class LocalBuild implements BuildProgress {
+  /**
+   * The verification time of a file that may be of another build with this id. It is not served.
+   */
+  static final long NEVER_VERIFIED = 0;
+
+  /** A complete, open partition file. The time is since the epoch, so it outlasts a restart. */
+  record HeldFile(OpenPartition file, long verifiedAtMillis) {
+    boolean isVerified() {
+      return verifiedAtMillis != NEVER_VERIFIED;
+    }
+
+    int getPartition() {
+      return file.getIndex().getSpec().partition();
+    }
+  }
 
   final BuildKey key;
 
   /** The downloads that have started and are incomplete, by partition. */
   final Map<Integer, PartitionDownload> downloads = new LinkedHashMap<>();
 
-  final List<FileDeletion> deletions = new ArrayList<>();
+  final Set<FileDeletion> deletions = new LinkedHashSet<>();
+
+  /** The volumes that may have a directory of this build, failed ones included. */
+  final Set<Volume> volumes = new HashSet<>();
+
+  final Map<Volume, Future<?>> directoryRemovals = new HashMap<>();
   @Nullable Manifest manifest;
   @Nullable ManifestDownload manifestDownload;
 
-  /** Ordered by the time of verification, oldest first. */
-  private final SequencedMap<Integer, ReadyFile> readyFiles = new LinkedHashMap<>();
-
+  private final Map<Integer, HeldFile> heldFiles = new HashMap<>();
+  private final NavigableSet<HeldFile> scrubOrder =
+      new TreeSet<>(
+          Comparator.comparingLong(HeldFile::verifiedAtMillis)
+              .thenComparingInt(HeldFile::getPartition));
   private final SequencedMap<Integer, String> problemsByPartition = new LinkedHashMap<>();
 
-  // Derived from readyFiles, so that a pass over unchanged builds does no work per file.
-  private final BitSet readyPartitions = new BitSet();
-  private long readyBytes;
-  private @Nullable Map<Integer, OpenPartition> openPartitions;
+  // Derived from heldFiles, so that a pass does no work per file.
+  private final BitSet heldPartitions = new BitSet();
+  private final BitSet verifiedPartitions = new BitSet();
+  private final int[] fileCountsByDisk = new int[Disk.MAX_COUNT];
+  private @Nullable OpenPartition[] filesByPartition = new OpenPartition[0];
+  private long heldBytes;
+  private long manifestStoredAtMillis;
+  private @Nullable PartitionMap servedFiles;
 
   LocalBuild(BuildKey key) {
     this.key = key;
+  }
+
+  @Override
+  public @Nullable BuildIdentity findIdentity() {
+    return manifest == null ? null : BuildIdentity.fromManifest(manifest);
+  }
+
+  @Override
+  public BitSet getHeldPartitions() {
+    return (BitSet) heldPartitions.clone();
+  }
+
+  @Override
+  public long getPartitionBytes(int partition) {
+    return getPartitionInfo(partition).sizeBytes();
+  }
+
+  @Override
+  public long getPartialBytes() {
+    return sumBytes(downloads.values(), PartitionDownload::getWrittenBytes);
+  }
+
+  void setManifest(Manifest stored, long storedAtMillis) {
+    manifest = stored;
+    manifestStoredAtMillis = storedAtMillis;
+  }
+
+  /**
+   * Returns whether a file that was last verified at {@code verifiedAtMillis} was compared with the
+   * present manifest. An older file is from before a loss of the manifest, or from a disk that was
+   * absent while the build was deleted.
+   */
+  boolean isCoveredByManifest(long verifiedAtMillis) {
+    return manifest != null && verifiedAtMillis >= manifestStoredAtMillis;
+  }
+
+  long getUsedBytes() {
+    return heldBytes
+        + getDeletionBytes()
+        + sumBytes(downloads.values(), PartitionDownload::getSizeBytes);
+  }
+
+  long getDeletionBytes() {
+    return sumBytes(deletions, FileDeletion::getRemainingBytes);
   }
 
   /** Returns the manifest's entry for {@code partition}. The manifest must be present. */
@@ -50,36 +132,63 @@ final class LocalBuild {
     return Objects.requireNonNull(manifest).partitions().get(partition);
   }
 
-  BitSet getReadyPartitions() {
-    return (BitSet) readyPartitions.clone();
+  /** Returns whether {@code file} is the open file of its partition, not an earlier one. */
+  boolean holdsFile(OpenPartition file) {
+    HeldFile held = heldFiles.get(file.getIndex().getSpec().partition());
+    return held != null && held.file().equals(file);
   }
 
-  /** Returns whether {@code file} is the open file of {@code partition}, not an earlier one. */
-  boolean holdsFile(int partition, OpenPartition file) {
-    ReadyFile ready = readyFiles.get(partition);
-    return ready != null && ready.partition().equals(file);
+  boolean holdsPartition(int partition) {
+    return heldPartitions.get(partition);
   }
 
-  Map.@Nullable Entry<Integer, ReadyFile> findLeastRecentlyVerified() {
-    return readyFiles.firstEntry();
+  List<OpenPartition> listFiles() {
+    return heldFiles.values().stream().map(HeldFile::file).toList();
   }
 
-  /** Adds a file, or replaces its entry after a scrub. */
-  void putFile(int partition, ReadyFile file) {
-    if (readyFiles.putLast(partition, file) == null) {
-      readyPartitions.set(partition);
-      readyBytes += file.sizeBytes();
-      openPartitions = null;
+  /** Returns the number of complete and incomplete files on {@code volume}. */
+  int countFiles(Volume volume) {
+    return fileCountsByDisk[volume.getDisk().getIndex()]
+        + (int)
+            downloads.values().stream().filter(download -> download.volume.equals(volume)).count();
+  }
+
+  @Nullable HeldFile findLeastRecentlyVerified() {
+    return scrubOrder.isEmpty() ? null : scrubOrder.first();
+  }
+
+  /** Adds the file of a partition that has none. */
+  void putFile(OpenPartition file, long verifiedAtMillis) {
+    HeldFile held = new HeldFile(file, verifiedAtMillis);
+    int partition = held.getPartition();
+    if (partition >= filesByPartition.length) {
+      filesByPartition =
+          Arrays.copyOf(filesByPartition, file.getIndex().getSpec().partitionCount());
     }
+    heldFiles.put(partition, held);
+    scrubOrder.add(held);
+    updateDerivedState(held, true);
     clearProblem(partition);
   }
 
-  ReadyFile removeFile(int partition) {
-    ReadyFile file = Objects.requireNonNull(readyFiles.remove(partition));
-    readyPartitions.clear(partition);
-    readyBytes -= file.sizeBytes();
-    openPartitions = null;
-    return file;
+  void removeFile(OpenPartition file) {
+    HeldFile held = Objects.requireNonNull(heldFiles.remove(file.getIndex().getSpec().partition()));
+    scrubOrder.remove(held);
+    updateDerivedState(held, false);
+  }
+
+  /** Deletes the partial files of the matching downloads. A running one is only asked to pause. */
+  void abandonDownloads(BiPredicate<Integer, PartitionDownload> isAbandoned) {
+    downloads
+        .entrySet()
+        .removeIf(entry -> {
+          PartitionDownload download = entry.getValue();
+          if (!isAbandoned.test(entry.getKey(), download)) {
+            return false;
+          }
+          download.requestPause();
+          return !download.isRunning() && deletions.add(download.createDeletion());
+        });
   }
 
   /** Records a problem, and returns whether the build had none before. */
@@ -94,53 +203,52 @@ final class LocalBuild {
     problemsByPartition.remove(partition);
   }
 
-  /** Forgets the problems of files that are no longer {@code required}. */
+  /** Forgets the problems of files that are held or no longer {@code required}. */
   void retainProblems(BitSet required) {
     problemsByPartition
         .keySet()
         .removeIf(partition ->
-            partition == FileKey.MANIFEST ? required.isEmpty() : !required.get(partition));
+            partition == FileKey.MANIFEST
+                ? required.isEmpty()
+                : !required.get(partition) || holdsPartition(partition));
   }
 
   boolean isEmpty() {
-    return readyFiles.isEmpty()
+    return heldFiles.isEmpty()
         && downloads.isEmpty()
         && deletions.isEmpty()
         && (manifestDownload == null || !manifestDownload.isRunning());
   }
 
-  long getUsedBytes() {
-    long usedBytes = readyBytes + getDeletionBytes();
-    for (PartitionDownload download : downloads.values()) {
-      usedBytes += download.getSizeBytes();
-    }
-    return usedBytes;
+  boolean isBeingRemoved() {
+    return !directoryRemovals.isEmpty();
   }
 
-  long getDeletionBytes() {
-    long deletionBytes = 0;
-    for (FileDeletion deletion : deletions) {
-      deletionBytes += deletion.getRemainingBytes();
-    }
-    return deletionBytes;
-  }
-
-  long getPartialBytes() {
-    long partialBytes = 0;
-    for (PartitionDownload download : downloads.values()) {
-      partialBytes += download.getWrittenBytes();
-    }
-    return partialBytes;
-  }
-
-  Inventory.BuildFiles createSnapshot() {
-    if (openPartitions == null) {
-      Map<Integer, OpenPartition> sorted = new TreeMap<>();
-      readyFiles.forEach((partition, file) -> sorted.put(partition, file.partition()));
-      openPartitions = Collections.unmodifiableMap(sorted);
+  /** {@code diskProblem} is reported if no file has a problem. */
+  Inventory.BuildFiles createSnapshot(@Nullable String diskProblem) {
+    if (servedFiles == null) {
+      servedFiles = new PartitionMap(filesByPartition, verifiedPartitions);
     }
     Map.Entry<Integer, String> latestProblem = problemsByPartition.lastEntry();
     return new Inventory.BuildFiles(
-        openPartitions, getPartialBytes(), latestProblem == null ? null : latestProblem.getValue());
+        findIdentity(),
+        servedFiles,
+        getPartialBytes(),
+        latestProblem == null ? diskProblem : latestProblem.getValue());
+  }
+
+  private void updateDerivedState(HeldFile held, boolean isHeld) {
+    int partition = held.getPartition();
+    int sign = isHeld ? 1 : -1;
+    filesByPartition[partition] = isHeld ? held.file() : null;
+    heldPartitions.set(partition, isHeld);
+    verifiedPartitions.set(partition, isHeld && held.isVerified());
+    fileCountsByDisk[held.file().getDisk().getIndex()] += sign;
+    heldBytes += sign * held.file().getIndex().getFileBytes();
+    servedFiles = null;
+  }
+
+  private static <T> long sumBytes(Collection<T> transfers, ToLongFunction<T> bytes) {
+    return transfers.isEmpty() ? 0 : transfers.stream().mapToLong(bytes).sum();
   }
 }

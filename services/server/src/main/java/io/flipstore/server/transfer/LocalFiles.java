@@ -3,78 +3,52 @@ package io.flipstore.server.transfer;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.plan.TransferPlan;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.BuildKey;
-import io.flipstore.server.storage.DataDirectory;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
-import io.flipstore.server.storage.RateLimiter;
+import io.flipstore.server.storage.Volume;
+import io.flipstore.server.storage.Volumes;
+import io.flipstore.server.transfer.VolumeScan.FoundFile;
 import io.flipstore.service.Errors;
 import io.flipstore.service.RepeatedErrorLog;
-import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All builds in the data directory: loads them, and takes files out of service. Owned by the
- * reconciler's thread.
+ * All builds on the server's disks: puts files into and out of service. Owned by the reconciler's
+ * thread.
  */
 final class LocalFiles {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFiles.class);
 
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final Map<BuildKey, LocalBuild> builds = new LinkedHashMap<>();
+  private final Map<Volume, String> problemsByVolume = new HashMap<>();
   private final List<OpenPartition> filesToClose = new ArrayList<>();
-  private final DataDirectory directory;
+  private final Volumes volumes;
   private final TransferStatistics statistics;
-  private final RateLimiter budget;
   private final ServingState state;
   private boolean isReportUrgent;
 
   LocalFiles(TransferContext context, ServingState state) {
     this.state = state;
-    directory = context.directory();
+    volumes = context.volumes();
     statistics = context.statistics();
-    budget = context.budget();
   }
 
-  /**
-   * Returns whether {@code failure} shows that a file is damaged or missing. A lack of descriptors
-   * or permissions says nothing about its content.
-   */
-  static boolean isDamage(Exception failure) {
-    return failure instanceof NoSuchFileException
-        || (failure instanceof IOException && !(failure instanceof FileSystemException));
-  }
-
-  /** Opens the files of an earlier process. It reads only their indexes. */
-  void loadBuilds(PartitionOpener opener, long nowNanos) throws IOException {
-    for (BuildKey key : directory.listBuilds()) {
-      LocalBuild build = getOrCreateBuild(key);
-      for (Path path : directory.listFiles(key)) {
-        FileKey file = FileKey.parseFileName(key, path.getFileName().toString());
-        if (file == null) {
-          build.deletions.add(new FileDeletion(path, Files.size(path), budget));
-        } else {
-          loadFile(build, file, opener, nowNanos);
-        }
-      }
-    }
-    publishInventory();
-  }
-
-  Collection<LocalBuild> getBuilds() {
-    return builds.values();
+  Map<BuildKey, LocalBuild> getBuilds() {
+    return builds;
   }
 
   LocalBuild getOrCreateBuild(BuildKey key) {
@@ -83,6 +57,50 @@ final class LocalFiles {
 
   long getUsedBytes() {
     return builds.values().stream().mapToLong(LocalBuild::getUsedBytes).sum();
+  }
+
+  /** Takes over the result of a {@link VolumeScan}. */
+  void addVolume(Volume volume, Map<BuildKey, Queue<FoundFile>> foundBuilds) {
+    problemsByVolume.remove(volume);
+    foundBuilds.forEach((key, foundFiles) -> {
+      LocalBuild build = getOrCreateBuild(key);
+      build.volumes.add(volume);
+      for (FoundFile found : foundFiles) {
+        if (found.manifest() != null && volume.equals(volumes.getPrimary())) {
+          build.setManifest(found.manifest(), found.modifiedAtMillis());
+        }
+      }
+      foundFiles.forEach(found -> addFoundFile(build, volume, found));
+    });
+    requestReport();
+  }
+
+  /** Takes the files of a failed volume out of service, and forgets the work on it. */
+  void removeVolume(Volume volume, String problem) {
+    if (problemsByVolume.put(volume, problem) != null) {
+      return;
+    }
+    for (LocalBuild build : builds.values()) {
+      for (OpenPartition file : build.listFiles()) {
+        if (volumes.getVolume(file).equals(volume)) {
+          build.removeFile(file);
+          filesToClose.add(file);
+        }
+      }
+      build.downloads.values().removeIf(download -> download.volume.equals(volume));
+      build.deletions.removeIf(deletion -> deletion.volume.equals(volume));
+      build.directoryRemovals.keySet().remove(volume);
+    }
+    requestReport();
+  }
+
+  /** Adds {@code file}, or deletes it if another disk has its partition. */
+  void addFile(LocalBuild build, OpenPartition file, long verifiedAtMillis) {
+    if (build.holdsPartition(file.getIndex().getSpec().partition())) {
+      scheduleDeletion(build, file);
+    } else {
+      build.putFile(file, verifiedAtMillis);
+    }
   }
 
   void recordProblem(LocalBuild build, int partition, String problem) {
@@ -94,38 +112,46 @@ final class LocalFiles {
     isReportUrgent = true;
   }
 
+  /** Returns whether the next {@link #publishInventory} must not be delayed. */
+  boolean hasUrgentChange() {
+    return isReportUrgent || !filesToClose.isEmpty();
+  }
+
   /** Takes a damaged file out of service, unless it has been removed or replaced already. */
-  void discardDamagedFile(OpenPartition file, Exception failure) {
-    int partition = file.getIndex().getSpec().partition();
+  void discardDamagedFile(OpenPartition file, Throwable failure) {
     for (LocalBuild build : builds.values()) {
-      if (build.holdsFile(partition, file)) {
-        discardReadyFile(build, partition);
-        recordDamage(build, partition, failure);
+      if (build.holdsFile(file)) {
+        build.removeFile(file);
+        scheduleDeletion(build, file);
+        recordDamage(build, file.getIndex().getSpec().partition(), failure);
       }
     }
   }
 
   /** Schedules the deletion of everything that {@code assignment} does not ask for. */
-  void discardUnassignedFiles(ServerAssignment assignment) {
-    for (LocalBuild build : List.copyOf(builds.values())) {
-      BitSet unassigned = build.getReadyPartitions();
-      unassigned.andNot(assignment.getKeptPartitions(build.key));
-      if (!unassigned.isEmpty()) {
-        LOG.info(
-            "Deleting {} unassigned partitions of build {}", unassigned.cardinality(), build.key);
-        unassigned.stream().forEach(partition -> discardReadyFile(build, partition));
-      }
-      BitSet required = assignment.getRequiredPartitions(build.key);
-      build
-          .downloads
-          .entrySet()
-          .removeIf(
-              entry -> !required.get(entry.getKey()) && abandonDownload(build, entry.getValue()));
-      build.retainProblems(required);
-      if (required.isEmpty() && build.isEmpty()) {
-        deleteBuild(build.key);
-      }
-    }
+  void discardUnassignedFiles(TransferPlan plan, ServerAssignment assignment) {
+    plan.unassignedPartitions()
+        .forEach((key, unassigned) -> {
+          LocalBuild build = getOrCreateBuild(key);
+          if (!unassigned.isEmpty()) {
+            LOG.info(
+                "Deleting {} unassigned partitions of build {}", unassigned.cardinality(), key);
+            for (OpenPartition file : build.listFiles()) {
+              if (unassigned.get(file.getIndex().getSpec().partition())) {
+                build.removeFile(file);
+                scheduleDeletion(build, file);
+              }
+            }
+          }
+          BitSet required = assignment.getRequiredPartitions(key, build.findIdentity());
+          build.abandonDownloads(
+              (partition, _) -> !required.get(partition) || build.holdsPartition(partition));
+          build.retainProblems(required);
+          finishDirectoryRemovals(build);
+          if (required.isEmpty() && build.isEmpty()) {
+            removeBuild(build);
+          }
+        });
   }
 
   /**
@@ -133,7 +159,8 @@ final class LocalFiles {
    */
   boolean publishInventory() {
     Map<BuildKey, Inventory.BuildFiles> snapshots = new LinkedHashMap<>();
-    builds.forEach((key, build) -> snapshots.put(key, build.createSnapshot()));
+    builds.forEach(
+        (key, build) -> snapshots.put(key, build.createSnapshot(findDiskProblem(build))));
     Inventory inventory = new Inventory(snapshots, getUsedBytes());
     if (!inventory.equals(state.getInventory())) {
       state.setInventory(inventory);
@@ -145,78 +172,81 @@ final class LocalFiles {
   }
 
   void closeAllFiles() {
-    builds
-        .values()
-        .forEach(build -> filesToClose.addAll(build.createSnapshot().partitions().values()));
+    builds.values().forEach(build -> filesToClose.addAll(build.listFiles()));
     builds.clear();
     closeRemovedFiles();
   }
 
-  private void loadFile(LocalBuild build, FileKey file, PartitionOpener opener, long nowNanos)
-      throws IOException {
-    Path path = directory.getFile(file);
-    long sizeBytes = Files.size(path);
-    try {
-      if (file.isManifest()) {
-        build.manifest = ManifestDownload.decodeManifest(Files.readAllBytes(path), file);
-      } else {
-        OpenPartition partition = opener.openPartition(path, build.key.buildId(), file.partition());
-        build.putFile(file.partition(), new LocalBuild.ReadyFile(partition, sizeBytes, nowNanos));
+  private @Nullable String findDiskProblem(LocalBuild build) {
+    for (Map.Entry<Volume, String> problem : problemsByVolume.entrySet()) {
+      if (build.volumes.contains(problem.getKey())) {
+        return problem.getValue();
       }
-    } catch (IOException e) {
-      if (!isDamage(e)) {
-        throw e;
-      }
-      scheduleDeletion(build, file, sizeBytes);
-      recordDamage(build, file.partition(), e);
+    }
+    return null;
+  }
+
+  private void addFoundFile(LocalBuild build, Volume volume, FoundFile found) {
+    if (found.key() == null) {
+      build.deletions.add(new FileDeletion(volume, found.path(), found.sizeBytes()));
+    } else if (found.damage() != null) {
+      build.deletions.add(new FileDeletion(volume, found.key(), found.sizeBytes()));
+      recordDamage(build, found.key().partition(), found.damage());
+    } else if (found.partition() != null) {
+      addFile(
+          build,
+          found.partition(),
+          build.isCoveredByManifest(found.modifiedAtMillis())
+              ? found.modifiedAtMillis()
+              : LocalBuild.NEVER_VERIFIED);
     }
   }
 
-  private void recordDamage(LocalBuild build, int partition, Exception failure) {
-    LOG.warn(
-        "Discarding damaged file {}: {}",
-        new FileKey(build.key, partition),
-        Errors.describe(failure));
+  private void recordDamage(LocalBuild build, int partition, Throwable failure) {
+    errorLog.warn("Discarding a damaged file of table " + build.key.table(), failure);
     statistics.damagedFiles.increment();
     recordProblem(build, partition, "Damaged on disk: " + Errors.describe(failure));
     requestReport();
   }
 
-  private void discardReadyFile(LocalBuild build, int partition) {
-    LocalBuild.ReadyFile file = build.removeFile(partition);
-    filesToClose.add(file.partition());
-    scheduleDeletion(build, new FileKey(build.key, partition), file.sizeBytes());
-  }
-
-  /** Renames the file first, so that neither a restart nor a peer finds it half truncated. */
-  private void scheduleDeletion(LocalBuild build, FileKey file, long sizeBytes) {
-    Path renamed = directory.createTemporaryPath(file, "deleted");
-    try {
-      Files.move(directory.getFile(file), renamed);
-      build.deletions.add(new FileDeletion(renamed, sizeBytes, budget));
-    } catch (IOException e) {
-      errorLog.warn("Cannot rename a file for deletion", e);
-    }
-  }
-
-  /** Returns false if the download is still running. */
-  private boolean abandonDownload(LocalBuild build, PartitionDownload download) {
-    if (download.isRunning()) {
-      download.requestPause();
-      return false;
-    }
+  private void scheduleDeletion(LocalBuild build, OpenPartition file) {
+    filesToClose.add(file);
     build.deletions.add(
-        new FileDeletion(download.getPartialFile(), download.getSizeBytes(), budget));
-    return true;
+        new FileDeletion(
+            volumes.getVolume(file),
+            new FileKey(build.key, file.getIndex().getSpec().partition()),
+            file.getIndex().getFileBytes()));
   }
 
-  private void deleteBuild(BuildKey key) {
-    try {
-      directory.deleteBuildDirectory(key);
-      builds.remove(key);
-    } catch (IOException e) {
-      errorLog.warn("Cannot delete build " + key, e);
+  /** A build stays, and is reported, while a failed disk may have files of it. */
+  private void removeBuild(LocalBuild build) {
+    for (Volume volume : build.volumes) {
+      if (!problemsByVolume.containsKey(volume) && !build.directoryRemovals.containsKey(volume)) {
+        build.directoryRemovals.put(
+            volume,
+            volume.submitChange(() -> volume.getDirectory().deleteBuildDirectory(build.key)));
+      }
     }
+    build.manifest = null;
+    build.manifestDownload = null;
+    if (build.volumes.isEmpty()) {
+      builds.remove(build.key);
+    }
+  }
+
+  private void finishDirectoryRemovals(LocalBuild build) {
+    build
+        .directoryRemovals
+        .entrySet()
+        .removeIf(removal -> {
+          Future.State outcome = removal.getValue().state();
+          if (outcome == Future.State.SUCCESS) {
+            build.volumes.remove(removal.getKey());
+          } else if (outcome == Future.State.FAILED) {
+            errorLog.warn("Cannot delete build " + build.key, removal.getValue().exceptionNow());
+          }
+          return outcome != Future.State.RUNNING;
+        });
   }
 
   private void closeRemovedFiles() {

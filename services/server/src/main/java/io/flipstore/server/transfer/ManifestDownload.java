@@ -1,15 +1,21 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.SourceException;
+import io.flipstore.server.storage.BuildIdentity;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.DataDirectory;
 import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.Volume;
 import io.flipstore.service.AtomicFiles;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.ManifestCodec;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a build's manifest and stores it, for restarts and for peers. */
@@ -19,11 +25,14 @@ final class ManifestDownload extends Transfer {
 
   private final FileKey file;
   private final FileSources.RemoteFile remoteFile;
-  private final DataDirectory directory;
+  private final Volume volume;
+  private final Supplier<ClusterView> view;
   private @Nullable Manifest result;
+  private long storedAtMillis;
 
-  ManifestDownload(BuildKey build, FileSources sources, DataDirectory directory) {
-    this.directory = directory;
+  ManifestDownload(BuildKey build, FileSources sources, Volume volume, Supplier<ClusterView> view) {
+    this.view = view;
+    this.volume = volume;
     file = new FileKey(build, FileKey.MANIFEST);
     remoteFile = sources.locateFile(file);
   }
@@ -42,19 +51,31 @@ final class ManifestDownload extends Transfer {
     return Objects.requireNonNull(result);
   }
 
+  long getStoredAtMillis() {
+    return storedAtMillis;
+  }
+
   @Override
   void runAttempt() throws IOException {
     remoteFile.readFrom(
         0,
         stream -> {
-          byte[] content = stream.readNBytes(MAX_MANIFEST_BYTES);
+          byte[] content = Channels.newInputStream(stream).readNBytes(MAX_MANIFEST_BYTES);
           try {
             result = decodeManifest(content, file);
           } catch (IOException e) {
             throw new SourceException(e);
           }
+          if (view.get()
+              .assignment()
+              .namesOtherBuild(file.build(), BuildIdentity.fromManifest(result))) {
+            throw new SourceException("the manifest is of another build with the same id");
+          }
+          DataDirectory directory = volume.getDirectory();
           directory.createBuildDirectory(file.build());
-          AtomicFiles.write(directory.getFile(file), content);
+          Volume.awaitOperation(
+              volume.submitChange(() -> AtomicFiles.write(directory.getFile(file), content)));
+          storedAtMillis = Files.getLastModifiedTime(directory.getFile(file)).toMillis();
         });
   }
 }

@@ -1,18 +1,21 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.server.lookup.Libc;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.SourceException;
-import io.flipstore.server.source.SourceStream;
+import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.FileKey;
-import io.flipstore.server.storage.PacedDisk;
+import io.flipstore.server.storage.PacedFile;
+import io.flipstore.server.storage.Volume;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.FileVerifier;
+import io.flipstore.storage.PartitionIndex;
 import io.flipstore.storage.PartitionInfo;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +23,16 @@ import org.jspecify.annotations.Nullable;
  * the last written chunk, from any source.
  */
 final class PartitionDownload extends Transfer {
-  private final CRC32C checksum = new CRC32C();
+  final Volume volume;
+
   private final FileKey file;
   private final PartitionInfo expected;
   private final FileSources.RemoteFile remoteFile;
-  private final TransferContext context;
+  private final TransferStatistics statistics;
   private final PartitionOpener opener;
   private final Path partialFile;
+
+  private FileVerifier verifier;
   private volatile long writtenBytes;
   private long attemptStartBytes;
   private @Nullable OpenPartition result;
@@ -34,19 +40,22 @@ final class PartitionDownload extends Transfer {
   PartitionDownload(
       FileKey file,
       PartitionInfo expected,
-      FileSources sources,
-      TransferContext context,
+      FileSources.RemoteFile remoteFile,
+      Volume volume,
+      TransferStatistics statistics,
       PartitionOpener opener) {
     this.file = file;
     this.expected = expected;
-    this.context = context;
+    this.remoteFile = remoteFile;
+    this.volume = volume;
+    this.statistics = statistics;
     this.opener = opener;
-    remoteFile = sources.locateFile(file);
-    partialFile = context.directory().createTemporaryPath(file, "partial");
+    partialFile = volume.getDirectory().createTemporaryPath(file, "partial");
+    verifier = new FileVerifier(expected);
   }
 
-  Path getPartialFile() {
-    return partialFile;
+  FileDeletion createDeletion() {
+    return new FileDeletion(volume, partialFile, getSizeBytes());
   }
 
   long getSizeBytes() {
@@ -78,7 +87,7 @@ final class PartitionDownload extends Transfer {
       resetProgress();
     }
     attemptStartBytes = writtenBytes;
-    context.statistics().beginDownload();
+    statistics.beginDownload();
     try {
       remoteFile.readFrom(writtenBytes, this::writeFile);
       if (writtenBytes == expected.sizeBytes()) {
@@ -89,68 +98,62 @@ final class PartitionDownload extends Transfer {
         // The checksum, sync or rename failed. A failed sync may have dropped any of the writes.
         resetProgress();
       }
-      context.statistics().endDownload();
+      statistics.endDownload();
     }
   }
 
-  private void writeFile(SourceStream stream) throws IOException {
-    context.directory().createBuildDirectory(file.build());
-    try (PacedDisk.PacedFile output =
-        context.disk().openFile(partialFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      if (output.getSizeBytes() == 0) {
-        preallocateFile();
-      }
-      copyChunks(stream, output);
-      if (writtenBytes == expected.sizeBytes()) {
-        if ((int) checksum.getValue() != expected.crc32c()) {
-          throw new SourceException(
-              "checksum is %08x, expected %08x".formatted(checksum.getValue(), expected.crc32c()));
+  private void writeFile(ReadableByteChannel source) throws IOException {
+    volume.getDirectory().createBuildDirectory(file.build());
+    try (PacedFile output = volume.openForWriting(partialFile, expected.sizeBytes())) {
+      while (writtenBytes < expected.sizeBytes()) {
+        if (isPauseRequested()) {
+          return;
         }
-        output.syncData();
+        copyChunk(source, output);
       }
+      try {
+        verifier.verifyFile(file.getFileName());
+      } catch (CorruptFileException e) {
+        throw new SourceException(e);
+      }
+      output.syncData();
     }
   }
 
-  /** Keeps concurrent downloads from fragmenting each other. Writes work without it too. */
-  private void preallocateFile() throws IOException {
-    if (Libc.IS_AVAILABLE && Libc.preallocateFile(partialFile, expected.sizeBytes()) != 0) {
-      // A call that runs out of space keeps the blocks that it got.
-      Files.write(partialFile, new byte[0]);
-    }
-  }
-
-  private void copyChunks(SourceStream stream, PacedDisk.PacedFile output) throws IOException {
-    byte[] chunk = new byte[(int) Math.min(context.disk().getChunkBytes(), expected.sizeBytes())];
-    for (long offset = writtenBytes; offset < expected.sizeBytes(); offset = writtenBytes) {
-      int length = (int) Math.min(chunk.length, expected.sizeBytes() - offset);
-      int byteCount = stream.readNBytes(chunk, 0, length);
-      if (byteCount < length) {
-        throw new SourceException(
-            "the file ends at %d bytes, expected %d"
-                .formatted(offset + byteCount, expected.sizeBytes()));
+  private void copyChunk(ReadableByteChannel source, PacedFile output) throws IOException {
+    long offset = writtenBytes;
+    ByteBuffer chunk = output.prepareChunk(expected.sizeBytes() - offset);
+    try {
+      while (chunk.hasRemaining()) {
+        if (source.read(chunk) < 0) {
+          throw new SourceException(
+              "the file ends at %d bytes, expected %d"
+                  .formatted(offset + chunk.position(), expected.sizeBytes()));
+        }
       }
-      if (isPauseRequested()) {
-        return;
-      }
-      output.writeChunk(offset, chunk, length);
-      checksum.update(chunk, 0, length);
-      writtenBytes = offset + length;
+    } finally {
+      // A source that always fails within one chunk must still make progress.
+      chunk.flip().limit(chunk.limit() - chunk.limit() % PartitionIndex.ALIGNMENT_BYTES);
+      output.writeChunk(offset, chunk);
+      verifier.addBytes(chunk.rewind());
+      statistics.stagedBytes.add(chunk.limit());
+      writtenBytes = offset + chunk.limit();
     }
   }
 
   private void commitFile() throws IOException {
-    Path path = context.directory().getFile(file);
     try {
-      context.directory().commitFile(partialFile, file);
-      result = opener.openPartition(path, file.build().buildId(), file.partition());
-    } catch (IOException e) {
-      Files.deleteIfExists(path);
-      throw e;
+      volume.commitFile(partialFile, file);
+      result = opener.openPartition(volume, file);
+    } finally {
+      if (result == null) {
+        Files.deleteIfExists(volume.getDirectory().getFile(file));
+      }
     }
   }
 
   private void resetProgress() {
     writtenBytes = 0;
-    checksum.reset();
+    verifier = new FileVerifier(expected);
   }
 }

@@ -1,12 +1,12 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.protocol.BuildId;
 import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.Volume;
 import java.io.IOException;
-import java.nio.file.Path;
 
 /** Opens a local partition file for lookups, and verifies its index. */
 @FunctionalInterface
 public interface PartitionOpener {
-  OpenPartition openPartition(Path path, BuildId buildId, int partition) throws IOException;
+  OpenPartition openPartition(Volume volume, FileKey file) throws IOException;
 }

@@ -1,30 +1,34 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.server.storage.PacedDisk;
-import io.flipstore.server.storage.RateLimiter;
+import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.pacing.TransferPacer;
+import io.flipstore.server.storage.PacedFile;
+import io.flipstore.storage.FileVerifier;
 import io.flipstore.storage.PartitionInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.zip.CRC32C;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 
-/** Rereads one file and compares it with the manifest. An attempt fails if the file is damaged. */
+/**
+ * Rereads one file and compares it with the manifest. An attempt fails if the file is damaged.
+ * Success sets the file's modification time, from which a restarted server continues the scrub.
+ */
 final class PartitionScrub extends Transfer {
-  private final CRC32C checksum = new CRC32C();
-  private final Path path;
-  private final PartitionInfo expected;
-  private final RateLimiter scrubLimiter;
+  private final OpenPartition file;
+  private final FileVerifier verifier;
+  private final TransferPacer pacer;
   private final TransferContext context;
   private long offset;
   private boolean isComplete;
 
   PartitionScrub(
-      Path path, PartitionInfo expected, RateLimiter scrubLimiter, TransferContext context) {
-    this.path = path;
-    this.expected = expected;
-    this.scrubLimiter = scrubLimiter;
+      OpenPartition file, PartitionInfo expected, TransferPacer pacer, TransferContext context) {
+    this.file = file;
+    this.pacer = pacer;
     this.context = context;
+    verifier = new FileVerifier(expected);
   }
 
   boolean isComplete() {
@@ -33,22 +37,19 @@ final class PartitionScrub extends Transfer {
 
   @Override
   void runAttempt() throws IOException {
-    try (PacedDisk.PacedFile input = context.disk().openFile(path, StandardOpenOption.READ)) {
+    try (PacedFile input =
+        context.volumes().getVolume(file).openForReading(file.getPath(), pacer)) {
       while (!isPauseRequested() && !isComplete) {
         ByteBuffer chunk = input.readChunk(offset);
-        int byteCount = chunk.remaining();
-        checksum.update(chunk);
-        offset += byteCount;
-        isComplete = byteCount == 0;
-        context.statistics().scrubbedBytes.add(byteCount);
-        scrubLimiter.acquireBytes(byteCount);
+        verifier.addBytes(chunk);
+        offset += chunk.remaining();
+        context.statistics().scrubbedBytes.add(chunk.remaining());
+        if (!chunk.hasRemaining()) {
+          verifier.verifyFile(file.getPath().toString());
+          isComplete = true;
+          Files.setLastModifiedTime(file.getPath(), FileTime.from(Instant.now()));
+        }
       }
-    }
-    if (isComplete
-        && (offset != expected.sizeBytes() || (int) checksum.getValue() != expected.crc32c())) {
-      throw new IOException(
-          "scrub read %d bytes with checksum %08x, expected %d bytes with checksum %08x"
-              .formatted(offset, checksum.getValue(), expected.sizeBytes(), expected.crc32c()));
     }
   }
 }

@@ -1,18 +1,27 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.server.lookup.BootClock;
-import io.flipstore.server.storage.RateLimiter;
+import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.pacing.TransferPacer;
 import io.flipstore.service.RepeatedErrorLog;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Scrubs the least recently verified file once it is due. Owned by the reconciler's thread. */
+/**
+ * Scrubs the least recently verified file once it is due. A file that was never verified is due at
+ * once, and is read at the rate of a download. Owned by the reconciler's thread.
+ */
 final class ScrubScheduler {
-  private record Target(
-      LocalBuild build, int partition, LocalBuild.ReadyFile file, PartitionScrub scrub) {
+  private static final long MIN_BYTES_PER_SECOND = 8_000_000;
+
+  /** Half a week, because the scrub stops during the turns of other groups. */
+  private static final Duration CYCLE_DURATION = Duration.ofHours(84);
+
+  private record Target(LocalBuild build, LocalBuild.HeldFile held, PartitionScrub scrub) {
     boolean isStillHeld() {
-      return build.holdsFile(partition, file.partition());
+      return build.holdsFile(held.file());
     }
   }
 
@@ -21,67 +30,84 @@ final class ScrubScheduler {
   private final TransferContext context;
   private final LocalFiles files;
   private final TransferPool pool;
-  private final RateLimiter scrubLimiter;
   private @Nullable Target current;
 
   ScrubScheduler(TransferContext context, LocalFiles files, TransferPool pool) {
     this.context = context;
     this.files = files;
     this.pool = pool;
-    scrubLimiter = new RateLimiter(context.settings().scrubRate().bytes());
+  }
+
+  static long computeBytesPerSecond(ServerSettings settings, long usedBytes) {
+    return settings.scrubRate() != null
+        ? settings.scrubRate().bytes()
+        : Math.max(MIN_BYTES_PER_SECOND, usedBytes / CYCLE_DURATION.toSeconds());
   }
 
   void scheduleScrub(boolean isPermitted, long nowNanos) {
-    if (current != null && current.scrub().isRunning()) {
-      if (!isPermitted || !current.isStillHeld()) {
-        current.scrub().requestPause();
-      }
-      return;
-    }
-    if (current == null || !current.isStillHeld()) {
-      current = context.settings().scrubInterval().isZero() ? null : findDueFile(nowNanos);
+    if (current == null || !(current.isStillHeld() || current.scrub().isRunning())) {
+      current = findDueFile();
     }
     Target target = current;
-    if (target != null && isPermitted && !target.scrub().isAwaitingRetry(nowNanos)) {
+    if (target == null) {
+      return;
+    }
+    if (!target.isStillHeld()) {
+      // Its attempt may be blocked on a hung disk, so the next scrub does not wait for it.
+      target.scrub().requestPause();
+      current = null;
+    } else if (!isPermitted && target.held().isVerified()) {
+      target.scrub().requestPause();
+    } else if (!target.scrub().isRunning() && !target.scrub().isAwaitingRetry(nowNanos)) {
       pool.startAttempt(target.scrub(), failure -> handleResult(target, failure));
     }
   }
 
-  private @Nullable Target findDueFile(long nowNanos) {
-    long oldestNanos = nowNanos - context.settings().scrubInterval().toNanos();
-    Target oldest = null;
-    for (LocalBuild build : files.getBuilds()) {
-      Map.Entry<Integer, LocalBuild.ReadyFile> entry = build.findLeastRecentlyVerified();
+  private @Nullable Target findDueFile() {
+    Duration interval = context.settings().scrubInterval();
+    long oldestMillis =
+        interval.isZero()
+            ? LocalBuild.NEVER_VERIFIED
+            : System.currentTimeMillis() - interval.toMillis();
+    Map.Entry<LocalBuild, LocalBuild.HeldFile> oldest = null;
+    for (LocalBuild build : files.getBuilds().values()) {
+      LocalBuild.HeldFile held = build.findLeastRecentlyVerified();
+      // A partition that the manifest lacks is unassigned, and about to be deleted.
       if (build.manifest != null
-          && entry != null
-          && entry.getValue().verifiedAtNanos() <= oldestNanos) {
-        LocalBuild.ReadyFile file = entry.getValue();
-        oldestNanos = file.verifiedAtNanos();
-        PartitionScrub scrub =
-            new PartitionScrub(
-                file.partition().getPath(),
-                build.getPartitionInfo(entry.getKey()),
-                scrubLimiter,
-                context);
-        oldest = new Target(build, entry.getKey(), file, scrub);
+          && held != null
+          && held.verifiedAtMillis() <= oldestMillis
+          && held.getPartition() < build.manifest.getPartitionCount()) {
+        oldestMillis = held.verifiedAtMillis();
+        oldest = Map.entry(build, held);
       }
     }
-    return oldest;
+    return oldest == null ? null : createTarget(oldest.getKey(), oldest.getValue());
   }
 
-  private void handleResult(Target target, @Nullable Exception failure) {
-    LocalBuild.ReadyFile file = target.file();
-    if (failure != null && LocalFiles.isDamage(failure)) {
-      files.discardDamagedFile(file.partition(), failure);
+  private Target createTarget(LocalBuild build, LocalBuild.HeldFile held) {
+    TransferPacer pacer =
+        held.isVerified()
+            ? TransferPacer.createFixed(
+                computeBytesPerSecond(context.settings(), files.getUsedBytes()),
+                context.volumes().getBudget())
+            : context.volumes().getVolume(held.file()).getPacer();
+    return new Target(
+        build,
+        held,
+        new PartitionScrub(
+            held.file(), build.getPartitionInfo(held.getPartition()), pacer, context));
+  }
+
+  private void handleResult(Target target, @Nullable Throwable failure) {
+    OpenPartition file = target.held().file();
+    if (failure != null && OpenPartition.isDamage(failure)) {
+      files.discardDamagedFile(file, failure);
+    } else if (target.scrub().isComplete() && target.isStillHeld()) {
+      target.build().removeFile(file);
+      target.build().putFile(file, System.currentTimeMillis());
+      current = null;
     } else if (failure != null) {
       errorLog.warn("Cannot scrub a file of build " + target.build().key, failure);
-    } else if (target.scrub().isComplete() && target.isStillHeld()) {
-      target
-          .build()
-          .putFile(
-              target.partition(),
-              new LocalBuild.ReadyFile(file.partition(), file.sizeBytes(), BootClock.readNanos()));
-      current = null;
     }
   }
 }

@@ -2,29 +2,19 @@ package io.flipstore.server.transfer;
 
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.source.TransferStatistics;
-import io.flipstore.server.storage.DataDirectory;
-import io.flipstore.server.storage.PacedDisk;
-import io.flipstore.server.storage.RateLimiter;
+import io.flipstore.server.storage.Volumes;
 
 /** What all of a server's transfers share. Each part is thread-safe. */
 public record TransferContext(
     ServerSettings settings,
-    DataDirectory directory,
-    RateLimiter budget,
-    PacedDisk disk,
-    TransferStatistics statistics) {
-  public static TransferContext create(
-      ServerSettings settings, DataDirectory directory, boolean supportsDirectIo) {
-    RateLimiter budget =
-        new RateLimiter(
-            settings.pacing() == ServerSettings.Pacing.NONE
-                ? RateLimiter.UNLIMITED
-                : settings.transferRate().bytes());
+    Volumes volumes,
+    TransferStatistics statistics,
+    StagingRate stagingRate) {
+  public static TransferContext create(ServerSettings settings, Volumes volumes) {
     return new TransferContext(
         settings,
-        directory,
-        budget,
-        new PacedDisk(settings, supportsDirectIo, budget),
-        new TransferStatistics());
+        volumes,
+        new TransferStatistics(),
+        new StagingRate(volumes.getPrimary(), settings.computeMaxBytesPerSecond()));
   }
 }

@@ -30,7 +30,7 @@ final class TransferPool {
   /** Receives the end of an attempt. {@code failure} is null if it completed or was paused. */
   @FunctionalInterface
   interface Listener {
-    void handleResult(@Nullable Exception failure);
+    void handleResult(@Nullable Throwable failure);
   }
 
   private final Set<Transfer> running = new HashSet<>();
@@ -60,7 +60,7 @@ final class TransferPool {
     transfer.beginAttempt();
     running.add(transfer);
     threads.execute(() -> {
-      Exception failure = runAttempt(transfer);
+      Throwable failure = runAttempt(transfer);
       resultExecutor.execute(() -> {
         running.remove(transfer);
         transfer.endAttempt(failure != null, BootClock.readNanos());
@@ -91,11 +91,14 @@ final class TransferPool {
     }
   }
 
-  private static @Nullable Exception runAttempt(Transfer transfer) {
+  private static @Nullable Throwable runAttempt(Transfer transfer) {
     try {
       transfer.runAttempt();
       return null;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
+      // An Error, such as a lack of native memory, must end the attempt too, or it would keep its
+      // slot.
+
       return e;
     }
   }

@@ -18,7 +18,6 @@ import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.RoutingPush;
-import io.flipstore.server.storage.PacedDisk;
 import io.flipstore.service.ByteSize;
 import io.flipstore.storage.PartitionFiles;
 import io.flipstore.storage.PartitionSpec;
@@ -89,7 +88,8 @@ class LookupServerTest {
             (damaged, failure) -> damagedPartitions.add(damaged));
     address = server.listen();
     partition =
-        server.openPartition(file, BUILD_ID, 0, new Disk(0), PacedDisk.probeDirectIo(file) == null);
+        server.openPartition(
+            file, BUILD_ID, 0, new Disk(0), DirectFiles.probeDirectIo(file) == null);
     serveVersion("table", Map.of(0, partition), Long.MAX_VALUE, false);
     connection = openConnection();
   }
@@ -411,7 +411,7 @@ class LookupServerTest {
         new PartitionSpec(BUILD_ID, 7, 0, 1),
         List.of(Map.entry("other-key".getBytes(UTF_8), new byte[1])));
     return server.openPartition(
-        file, BUILD_ID, 0, new Disk(0), PacedDisk.probeDirectIo(file) == null);
+        file, BUILD_ID, 0, new Disk(0), DirectFiles.probeDirectIo(file) == null);
   }
 
   private static void sendTimedLookup(BlockingConnection target, String key, Lane lane)

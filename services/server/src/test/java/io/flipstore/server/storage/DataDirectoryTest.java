@@ -15,21 +15,22 @@ class DataDirectoryTest {
 
   @Test
   void keepsDiskIdAndRefusesAnotherIdentityOrFormat() throws IOException {
-    long diskId = new DataDirectory(root, "cluster", "server", null).getDiskId();
+    long diskId = new DataDirectory(root, "cluster", "server").initializeDirectory();
 
-    assertThat(new DataDirectory(root, "cluster", "server", null).getDiskId()).isEqualTo(diskId);
-    assertThatThrownBy(() -> new DataDirectory(root, "other", "server", null))
+    assertThat(new DataDirectory(root, "cluster", "server").initializeDirectory())
+        .isEqualTo(diskId);
+    assertThatThrownBy(() -> new DataDirectory(root, "other", "server").initializeDirectory())
         .hasMessageContaining("cluster id 'cluster', expected 'other'");
-    assertThatThrownBy(() -> new DataDirectory(root, "cluster", "other", null))
+    assertThatThrownBy(() -> new DataDirectory(root, "cluster", "other").initializeDirectory())
         .hasMessageContaining("server id 'server', expected 'other'");
     Files.writeString(root.resolve("identity.json"), "{\"format_version\": 2}");
-    assertThatThrownBy(() -> new DataDirectory(root, "cluster", "server", null))
+    assertThatThrownBy(() -> new DataDirectory(root, "cluster", "server").initializeDirectory())
         .hasMessageContaining("format version '2', expected '1'");
   }
 
   @Test
   void ignoresDirectoriesThatAreNotBuilds() throws IOException {
-    DataDirectory directory = new DataDirectory(root, "cluster", "server", null);
+    DataDirectory directory = new DataDirectory(root, "cluster", "server");
     BuildKey build = new BuildKey("t", new BuildId(7));
     directory.createBuildDirectory(build);
     Files.createDirectories(root.resolve("tables/t/notes"));

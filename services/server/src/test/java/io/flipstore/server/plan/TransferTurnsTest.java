@@ -1,4 +1,4 @@
-package io.flipstore.server.transfer;
+package io.flipstore.server.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,7 @@ import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.LeaseTable;
 import io.flipstore.server.cluster.ServerAssignment;
-import io.flipstore.server.transfer.TransferTurns.Permission;
+import io.flipstore.server.plan.TransferTurns.Permission;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

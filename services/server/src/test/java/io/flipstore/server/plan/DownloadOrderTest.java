@@ -1,11 +1,11 @@
-package io.flipstore.server.transfer;
+package io.flipstore.server.plan;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.server.plan.DownloadOrder.PendingBuild;
 import io.flipstore.server.storage.BuildKey;
-import io.flipstore.server.transfer.DownloadOrder.PendingBuild;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

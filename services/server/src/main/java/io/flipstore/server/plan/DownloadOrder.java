@@ -1,4 +1,4 @@
-package io.flipstore.server.transfer;
+package io.flipstore.server.plan;
 
 import io.flipstore.control.heartbeat.TransferTurnRules;
 import io.flipstore.server.storage.BuildKey;

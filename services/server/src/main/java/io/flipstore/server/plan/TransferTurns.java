@@ -1,4 +1,4 @@
-package io.flipstore.server.transfer;
+package io.flipstore.server.plan;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 

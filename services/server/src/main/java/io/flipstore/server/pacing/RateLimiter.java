@@ -1,4 +1,4 @@
-package io.flipstore.server.storage;
+package io.flipstore.server.pacing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;

@@ -1,0 +1,95 @@
+package io.flipstore.server.plan;
+
+import io.flipstore.server.cluster.ClusterView;
+import io.flipstore.server.cluster.ServerAssignment;
+import io.flipstore.server.plan.DownloadOrder.PendingBuild;
+import io.flipstore.server.storage.BuildIdentity;
+import io.flipstore.server.storage.BuildKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Compares a server's files with the routing. It does no I/O and reads no clock, so the simulation
+ * runs it too. Its only state is when it first saw the current turn. Not thread-safe.
+ */
+public final class TransferPlanner {
+  private final TransferTurns turns = new TransferTurns();
+
+  /** {@code bytesPerSecond} is the rate that the server is expected to reach during its turns. */
+  public TransferPlan createPlan(
+      ClusterView view,
+      Map<BuildKey, ? extends BuildProgress> builds,
+      long bytesPerSecond,
+      long nowNanos) {
+    TransferTurns.Permission permission = turns.updatePermission(view, nowNanos);
+    boolean hasTurn = permission == TransferTurns.Permission.ALL;
+    Map<BuildKey, BitSet> missingPartitions = new HashMap<>();
+    List<PendingBuild> pending = new ArrayList<>();
+    for (BuildKey key : view.isMember() ? view.assignment().getBuilds() : Set.<BuildKey>of()) {
+      BuildProgress build = builds.get(key);
+      BuildIdentity identity = build == null ? null : build.findIdentity();
+      BitSet missing = view.assignment().getRequiredPartitions(key, identity);
+      if (build != null && identity != null) {
+        missing.andNot(build.getHeldPartitions());
+      }
+      if (!missing.isEmpty()) {
+        missingPartitions.put(key, missing);
+        pending.add(
+            build == null || identity == null
+                ? new PendingBuild(key, 0, Long.MAX_VALUE)
+                : describePendingBuild(view, key, build, missing, nowNanos));
+      }
+    }
+
+    long groupCount = pending.isEmpty() ? 1 : view.countTransferGroups();
+    List<PendingBuild> ordered = DownloadOrder.sortBuilds(pending, bytesPerSecond / groupCount);
+    SequencedMap<BuildKey, BitSet> downloads = new LinkedHashMap<>();
+    for (PendingBuild build : ordered) {
+      if (hasTurn || build.isSmall()) {
+        downloads.put(build.build(), Objects.requireNonNull(missingPartitions.get(build.build())));
+      }
+    }
+    return new TransferPlan(
+        view.isCurrent(nowNanos) ? findUnassignedPartitions(view.assignment(), builds) : Map.of(),
+        missingPartitions.keySet(),
+        downloads,
+        hasTurn,
+        permission != TransferTurns.Permission.NONE,
+        view.usesTransferTurns() && !(hasTurn && view.isCurrent(nowNanos)),
+        hasTurn ? DownloadOrder.computeRequiredRate(ordered) * groupCount : 0);
+  }
+
+  private static Map<BuildKey, BitSet> findUnassignedPartitions(
+      ServerAssignment assignment, Map<BuildKey, ? extends BuildProgress> builds) {
+    Map<BuildKey, BitSet> unassigned = new LinkedHashMap<>();
+    builds.forEach((key, build) -> {
+      BitSet partitions = build.getHeldPartitions();
+      partitions.andNot(assignment.getKeptPartitions(key, build.findIdentity()));
+      unassigned.put(key, partitions);
+    });
+    return unassigned;
+  }
+
+  private static PendingBuild describePendingBuild(
+      ClusterView view, BuildKey key, BuildProgress build, BitSet missing, long nowNanos) {
+    long missingBytes = missing.stream().mapToLong(build::getPartitionBytes).sum();
+    long earliestMillis = Long.MAX_VALUE;
+    for (ServerAssignment.AssignedVersion version : view.assignment().getVersions(key)) {
+      Long remainingMillis =
+          view.leases()
+              .getDeadlineRemainingMillis(key.table(), version.routing().version(), nowNanos);
+      if (remainingMillis != null) {
+        earliestMillis = Math.min(earliestMillis, remainingMillis);
+      }
+    }
+    return new PendingBuild(
+        key, Math.max(0, missingBytes - build.getPartialBytes()), earliestMillis);
+  }
+}

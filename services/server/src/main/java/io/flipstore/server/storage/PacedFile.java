@@ -1,0 +1,74 @@
+package io.flipstore.server.storage;
+
+import io.flipstore.server.pacing.TransferPacer;
+import io.flipstore.storage.PartitionIndex;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/**
+ * A file that is read or written in chunks, at the pace of its {@link Volume}. For one thread.
+ * Offsets and lengths are multiples of {@link PartitionIndex#ALIGNMENT_BYTES}.
+ */
+public final class PacedFile implements Closeable {
+  private final Arena arena = Arena.ofConfined();
+  private final FileChannel channel;
+  private final TransferPacer pacer;
+  private final ByteBuffer buffer;
+  private final long maxUnsyncedBytes;
+  private long unsyncedBytes;
+
+  PacedFile(FileChannel channel, TransferPacer pacer, int chunkBytes, long maxUnsyncedBytes) {
+    this.channel = channel;
+    this.pacer = pacer;
+    this.maxUnsyncedBytes = maxUnsyncedBytes;
+    buffer = arena.allocate(chunkBytes, PartitionIndex.ALIGNMENT_BYTES).asByteBuffer();
+  }
+
+  public long getSizeBytes() throws IOException {
+    return channel.size();
+  }
+
+  /** Returns the file's one buffer, with room for the next chunk of at most {@code maxBytes}. */
+  public ByteBuffer prepareChunk(long maxBytes) {
+    return buffer
+        .clear()
+        .limit((int) Math.min(Math.min(maxBytes, buffer.capacity()), pacer.getOperationBytes()));
+  }
+
+  /** Returns the chunk at {@code offset}, which is empty at the end. The next call reuses it. */
+  public ByteBuffer readChunk(long offset) throws IOException {
+    prepareChunk(Long.MAX_VALUE);
+    pacer.runOperation(
+        Math.clamp(channel.size() - offset, 0, buffer.limit()), () -> channel.read(buffer, offset));
+    return buffer.flip();
+  }
+
+  /** Writes the buffer of {@link #prepareChunk}, which the caller has filled and flipped. */
+  public void writeChunk(long offset, ByteBuffer chunk) throws IOException {
+    pacer.runOperation(chunk.limit(), () -> writeFully(offset, chunk));
+  }
+
+  public void syncData() throws IOException {
+    channel.force(false);
+    unsyncedBytes = 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (arena) {
+      channel.close();
+    }
+  }
+
+  private void writeFully(long offset, ByteBuffer chunk) throws IOException {
+    while (chunk.hasRemaining()) {
+      unsyncedBytes += channel.write(chunk, offset + chunk.position());
+    }
+    if (unsyncedBytes >= maxUnsyncedBytes) {
+      syncData();
+    }
+  }
+}

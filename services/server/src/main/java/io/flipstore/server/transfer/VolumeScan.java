@@ -1,0 +1,117 @@
+package io.flipstore.server.transfer;
+
+import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.storage.BuildKey;
+import io.flipstore.server.storage.DataDirectory;
+import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.Volume;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the files that a volume has from an earlier process or from before a failure. It reads only
+ * manifests and indexes.
+ */
+final class VolumeScan extends Transfer {
+  private static final int THREAD_COUNT = 16;
+
+  /**
+   * One directory entry. At most one of the last three components is present.
+   *
+   * @param key null for a temporary file
+   * @param modifiedAtMillis for a partition file, when it was downloaded or last scrubbed
+   */
+  record FoundFile(
+      Path path,
+      @Nullable FileKey key,
+      long sizeBytes,
+      long modifiedAtMillis,
+      @Nullable Manifest manifest,
+      @Nullable OpenPartition partition,
+      @Nullable IOException damage) {}
+
+  private final Map<BuildKey, Queue<FoundFile>> result = new LinkedHashMap<>();
+  private final Volume volume;
+  private final PartitionOpener opener;
+
+  VolumeScan(Volume volume, PartitionOpener opener) {
+    this.volume = volume;
+    this.opener = opener;
+  }
+
+  Map<BuildKey, Queue<FoundFile>> getResult() {
+    return result;
+  }
+
+  @Override
+  void runAttempt() throws IOException {
+    List<Future<?>> loads = new ArrayList<>();
+    try {
+      try (ExecutorService threads =
+          Executors.newFixedThreadPool(
+              THREAD_COUNT, Thread.ofPlatform().name("volume-scan").daemon().factory())) {
+        for (BuildKey build : volume.getDirectory().listBuilds()) {
+          Queue<FoundFile> files = new ConcurrentLinkedQueue<>();
+          result.put(build, files);
+          for (Path path : volume.getDirectory().listFiles(build)) {
+            loads.add(threads.submit(() -> files.add(loadFile(build, path))));
+          }
+        }
+      }
+      for (Future<?> load : loads) {
+        Volume.awaitOperation(load);
+      }
+    } catch (IOException e) {
+      result.values().stream()
+          .flatMap(Queue::stream)
+          .map(FoundFile::partition)
+          .filter(Objects::nonNull)
+          .forEach(OpenPartition::close);
+      result.clear();
+      throw e;
+    }
+  }
+
+  private FoundFile loadFile(BuildKey build, Path path) throws IOException {
+    FileKey key = FileKey.parseFileName(build, path.getFileName().toString());
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    Manifest manifest = null;
+    OpenPartition partition = null;
+    IOException damage = null;
+    try {
+      if (key != null && key.isManifest()) {
+        manifest = ManifestDownload.decodeManifest(Files.readAllBytes(path), key);
+      } else if (key != null) {
+        DataDirectory.restrictAccess(path);
+        partition = opener.openPartition(volume, key);
+      }
+    } catch (IOException e) {
+      if (!OpenPartition.isDamage(e)) {
+        throw e;
+      }
+      damage = e;
+    }
+    return new FoundFile(
+        path,
+        key,
+        attributes.size(),
+        attributes.lastModifiedTime().toMillis(),
+        manifest,
+        partition,
+        damage);
+  }
+}

@@ -1,0 +1,96 @@
+package io.flipstore.server.pacing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.lookup.LatencyHistogram;
+import java.time.Duration;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PacingTest {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+  private static final long SOURCE_BYTES_PER_SECOND = 3_000_000_000L;
+
+  private RateController controller = new RateController(null);
+
+  private static long[] countReads(double latencyMicros) {
+    LatencyHistogram histogram = new LatencyHistogram();
+    for (int read = 0; read < 50; read++) {
+      histogram.recordLatency((long) (latencyMicros * 1000));
+    }
+    return IntStream.range(0, LatencyHistogram.BUCKET_COUNT)
+        .mapToLong(histogram::getCount)
+        .toArray();
+  }
+
+  /** Runs a disk whose read latency in microseconds is a function of the MB/s that are written. */
+  private long runTransfer(int intervalCount, DoubleUnaryOperator latencyMicros) {
+    for (int interval = 0; interval < intervalCount; interval++) {
+      long rate = Math.min(controller.getBytesPerSecond(), SOURCE_BYTES_PER_SECOND);
+      controller.addTransferInterval(
+          countReads(latencyMicros.applyAsDouble(rate / 1e6)), rate / 500, INTERVAL_NANOS);
+    }
+    return controller.getBytesPerSecond();
+  }
+
+  @Test
+  void limiterSpacesOperationsEvenlyAndSavesNoBurstWhileIdle() {
+    RateLimiter limiter = new RateLimiter(100_000_000);
+    limiter.reserveStartNanos(100_000, 0);
+    long nowNanos = SECONDS.toNanos(60);
+
+    for (int operation = 0; operation < 100; operation++) {
+      assertThat(limiter.reserveStartNanos(100_000, nowNanos))
+          .isEqualTo(nowNanos - RateLimiter.MAX_CREDIT_NANOS + MILLISECONDS.toNanos(operation));
+    }
+  }
+
+  @Test
+  void rateSettlesWhereTheTransferAddsTheAllowedLatency() {
+    controller.addIdleInterval(countReads(100), INTERVAL_NANOS);
+    long expectedRate = RateController.MAX_ADDED_NANOS * 1000;
+    assertThat(runTransfer(1000, megabytes -> 100 + megabytes))
+        .isBetween(expectedRate * 3 / 4, expectedRate * 21 / 20);
+  }
+
+  @Test
+  void slownessWithAnotherCauseDoesNotLowerTheRate() {
+    controller.addIdleInterval(countReads(9000), INTERVAL_NANOS);
+    assertThat(runTransfer(1000, _ -> 9000))
+        .isBetween(SOURCE_BYTES_PER_SECOND, 2 * SOURCE_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void rateHalvesWithinTwentyMillisecondsAndRecoversWithNewBaseline() {
+    controller.addIdleInterval(countReads(100), INTERVAL_NANOS);
+    long fullRate = runTransfer(1000, _ -> 100);
+    assertThat(runTransfer(10, _ -> 5000)).isLessThan(fullRate / 2);
+    assertThat(runTransfer(500, _ -> 5000)).isEqualTo(RateController.MIN_BYTES_PER_SECOND);
+    controller.addIdleInterval(countReads(5000), INTERVAL_NANOS);
+    assertThat(runTransfer(1000, _ -> 5000)).isGreaterThan(SOURCE_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void configuredTargetReplacesTheBaseline() {
+    controller = new RateController(Duration.ofMillis(2));
+    controller.addIdleInterval(countReads(9000), INTERVAL_NANOS);
+    assertThat(runTransfer(500, _ -> 9000)).isEqualTo(RateController.MIN_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void deadlineRaisesTheRateAndTheOperationSizeUpToTheServerBudget() {
+    TransferPacer pacer =
+        new TransferPacer(
+            ServerSettings.DEFAULTS, new LatencyHistogram(), new RateLimiter(2_000_000_000));
+    assertThat(pacer.getOperationBytes()).isEqualTo(TransferPacer.MIN_OPERATION_BYTES);
+    pacer.setRequiredRate(900_000_000);
+    assertThat(pacer.getBytesPerSecond()).isEqualTo(900_000_000);
+    pacer.setRequiredRate(9_000_000_000L);
+    assertThat(pacer.getBytesPerSecond()).isEqualTo(2_000_000_000);
+    assertThat(pacer.getOperationBytes()).isGreaterThan(TransferPacer.MIN_OPERATION_BYTES);
+  }
+}

@@ -81,3 +81,21 @@ FLIPSTORE_JAVA_OPTIONS=-Xmx2g testing/benchmarks/run InputBenchmark DIR 24000000
 |---|---|
 | 30 million rows with a list and a struct; 2.5 GB of keys and values | 8.2 (7.7-9.7) |
 | 5,000 rows of 2,000 columns | 4.4 (4.3-4.6) |
+
+## Our CSV tokenizer against FastCSV
+
+`testing/benchmarks/run CsvBenchmark DIR 4000000` reads a cached file on one thread, as far as the UTF-8 bytes of each key
+and value, and checks that the readers agree. Millions of records per second on 2 AMD EPYC vCPUs: the median and range of
+three JVMs, each the median of five alternating runs. Single runs were up to 70% faster than their median, for every reader.
+
+| Rows | Ours | FastCSV 4.4.1, callback | FastCSV, strings | Ours at 1a36fec, without the dialect checks |
+|---|---|---|---|---|
+| Two plain fields | 9.9 (8.5-10.0) | 7.1 (6.3-7.3) | 6.1 (5.6-7.4) | 9.8 (8.7-10.3) |
+| A quoted JSON value | 2.5 (2.3-2.5) | 2.7 (2.4-2.8) | 2.4 (2.1-2.4) | 2.6 (2.6-2.6) |
+| Two of twelve fields | 4.2 (4.0-4.7) | 3.0 (2.8-3.3) | 2.0 (1.9-2.2) | 4.8 (4.3-4.9) |
+
+The earlier reason, that FastCSV must create strings, was wrong: its callback handler does not. Ours is 1.4 times as fast
+as that handler on unquoted fields. It is 8% slower where quotes are dense, probably because each quote restarts the
+eight-byte search. Our times include the scan for split boundaries, which FastCSV would need in addition to share a file
+between threads; that combination was not built. Ours stays for the speed, and because FastCSV has no backslash escapes,
+so Spark's default CSV would still need a tokenizer of our own.

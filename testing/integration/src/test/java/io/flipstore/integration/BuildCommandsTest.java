@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.RunningCommand;
@@ -90,6 +91,22 @@ class BuildCommandsTest {
         .contains("1 key has", "rows.csv line 2", "rows.csv line 5")
         .doesNotContain("'a'");
     assertThat(store.list(BucketLayout.getBuildsPrefix("conflict"))).isEmpty();
+  }
+
+  @Test
+  void readsPartitionedPrefixUnlessTableLogIsAboveIt() throws Exception {
+    BlobStoreSettings settings =
+        CLUSTER
+            .getLocalCluster()
+            .loadConfiguration()
+            .getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
+    String url = "s3://" + settings.bucket() + "/" + settings.prefix() + "export/day=1";
+    store.put("export/day=1/country=US/part-0.tsv", "key\tv\na\t\\N\n".getBytes(UTF_8));
+    assertThat(CLUSTER.runCommand("build", "remote", url, "--null", "\\N").assertSuccess().stdout())
+        .contains("value: v, country)");
+    store.put("export/_delta_log/0.json", "{}".getBytes(UTF_8));
+    assertThat(CLUSTER.runCommand("build", "remote", url).assertExitCode(1).stderr())
+        .contains("Delta Lake");
   }
 
   @Test

@@ -1,0 +1,30 @@
+# Ambiguous inputs
+
+1a36fec built wrong tables from ordinary exports and exited with 0: part of a crashed job's rows, rows deleted from a
+Delta table, `C:\\dir` for `C:\dir`, `\N` as a key, `0000-12-30` for `0001-01-01`. The rule now is to convert where the
+file says what it means, and otherwise to fail and name the option.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Crashed job | Requiring `_SUCCESS`: most producers write none | Refuse a staging name that no `_SUCCESS` follows. An append leaves the old marker, so times are compared. A job that cleans up after failing is not detected |
+| Table formats | Reading their logs: seven formats, with deletion vectors | Refuse, and look in every ancestor. A denied listing is skipped, because credentials often cover one prefix |
+| Spark's escapes | Choosing by Spark's file names: a job can set `escape`. Sampling the file: the result would depend on row order | Refuse only a field that is valid in both dialects with different values. A lone backslash or a doubled quote proves RFC 4180 |
+| A quote in TSV | No quoting by default: breaks files from pandas and Excel | Refuse a quoted field with both a line break and a delimiter, which any swallowed row has |
+| Zero-filled text | Refusing every NUL: keys and values are bytes | Refuse a final NUL, or a run of 256, found by testing every 256th byte |
+| Types of part files | Opening every file first: doubles the requests for small objects | Compare each file's types as it is opened, and a JSON file's after its last row |
+| Live key column | Asking the coordinators: `build` and Spark need only the bucket | The newest publish record, unless the table is dropped. If that version never went live and had another key, the publish check refuses the build |
+| Long failing runs | Stopping at the first malformed row: one error per attempt | Stop after 10,000 malformed rows or 32 MiB more |
+
+Zeros after an Avro file's last block parse as blocks without rows, whose sync markers nothing checked. Every marker is now
+compared as blocks are cut.
+
+The legacy calendar was checked against Spark 4.3 on dates and timestamps from year 1 on, in `America/Los_Angeles`, as
+INT96 and as microseconds (`SparkExportTest`). That test first read its keys in ascending order. A run of 200 absent keys
+then made the canary of 1a36fec, which compared hit rates, roll back a good build. It now interleaves present and absent keys.
+
+157 variants of a CSV, a TSV and a JSON Lines file (line endings, encodings, titles, number formats) gave no crash and no
+misread. A spreadsheet's `Total` row is stored as a key, since nothing distinguishes it. One message did not name its cause:
+Python's bare `NaN`.
+
+Not fixed: Parquet batches are sized from stored bytes, so a dictionary that repeats a very large value exhausts the heap
+(3,000 rows of one 17 MB value). The build fails at once, but the message names the heap, not the value.

@@ -35,6 +35,7 @@
     <module>testing/simulation</module>
     <module>testing/benchmarks</module>
     <module>tools/distribution</module>
+    <module>testing/promise-check</module>
     <module>testing/integration</module>
   </modules>
 

@@ -1,0 +1,67 @@
+package io.flipstore.promise.cluster;
+
+import static io.flipstore.promise.check.Conditions.expectTrue;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.promise.history.History;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** The data directory of a node. */
+public record Disk(Path directory) {
+  /** Is smaller than a block of a partition file, so that every block is damaged. */
+  private static final int DAMAGE_INTERVAL_BYTES = 1024;
+
+  /** Returns the files whose path contains a match of the shell pattern. */
+  public List<Path> findFiles(String pattern) {
+    // The exit code is ignored: find reports files that the node deletes during the search.
+    return new Command(
+            List.of(
+                "find", directory.toString(), "-type", "f", "-path", "*/disks/*" + pattern + "*"))
+        .getOutput()
+        .lines()
+        .sorted()
+        .map(Path::of)
+        .toList();
+  }
+
+  /** Overwrites bytes throughout each matching file, and keeps its size. */
+  public void damageFiles(String pattern) {
+    List<Path> files = findFiles(pattern);
+    expectTrue(!files.isEmpty(), "files that match " + pattern + " in " + directory);
+    History.logStep("damage %d files of %s".formatted(files.size(), directory.getFileName()));
+    for (Path file : files) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        byte[] damage = "damaged!".getBytes(UTF_8);
+        for (long offset = 0;
+            offset + damage.length <= channel.size();
+            offset += DAMAGE_INTERVAL_BYTES) {
+          channel.write(ByteBuffer.wrap(damage), offset);
+        }
+      } catch (NoSuchFileException e) {
+        History.logStep("the node has deleted " + file);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  void eraseFiles() {
+    Command.runProgram("rm", "-rf", directory.toString());
+  }
+
+  void saveBackup() {
+    Command.runProgram("cp", "-aT", directory.toString(), directory + ".backup");
+  }
+
+  void restoreBackup() {
+    eraseFiles();
+    Command.runProgram("cp", "-aT", directory + ".backup", directory.toString());
+  }
+}

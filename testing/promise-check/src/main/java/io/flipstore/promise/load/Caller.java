@@ -1,0 +1,53 @@
+package io.flipstore.promise.load;
+
+import io.flipstore.promise.history.Answer;
+import io.flipstore.promise.history.Event.Read;
+import io.flipstore.promise.history.History;
+import io.flipstore.promise.load.Operation.Kind;
+import io.flipstore.promise.load.Operation.Request;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Sends requests and records their results.
+ *
+ * @param session the scope of P2. With {@link #TOKEN_SESSION}, each request carries the highest
+ *     version that the caller has seen
+ */
+record Caller(String name, String session, History history, Map<String, Long> versionTokens) {
+  static final String TOKEN_SESSION = "token";
+
+  Caller(String name, String session, History history) {
+    this(name, session, history, new ConcurrentHashMap<>());
+  }
+
+  void sendRequest(Operation operation, String table, List<String> keys) {
+    Request request = new Request(table, keys, versionTokens.getOrDefault(table, 0L));
+    List<Answer> answers = List.of();
+    String error = null;
+    long startNanos = History.getTimeNanos();
+    try {
+      answers = operation.call().sendRequest(request);
+    } catch (IOException e) {
+      error = String.valueOf(e.getMessage());
+    }
+    long endNanos = History.getTimeNanos();
+    history.addEvent(
+        new Read(
+            name,
+            session,
+            operation.name(),
+            operation.kind() != Kind.PIPELINE,
+            table,
+            request.minVersion(),
+            startNanos,
+            endNanos,
+            history.internAnswers(answers),
+            error));
+    if (session.startsWith(TOKEN_SESSION)) {
+      answers.forEach(answer -> versionTokens.merge(answer.table(), answer.version(), Math::max));
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.flipstore.promise.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.flipstore.promise.cluster.Http;
+import io.flipstore.promise.cluster.Http.Response;
+import io.flipstore.promise.cluster.Node;
+import io.flipstore.promise.history.Answer;
+import io.flipstore.promise.load.Operation.Kind;
+import io.flipstore.promise.load.Operation.Request;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Lookups through a gateway's HTTP interface. */
+record HttpOperations(Http http, Node gateway) {
+  List<Operation> listOperations() {
+    return List.of(
+        new Operation("GET", Kind.SINGLE_KEY, this::getKey),
+        new Operation("POST batch", Kind.BATCH, this::postBatch));
+  }
+
+  private List<Answer> getKey(Request request) throws IOException {
+    String encodedKey = URLEncoder.encode(request.keys().getFirst(), UTF_8).replace("+", "%20");
+    return request.createAnswers(
+        List.of(sendRequest(request, "keys/" + encodedKey, null)),
+        Response::version,
+        response -> response.status() == 200 ? response.body() : null);
+  }
+
+  private List<Answer> postBatch(Request request) throws IOException {
+    JsonNode body =
+        Http.parseJson(
+            sendRequest(request, "batch", Http.formatJson(Map.of("keys", request.keys()))).body());
+    return request.createAnswers(
+        body.required("results").valueStream().toList(),
+        _ -> body.required("version").asLong(),
+        result -> result.required("value").textValue());
+  }
+
+  private Response sendRequest(Request request, String resource, @Nullable String body)
+      throws IOException {
+    Response response;
+    try {
+      response =
+          http.sendRequest(
+              gateway,
+              "/v1/tables/"
+                  + request.table()
+                  + "/"
+                  + resource
+                  + "?min_version="
+                  + request.minVersion(),
+              body);
+    } catch (IOException e) {
+      throw new IOException(e.toString(), e);
+    }
+    if (response.status() != 200 && response.status() != 404) {
+      JsonNode error = Http.parseJson(response.body());
+      throw new IOException(
+          error.required("code").asText() + " " + error.required("message").asText());
+    }
+    return response;
+  }
+}

@@ -1,0 +1,44 @@
+package io.flipstore.promise.scenarios;
+
+import static io.flipstore.promise.check.Conditions.sleepFor;
+import static io.flipstore.promise.history.Content.FIRST;
+import static io.flipstore.promise.history.Content.SECOND;
+import static io.flipstore.promise.history.Content.TABLE;
+
+import io.flipstore.promise.cluster.Cluster;
+import io.flipstore.promise.cluster.Operator;
+import io.flipstore.promise.load.Load;
+import java.time.Duration;
+
+/**
+ * Scenarios that must fail. Each makes a real cluster break a promise, through a documented waiver
+ * or an unrecorded action, and so tests the recorder together with the checker.
+ */
+record PlantedViolations(Cluster cluster, Operator operator, Load load) {
+  /** Breaks P1 with rows that are not recorded as published, and P4 with an undeclared outage. */
+  @Scenario
+  void plantWrongRowsAndOutage() {
+    operator.runCommand("push", TABLE, operator.writeInput(SECOND));
+    load.expectServed(SECOND);
+    cluster.killNodes("server");
+    load.expectErrors(TABLE, ".");
+  }
+
+  /** Breaks P3 with a lease override, and P2 with a gateway that keeps no floor. */
+  @Scenario(deadlineSeconds = 30, gatewayZones = "a")
+  void plantStaleVersion() {
+    load.allowErrors();
+    cluster.partitionNodes("server-c", "coordinator");
+    sleepFor(Duration.ofSeconds(3));
+    operator.runCommand("override-leases", "--duration=1h", "--reason=planted violation");
+    operator.startSwap(SECOND);
+    sleepFor(cluster.getSwapDeadline());
+    load.expectServed(SECOND, "gateway");
+    cluster.killNodes("gateway", "server-a", "server-b");
+    cluster.getNode("gateway-a").addSetting("gateway.shared=true");
+    cluster.getNode("gateway-a").addSetting("gateway.require_version_token=false");
+    cluster.eraseDisks("gateway");
+    cluster.launchNodes("gateway");
+    load.expectServed(FIRST, "gateway");
+  }
+}

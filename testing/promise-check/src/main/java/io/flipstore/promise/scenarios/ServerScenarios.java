@@ -1,0 +1,140 @@
+package io.flipstore.promise.scenarios;
+
+import static io.flipstore.promise.check.Conditions.expectTrue;
+import static io.flipstore.promise.check.Conditions.sleepFor;
+import static io.flipstore.promise.history.Content.FIRST;
+import static io.flipstore.promise.history.Content.SECOND;
+
+import io.flipstore.promise.cluster.Cluster;
+import io.flipstore.promise.cluster.Operator;
+import io.flipstore.promise.load.Load;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Failures of servers and their disks. */
+record ServerScenarios(Cluster cluster, Operator operator, Load load) {
+  @Scenario(
+      groupsPerZone = {1, 2},
+      serversPerGroup = 2,
+      settings = "server.transfer_rate=1MB")
+  void failServersDuringDownload() {
+    long version = operator.startSwap(SECOND.withRowCount(150_000));
+    cluster.killNodes("server-a-0");
+    cluster.pauseNodes("server-c-0");
+    load.waitForFirstFlip(version);
+    cluster.resumeNodes("server-c-0");
+    cluster.startNodes("server-a-0");
+    operator.watchVersion(version).expectSuccess();
+    load.expectServed(SECOND);
+  }
+
+  @Scenario(groupsPerZone = {1, 2})
+  void restartServersWithOldAndEmptyDisks() {
+    cluster.backUpDisks("server-a");
+    operator.completeSwap(SECOND);
+    cluster.killNodes("server-a", "server-c");
+    cluster.restoreDisks("server-a");
+    cluster.eraseDisks("server-c");
+    cluster.startNodes("server-a", "server-c");
+    load.expectServed(SECOND);
+    cluster.stopNodes("server-b");
+    load.expectServed(SECOND);
+  }
+
+  @Scenario(
+      groupsPerZone = {1, 2},
+      settings = "lookup.cache_size=0")
+  void damageServerFiles() {
+    cluster.getDisk("server-c-0").damageFiles(".partition");
+    load.expectServed(FIRST);
+    load.allowErrors();
+    cluster
+        .getNodes("server-a", "server-b")
+        .forEach(server -> server.getDisk().damageFiles(".partition"));
+    cluster.killNodes("server-c");
+    load.expectServed(FIRST);
+    operator.startSwap(SECOND);
+    cluster.startNodes("server-c");
+    load.expectRecovery(SECOND);
+  }
+
+  @Scenario(groupsPerZone = 2, confinesGateways = true)
+  void exceedDiskLimitOfOneServer() {
+    cluster.getNode("server-c-0").addSetting("server.max_disk_usage=1MB");
+    cluster.restartNodes("server-c-0");
+    operator.completeSwap(SECOND.withRowCount(60_000));
+    load.expectServed(SECOND);
+  }
+
+  @Scenario
+  void startServerWithDuplicateId() {
+    cluster.addServer("duplicate", "c").copyIdentity(cluster.getNode("server-c-0"));
+    cluster.launchNodes("duplicate");
+    operator.completeSwap(SECOND);
+    load.expectServed(SECOND);
+    expectTrue(!cluster.isReady("duplicate"), "the second process with one id to be unready");
+  }
+
+  @Scenario(groupsPerZone = {1, 2})
+  void killEveryReplica() {
+    load.allowErrors();
+    cluster.killNodes("server", "coordinator");
+    load.expectFastErrors();
+    cluster.eraseDisks("server-c-0");
+    cluster.launchNodes("server");
+    load.expectFastErrors();
+    cluster.startNodes("coordinator");
+    cluster.waitUntilReady("server");
+    load.expectRecovery(FIRST);
+  }
+
+  /** Above 32 servers, a client is no longer connected to all of them. */
+  @Scenario(groupsPerZone = 2, serversPerGroup = 6, settings = "lookup.cache_size=0")
+  void restartLargeFleet() {
+    operator.completeSwap(SECOND, "--partitions=24");
+    cluster.killNodes("server-c");
+    load.expectServed(SECOND);
+    load.allowErrors();
+    cluster.killNodes("server-a", "server-b");
+    cluster.startNodes("server");
+    load.expectRecovery(SECOND);
+  }
+
+  /** Each round fails one server and one coordinator during a swap, so no lookup may fail. */
+  @Scenario(
+      groupsPerZone = {1, 2},
+      coordinatorCount = 3)
+  void injectRandomFaults() {
+    Random random = new Random(cluster.getNodes("server").size());
+    for (int generation = 2; generation <= 4; generation++) {
+      String[] ids =
+          Stream.of("server", "coordinator")
+              .map(cluster::getNodes)
+              .map(nodes -> nodes.get(random.nextInt(nodes.size())).getId())
+              .toArray(String[]::new);
+      long version = operator.startSwap(FIRST.withGeneration(generation));
+      sleepFor(Duration.ofMillis(random.nextInt(1500)));
+      Duration faultDuration = Duration.ofMillis(random.nextInt(1000, 8000));
+      switch (generation % 3) {
+        case 0 ->
+            injectFault(
+                () -> cluster.killNodes(ids), faultDuration, () -> cluster.launchNodes(ids));
+        case 1 ->
+            injectFault(
+                () -> cluster.pauseNodes(ids), faultDuration, () -> cluster.resumeNodes(ids));
+        default ->
+            injectFault(() -> cluster.isolateNodes(ids), faultDuration, cluster::healNetwork);
+      }
+      cluster.waitUntilReady(ids);
+      operator.watchVersion(version).expectSuccess();
+      load.expectServed(FIRST.withGeneration(generation));
+    }
+  }
+
+  private static void injectFault(Runnable startFault, Duration duration, Runnable endFault) {
+    startFault.run();
+    sleepFor(duration);
+    endFault.run();
+  }
+}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What the reconciler needs from a build's manifest.
  *
  * @param partitionBytes the size of each partition file
+ * @param savedBytes what patches save of the download of one copy
  */
 public record BuildDescription(
     BuildId buildId,
@@ -21,13 +22,14 @@ public record BuildDescription(
     List<String> valueColumns,
     List<Long> partitionBytes,
     @Nullable Long contentDigest,
-    List<ColumnSummary> valueStatistics) {
+    List<ColumnSummary> valueStatistics,
+    long savedBytes) {
   public BuildDescription {
     valueColumns = List.copyOf(valueColumns);
     partitionBytes = List.copyOf(partitionBytes);
   }
 
-  /** Describes a build whose manifest has no content digest and no column statistics. */
+  /** Describes a build whose manifest has no content digest, column statistics or patches. */
   public BuildDescription(
       BuildId buildId,
       long hashSeed,
@@ -47,7 +49,8 @@ public record BuildDescription(
         valueColumns,
         partitionBytes,
         null,
-        List.of());
+        List.of(),
+        0);
   }
 
   public BuildSummary toSummary() {
@@ -62,6 +65,7 @@ public record BuildDescription(
         keyColumn,
         valueColumns,
         contentDigest,
-        valueStatistics);
+        valueStatistics,
+        savedBytes);
   }
 }

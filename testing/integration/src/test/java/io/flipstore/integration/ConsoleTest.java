@@ -138,6 +138,7 @@ class ConsoleTest {
             null,
             100,
             5000,
+            0,
             8,
             false,
             new VersionTimings(0, 0, 0L, 0L, Map.of(), null, 600_000L, 90_000L),

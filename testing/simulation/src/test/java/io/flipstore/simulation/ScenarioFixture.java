@@ -106,6 +106,7 @@ abstract class ScenarioFixture {
             List.of("value"),
             List.of(100L, 100L),
             contentDigest,
-            List.of(new ColumnSummary("value", type, nullCount, 1_000))));
+            List.of(new ColumnSummary("value", type, nullCount, 1_000)),
+            0));
   }
 }

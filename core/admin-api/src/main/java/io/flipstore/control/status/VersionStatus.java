@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason what a pending swap waits for, or why a finished one did not go live
  * @param replacement null unless the outcome is LIVE and the builds are no longer the published
  *     ones
+ * @param savedBytes what the build's patches save of the download of one copy
  * @param leaseRemainingMillis the shortest lease that a live server holds on this version
  * @param zones the download progress, while the outcome is pending
  * @param blockers the servers that hold the swap back, worst first, at most ten
@@ -30,6 +31,7 @@ public record VersionStatus(
     @Nullable Replacement replacement,
     long recordCount,
     long sizeBytes,
+    long savedBytes,
     int partitionCount,
     boolean isPurged,
     VersionTimings timings,

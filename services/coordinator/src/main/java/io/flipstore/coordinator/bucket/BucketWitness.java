@@ -4,7 +4,6 @@ import static io.flipstore.blobstore.BucketLayout.getDropKey;
 
 import io.flipstore.blobstore.BlobNotFoundException;
 import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.blobstore.UnreadableRecordException;
 import io.flipstore.control.admin.AdminException;

@@ -87,7 +87,8 @@ final class BuildChecker {
             .map(column ->
                 new ColumnSummary(
                     column.name(), column.type(), column.nullCount(), column.rowCount()))
-            .toList());
+            .toList(),
+        manifest.getSavedBytes());
   }
 
   private Manifest readManifest(String table, BuildId buildId) throws IOException {

@@ -11,6 +11,7 @@ import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Drains, undrains and decommissions servers. */
 public final class ServerOperations {
@@ -65,7 +66,7 @@ public final class ServerOperations {
           "Server '%s' is still serving; run 'flipstore drain %s --wait' first".formatted(id, id));
     }
     List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
-    cluster.fleet.removeServer(server, getTablesOnDisk(server));
+    cluster.fleet.removeServer(server, getTablesOnDisk(isUnresponsive ? null : server.heartbeat));
     cluster.events.addInfo("Server %s was decommissioned", id);
   }
 
@@ -102,11 +103,10 @@ public final class ServerOperations {
     return isDrained ? DrainState.DRAINED : DrainState.DRAINING;
   }
 
-  /** Returns the tables that {@code server} reports, or all tables if it is not live. */
-  private List<String> getTablesOnDisk(Server server) {
-    Heartbeat heartbeat = server.heartbeat;
+  /** Returns the tables that {@code heartbeat} reports, or all tables without a current one. */
+  private List<String> getTablesOnDisk(@Nullable Heartbeat heartbeat) {
     Stream<String> tables =
-        server.isLive() && heartbeat != null
+        heartbeat != null
             ? heartbeat.builds().stream().map(BuildReport::table)
             : cluster.tables.keySet().stream();
     return tables.distinct().sorted().toList();

@@ -1,6 +1,5 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
@@ -32,6 +31,9 @@ final class CacheWarmUp {
   }
 
   private static boolean isWarming(Server server, DatasetVersion version) {
-    return server.isServing() && version.getTableVersions().stream().map(server.versionReports::get).anyMatch(report -> report != null && report.isWarmingCache());
+    return server.isServing()
+        && version.getTableVersions().stream()
+            .map(server.versionReports::get)
+            .anyMatch(report -> report != null && report.isWarmingCache());
   }
 }

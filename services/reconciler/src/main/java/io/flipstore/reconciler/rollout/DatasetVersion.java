@@ -32,8 +32,8 @@ public final class DatasetVersion {
   /** The deadline that applies while the dataset has no older version whose expiry sets one. */
   long initialDeadlineMillis = Timing.DISTANT_FUTURE;
 
-/** When a flip first waited for {@link CacheWarmUp}. */
-@Nullable Long cacheWaitStartMillis;
+  /** When a flip first waited for {@link CacheWarmUp}. */
+  @Nullable Long cacheWaitStartMillis;
 
   private final List<Version> tableVersions = new ArrayList<>();
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);

@@ -58,7 +58,7 @@ public final class Rollout {
       } else if (!version.hasFlag(Flag.ABANDONED)
           && !isObserving(version)
           && (!mayBeServing(current, zone) || isCovered(version, zone))
-&& !CacheWarmUp.delaysFlip(cluster, version, zone)) {
+          && !CacheWarmUp.delaysFlip(cluster, version, zone)) {
         flipZone(version, zone);
       }
     }

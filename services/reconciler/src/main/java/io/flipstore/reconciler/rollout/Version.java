@@ -23,8 +23,6 @@ public final class Version {
   /** The latest result of {@link CanaryCheck#isAwaitingResults}. */
   boolean isAwaitingCanaryResults;
 
-  
-
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
 
   Version(Table table, DatasetVersion datasetVersion, VersionRecord record) {

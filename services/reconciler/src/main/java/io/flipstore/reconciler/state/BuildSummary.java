@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentDigest equal for builds with equal records; null if the manifest has none
  * @param valueStatistics empty if the manifest has none
+ * @param savedBytes what patches save of the download of one copy
  */
 public record BuildSummary(
     BuildId buildId,
@@ -22,7 +23,8 @@ public record BuildSummary(
     String keyColumn,
     List<String> valueColumns,
     @Nullable Long contentDigest,
-    List<ColumnSummary> valueStatistics) {
+    List<ColumnSummary> valueStatistics,
+    long savedBytes) {
   public BuildSummary {
     valueStatistics =
         Objects.requireNonNullElse(valueStatistics, List.of()); // Absent in state format 1.

@@ -122,6 +122,7 @@ public final class StatusReporter {
         record.outcome() == SwapOutcome.LIVE ? findReplacement(version) : null,
         build.recordCount(),
         build.sizeBytes(),
+        build.savedBytes(),
         build.partitionCount(),
         version.hasFlag(VersionRecord.Flag.PURGED),
         getTimings(version, record),

@@ -25,7 +25,7 @@ final class BuildTimer {
         sizeBytes / recordCount);
   }
 
-  private static Duration getCpuTime() {
+  static Duration getCpuTime() {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 }

@@ -1,6 +1,7 @@
 package io.flipstore.cli.admin;
 
 import io.flipstore.cli.EnumNames;
+import io.flipstore.cli.build.BuildSummary;
 import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.control.status.ClusterStatus;
@@ -78,7 +79,9 @@ final class StatusFormatter {
   }
 
   private static String formatTables(List<TableStatus> tables) {
-    TextTable text = new TextTable("TABLE", "VERSION", "RECORDS", "SIZE", "DATA AGE", "REPLICAS");
+    TextTable text =
+        new TextTable(
+            "TABLE", "VERSION", "RECORDS", "SIZE", "DATA AGE", "REPLICAS", "SAVED BY PATCHES");
     for (TableStatus table : tables) {
       Optional<VersionStatus> active =
           table.versions().reversed().stream()
@@ -94,7 +97,11 @@ final class StatusFormatter {
           Formats.formatMillis(table.dataAgeMillis()),
           table.activeVersions().keySet().stream()
               .map(zone -> formatCoverage(table, zone))
-              .collect(Collectors.joining(" ")));
+              .collect(Collectors.joining(" ")),
+          active
+              .filter(version -> version.savedBytes() > 0)
+              .map(version -> BuildSummary.formatSavings(version.savedBytes(), version.sizeBytes()))
+              .orElse("-"));
     }
     return text.toString();
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version null if the request has not taken a version number
  * @param builds the build of every table, for a version of a dataset
+ * @param savedBytes what patches save of the download of one copy; known only after waiting
  */
 record SwapReport(
     String table,
@@ -26,7 +27,8 @@ record SwapReport(
     SwapOutcome outcome,
     @Nullable String reason,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dataset,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BuildId> builds) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BuildId> builds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long savedBytes) {
   static SwapReport fromResult(PublishResult result) {
     SwapOutcome outcome =
         result.state() == PublishResult.State.REJECTED ? SwapOutcome.REJECTED : SwapOutcome.PENDING;
@@ -37,7 +39,8 @@ record SwapReport(
         outcome,
         result.reason(),
         null,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   static SwapReport fromStatus(VersionStatus status) {
@@ -49,7 +52,8 @@ record SwapReport(
         replacement == null ? status.outcome() : replacement.outcome(),
         replacement == null ? status.reason() : replacement.reason(),
         status.dataset(),
-        status.datasetBuilds());
+        status.datasetBuilds(),
+        status.savedBytes());
   }
 
   /** Waits, with progress messages, until the version's outcome is decided or the timeout ends. */

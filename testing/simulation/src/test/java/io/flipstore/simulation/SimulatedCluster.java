@@ -9,6 +9,7 @@ import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Reconciler;
@@ -17,6 +18,7 @@ import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.state.ClusterState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,8 +55,7 @@ final class SimulatedCluster {
   long epoch;
   SimulatedLeader leader;
 
-  private record AssignmentIndex(
-      List<List<Replica>> partitions, Map<Integer, List<Integer>> byServer) {}
+  private record AssignmentIndex(List<List<Replica>> partitions, Map<Integer, BitSet> byServer) {}
 
   private final Map<BuildId, AssignmentIndex> assignmentIndexes = new HashMap<>();
 
@@ -137,7 +138,7 @@ final class SimulatedCluster {
   }
 
   /** Returns one server's partitions. The index is shared, since most servers hold one routing. */
-  List<Integer> getAssignedPartitions(VersionRouting version, int serverNumber) {
+  BitSet getAssignedPartitions(VersionRouting version, ServerInfo server) {
     AssignmentIndex index = assignmentIndexes.get(version.buildId());
     if (index == null || !index.partitions().equals(version.partitions())) {
       index = new AssignmentIndex(version.partitions(), new HashMap<>());
@@ -145,13 +146,13 @@ final class SimulatedCluster {
         for (Replica replica : version.partitions().get(partition)) {
           index
               .byServer()
-              .computeIfAbsent(replica.serverNumber(), _ -> new ArrayList<>())
-              .add(partition);
+              .computeIfAbsent(replica.serverNumber(), _ -> new BitSet())
+              .set(partition);
         }
       }
       assignmentIndexes.put(version.buildId(), index);
     }
-    return index.byServer().getOrDefault(serverNumber, List.of());
+    return index.byServer().getOrDefault(server.number(), new BitSet());
   }
 
   <T> T chooseRandomly(List<T> choices) {

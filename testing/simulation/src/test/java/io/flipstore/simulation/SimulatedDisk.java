@@ -2,11 +2,17 @@ package io.flipstore.simulation;
 
 import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.server.plan.BuildProgress;
+import io.flipstore.server.storage.BuildIdentity;
+import io.flipstore.server.storage.BuildKey;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** One server's partition files and its one download in progress. */
@@ -76,20 +82,64 @@ final class SimulatedDisk {
     return writtenBytes;
   }
 
-  void retainFiles(Map<BuildId, List<Integer>> assignedPartitions) {
-    for (BuildReport build : List.copyOf(builds.values())) {
-      List<Integer> assigned = assignedPartitions.getOrDefault(build.buildId(), List.of());
-      if (!assigned.equals(build.readyPartitions())) {
-        replacePartitions(
-            build,
-            build.readyPartitions().stream()
-                .filter(partition -> Collections.binarySearch(assigned, partition) >= 0)
-                .toList());
-      }
-      if (assigned.isEmpty()) {
-        builds.remove(build.buildId());
-      }
+  /**
+   * Describes the builds on this disk and the {@code routedBuilds}. Manifests take no time to load.
+   */
+  Map<BuildKey, BuildProgress> describeBuilds(Set<BuildKey> routedBuilds) {
+    Map<BuildKey, BuildProgress> progress = new LinkedHashMap<>();
+    routedBuilds.forEach(key -> progress.put(key, new Progress(key.buildId())));
+    builds.forEach(
+        (id, report) -> progress.put(new BuildKey(report.table(), id), new Progress(id)));
+    return progress;
+  }
+
+  private final class Progress implements BuildProgress {
+    private final BuildDescription build;
+
+    Progress(BuildId buildId) {
+      build = blobStore.builds.get(buildId);
     }
+
+    @Override
+    public BuildIdentity findIdentity() {
+      return new BuildIdentity(
+          build.builtAtMillis(), build.hashSeed(), build.partitionBytes().size());
+    }
+
+    @Override
+    public BitSet getHeldPartitions() {
+      BitSet partitions = new BitSet();
+      getPartitions(build.buildId()).forEach(partitions::set);
+      return partitions;
+    }
+
+    @Override
+    public long getPartitionBytes(int partition) {
+      return build.partitionBytes().get(partition);
+    }
+
+    @Override
+    public long getPartialBytes() {
+      return partialFile != null && partialFile.buildId().equals(build.buildId())
+          ? partialBytes
+          : 0;
+    }
+  }
+
+  void deleteFiles(BuildId buildId, BitSet partitions, boolean isPending) {
+    if (!partitions.isEmpty()) {
+      replacePartitions(
+          builds.get(buildId),
+          getPartitions(buildId).stream().filter(partition -> !partitions.get(partition)).toList());
+    }
+    if (!isPending && getPartitions(buildId).isEmpty()) {
+      builds.remove(buildId);
+    }
+  }
+
+  void deleteAllFiles() {
+    builds.clear();
+    usedBytes = 0;
   }
 
   /** Discards one file of each build, as a server does when it finds them corrupt. */

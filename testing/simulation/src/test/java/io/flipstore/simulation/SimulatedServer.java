@@ -5,27 +5,32 @@ import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.ServerResources;
-import io.flipstore.control.heartbeat.TransferTurnRules;
 import io.flipstore.control.heartbeat.VersionReport;
-import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
-import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.LeaseTable;
+import io.flipstore.server.plan.BuildProgress;
+import io.flipstore.server.plan.TransferPlan;
+import io.flipstore.server.plan.TransferPlanner;
+import io.flipstore.server.storage.BuildKey;
 import io.flipstore.simulation.SimulatedDisk.PartitionFile;
 import io.flipstore.simulation.SimulatedLeader.Reply;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** A model of a server's heartbeats and downloads, around its real {@link LeaseTable}. */
+/**
+ * A model of a server's heartbeats and downloads, around its real {@link LeaseTable} and {@link
+ * TransferPlanner}.
+ */
 final class SimulatedServer {
   private static final long REQUEST_TIMEOUT_MILLIS = 2_000;
-  private static final long MAX_ROUTING_AGE_MILLIS = 15_000;
 
   final String id;
   final String zone;
@@ -64,16 +69,17 @@ final class SimulatedServer {
   private final SimulatedCluster cluster;
   private final long clockOriginNanos;
   private final long nanosPerMilli;
-  private final List<PartitionFile> missingFiles = new ArrayList<>();
+  private TransferPlanner planner = new TransferPlanner();
+  private ClusterView view = ClusterView.EMPTY;
+  private boolean hasPendingBuilds;
   private ServerIdentity identity;
   private LeaseTable leases = LeaseTable.EMPTY;
   private SimulatedLeader leader;
   private long diskId;
-  private int number = -1;
+
   private long sequence;
   private long highestRevision;
-  private boolean usesTransferTurns;
-  private long turnStartMillis = Long.MAX_VALUE;
+
   private long lastDownloadMillis;
 
   SimulatedServer(SimulatedCluster cluster, String id, String zone, String address) {
@@ -112,13 +118,14 @@ final class SimulatedServer {
     leases = LeaseTable.EMPTY;
     routing = Routing.EMPTY;
     acceptingLeader = null;
-    missingFiles.clear();
+    planner = new TransferPlanner();
+    view = ClusterView.EMPTY;
     lookupRates.clear();
     canaryReports.clear();
   }
 
   void replaceDisk() {
-    disk.retainFiles(Map.of());
+    disk.deleteAllFiles();
     diskId = cluster.random.nextLong();
     highestRevision = 0;
   }
@@ -250,7 +257,8 @@ final class SimulatedServer {
         highestRevision,
         resources,
         disk.createReports(),
-        versions);
+        versions,
+        false);
   }
 
   private void applyReply(Reply reply, long sentNanos, long sentMillis) {
@@ -266,13 +274,23 @@ final class SimulatedServer {
     }
     acceptingLeader = rejection == null ? leader : null;
     if (rejection != null) {
+      view = new ClusterView(view.assignment(), leases, false, null);
       return;
     }
     acceptedMillis = sentMillis;
-    usesTransferTurns = response.usesTransferTurns();
+    boolean isChanged = !view.isCurrent(readClockNanos());
     if (reply.routing().revision() > routing.revision()) {
       routing = reply.routing();
       highestRevision = routing.revision();
+      isChanged = true;
+    }
+    view =
+        new ClusterView(
+            view.assignment().withRouting(routing, id, cluster::getAssignedPartitions),
+            leases,
+            response.usesTransferTurns(),
+            sentNanos);
+    if (isChanged) {
       reconcileFiles();
     }
   }
@@ -281,72 +299,36 @@ final class SimulatedServer {
     return Math.min(receivedNanos, sentNanos);
   }
 
-  /** Deletes the files that the routing does not assign, and lists those that are missing. */
-  void reconcileFiles() {
-    ServerInfo self = routing.servers().get(number);
-    if (self == null || !self.id().equals(id)) {
-      self =
-          routing.servers().values().stream()
-              .filter(server -> server.id().equals(id))
-              .findFirst()
-              .orElse(null);
-    }
-    if (self == null) {
-      return;
-    }
-    number = self.number();
-    turnStartMillis =
-        routing.hasTransferTurn(self)
-            ? Math.min(
-                turnStartMillis, cluster.getNowMillis() + TransferTurnRules.START_DELAY_MILLIS)
-            : Long.MAX_VALUE;
-    Map<BuildId, List<Integer>> assignedPartitions = new HashMap<>();
-    missingFiles.clear();
-    for (TableRouting table : routing.tables().values()) {
-      for (VersionRouting version : table.versions()) {
-        List<Integer> partitions = cluster.getAssignedPartitions(version, number);
-        assignedPartitions.put(version.buildId(), partitions);
-        if (version.phase() != VersionPhase.RETAINED
-            && !partitions.equals(disk.getPartitions(version.buildId()))) {
-          partitions.forEach(partition ->
-              missingFiles.add(new PartitionFile(table.name(), version.buildId(), partition)));
-        }
-      }
-    }
-    disk.retainFiles(assignedPartitions);
-    missingFiles.removeIf(file -> disk.hasFile(file.buildId(), file.partition()));
+  /** Deletes the files that the planner finds unassigned, and returns its plan. */
+  TransferPlan reconcileFiles() {
+    Map<BuildKey, BuildProgress> builds = disk.describeBuilds(view.assignment().getBuilds());
+    TransferPlan plan =
+        planner.createPlan(view, builds, cluster.transferBytesPerSecond, readClockNanos());
+    plan.unassignedPartitions()
+        .forEach((build, partitions) ->
+            disk.deleteFiles(build.buildId(), partitions, plan.pendingBuilds().contains(build)));
+    hasPendingBuilds = !plan.pendingBuilds().isEmpty();
+    return plan;
   }
 
   private void downloadFiles() {
     long nowMillis = cluster.getNowMillis();
     long elapsedMillis = nowMillis - Math.max(lastDownloadMillis, pauseEndMillis);
     lastDownloadMillis = nowMillis;
+    if (!hasPendingBuilds) {
+      return;
+    }
     long budgetBytes =
         (long) (cluster.transferBytesPerSecond * downloadRateFactor * elapsedMillis / 1000);
-    boolean hasTurn =
-        !usesTransferTurns
-            || nowMillis >= turnStartMillis
-            || nowMillis - acceptedMillis > MAX_ROUTING_AGE_MILLIS;
-    Map<BuildId, Boolean> isSmallByBuild = new HashMap<>();
-    for (PartitionFile file : missingFiles) {
-      if (budgetBytes > 0
-          && (hasTurn || isSmallByBuild.computeIfAbsent(file.buildId(), this::isSmallWork))
-          && canDownload(file)) {
-        budgetBytes -= disk.writeFile(file, budgetBytes);
+    for (Map.Entry<BuildKey, BitSet> download : reconcileFiles().downloads().entrySet()) {
+      BuildKey build = download.getKey();
+      for (int partition : download.getValue().stream().toArray()) {
+        PartitionFile file = new PartitionFile(build.table(), build.buildId(), partition);
+        if (budgetBytes > 0 && canDownload(file)) {
+          budgetBytes -= disk.writeFile(file, budgetBytes);
+        }
       }
     }
-    missingFiles.removeIf(file -> disk.hasFile(file.buildId(), file.partition()));
-  }
-
-  private boolean isSmallWork(BuildId buildId) {
-    return disk.getSizeBytes(
-            buildId,
-            missingFiles.stream()
-                .filter(file -> file.buildId().equals(buildId))
-                .map(PartitionFile::partition)
-                .distinct()
-                .toList())
-        <= TransferTurnRules.SMALL_WORK_BYTES;
   }
 
   private boolean canDownload(PartitionFile file) {

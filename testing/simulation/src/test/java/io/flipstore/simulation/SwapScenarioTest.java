@@ -68,6 +68,22 @@ class SwapScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void spreadBetweenHealthyServersCausesNoExtraDownloads() {
+    long startBytes = cluster.getDownloadedBytes();
+    swapTo(createLargeBuild(40));
+    long neededBytes = cluster.getDownloadedBytes() - startBytes;
+    for (int index = 0; index < cluster.servers.size(); index += 4) {
+      cluster.servers.get(index).downloadRateFactor = 0.3;
+    }
+
+    swapTo(createLargeBuild(40));
+    cluster.scheduler.runFor(10 * MINUTE_MILLIS);
+
+    assertThat(cluster.getDownloadedBytes() - startBytes - neededBytes)
+        .isLessThan(neededBytes * 102 / 100);
+  }
+
+  @Test
   void deletionGetsATurnUnlessItMakesNoProgress() {
     cluster.servers.getFirst().disk.undeletedBytes = 1L << 30;
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param highestRevision the highest revision that this data directory has ever seen
  * @param builds the builds that the server holds or is downloading
  * @param versions the versions on which the server holds a lease
+ * @param isRoutingUnstored whether the server failed to write that routing to its disk, and so is
+ *     no witness of it
  */
 public record Heartbeat(
     ServerIdentity identity,
@@ -24,4 +26,5 @@ public record Heartbeat(
     long highestRevision,
     ServerResources resources,
     List<BuildReport> builds,
-    List<VersionReport> versions) {}
+    List<VersionReport> versions,
+    boolean isRoutingUnstored) {}

@@ -188,7 +188,7 @@ public final class LeaderLoop {
             routingLog.getUpdatesSince(
                 heartbeat.routingRevision(),
                 Objects.requireNonNullElse(heartbeat.routingDigests(), List.of())));
-    if (response.rejection() == null) {
+    if (response.rejection() == null && !heartbeat.isRoutingUnstored()) {
       acknowledgements.recordRevision(heartbeat.identity().id(), heartbeat.routingRevision());
     }
     return new HeartbeatResponse(

@@ -112,7 +112,8 @@ class LeaderLoopTest {
         0,
         new ServerResources(1, 1, 1, 1, 1, 1, 1),
         List.of(),
-        versions);
+        versions,
+        false);
   }
 
   private static void failCommit() throws IOException {

@@ -10,9 +10,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Finds the servers whose downloads have stalled or run at under half their zone's median rate. */
+/**
+ * Finds the servers whose downloads are so far behind their zone's median that other servers should
+ * repeat them. A repeated download wastes bytes and unbalances the group, so the spread between
+ * healthy machines is tolerated while the deadline allows.
+ */
 public final class StragglerDetector {
   private static final int PENALTY_WINDOW_COUNT = 30;
+  private static final int FAULTY_RATE_DIVISOR = 8;
+  private static final int TOLERATED_DEADLINE_DIVISOR = 4;
   private static final int MIN_MOVE_BACKOFF_WINDOW_COUNT = 2;
 
   private final Cluster cluster;
@@ -54,8 +60,12 @@ public final class StragglerDetector {
     long rate = requireNonNull(progress.findBytesPerSecond());
     long windowMillis = cluster.timing.stragglerTimeoutMillis;
     long remainingBytes = server.allocations.getPendingBytes() - progress.getPartialBytes();
+    long toleratedMillis =
+        rate < medianRate / FAULTY_RATE_DIVISOR
+            ? windowMillis
+            : Math.max(windowMillis, cluster.timing.deadlineMillis / TOLERATED_DEADLINE_DIVISOR);
     boolean isStraggler =
-        rate == 0 || (rate < medianRate / 2 && remainingBytes > rate * windowMillis / 1000);
+        rate == 0 || (rate < medianRate / 2 && remainingBytes > rate * toleratedMillis / 1000);
     if (isStraggler) {
       if (!progress.isStraggler) {
         cluster.events.addWarning(

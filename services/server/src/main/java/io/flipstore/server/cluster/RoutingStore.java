@@ -59,8 +59,12 @@ public final class RoutingStore {
       VersionPhase phase,
       Map<String, Long> activeVersions) {}
 
-  /** The revision of the current routing, with its {@link RoutingLog#getDigests() digests}. */
-  public record Position(long revision, List<Long> digests) {}
+  /**
+   * The revision of the current routing, with its {@link RoutingLog#getDigests() digests}.
+   *
+   * @param isUnstored whether its critical state could not be written to disk
+   */
+  public record Position(long revision, List<Long> digests, boolean isUnstored) {}
 
   private final Path file;
   private final String clusterId;
@@ -68,6 +72,7 @@ public final class RoutingStore {
   private RoutingLog log = new RoutingLog(0);
   private long storedRevision;
   private long storedAtNanos;
+  private boolean isUnstored;
   private @Nullable CriticalState storedState;
 
   public RoutingStore(Path file, String clusterId, String serverId) throws IOException {
@@ -106,7 +111,7 @@ public final class RoutingStore {
   }
 
   public synchronized Position getPosition() {
-    return new Position(getRevision(), log.getDigests());
+    return new Position(getRevision(), log.getDigests(), isUnstored);
   }
 
   public synchronized long getHighestRevision() {
@@ -121,6 +126,7 @@ public final class RoutingStore {
   private void storeIfDue(Routing routing, long nowNanos) {
     CriticalState state = getCriticalState(routing);
     if (state.equals(storedState) && nowNanos - storedAtNanos < MAX_STORE_DELAY_NANOS) {
+      isUnstored = false;
       return;
     }
     byte[] snapshot = getSnapshot();
@@ -140,6 +146,7 @@ public final class RoutingStore {
       // A server with a full disk must still follow the routing. The others remain as witnesses.
       ERRORS.warn("Cannot write " + file, e);
     }
+    isUnstored = !state.equals(storedState);
   }
 
   private ServerWitness readFile() throws IOException {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,14 +56,26 @@ public final class ServerAssignment {
 
   /** Returns the assignment in {@code next}, scanning only the placements that changed. */
   public ServerAssignment withRouting(Routing next, String serverId) {
+    return withRouting(next, serverId, ServerAssignment::findPartitions);
+  }
+
+  /**
+   * With {@code partitionFinder}, many servers in one process can share an index of a placement.
+   */
+  public ServerAssignment withRouting(
+      Routing next,
+      String serverId,
+      BiFunction<VersionRouting, ServerInfo, BitSet> partitionFinder) {
     if (next.revision() == routing.revision()) {
       return this;
     }
     ServerInfo nextSelf =
-        next.servers().values().stream()
-            .filter(server -> server.id().equals(serverId))
-            .findAny()
-            .orElse(null);
+        self != null && self.equals(next.servers().get(self.number()))
+            ? self
+            : next.servers().values().stream()
+                .filter(server -> server.id().equals(serverId))
+                .findAny()
+                .orElse(null);
     IdentityHashMap<VersionRouting, BitSet> scanned = new IdentityHashMap<>();
     if (Objects.equals(self, nextSelf)) {
       versions.forEach(version -> scanned.put(version.routing(), version.partitions()));
@@ -72,7 +85,9 @@ public final class ServerAssignment {
       for (VersionRouting version : table.versions()) {
         BuildKey build = new BuildKey(table.name(), version.buildId());
         BitSet partitions =
-            scanned.computeIfAbsent(version, _ -> findPartitions(version, nextSelf));
+            scanned.computeIfAbsent(
+                version,
+                _ -> nextSelf == null ? new BitSet() : partitionFinder.apply(version, nextSelf));
         nextVersions
             .computeIfAbsent(build, _ -> new ArrayList<>())
             .add(new AssignedVersion(build, version, partitions));
@@ -197,9 +212,9 @@ public final class ServerAssignment {
     return partitions;
   }
 
-  private static BitSet findPartitions(VersionRouting version, @Nullable ServerInfo server) {
+  private static BitSet findPartitions(VersionRouting version, ServerInfo server) {
     BitSet partitions = new BitSet();
-    for (int partition = 0; server != null && partition < version.partitionCount(); partition++) {
+    for (int partition = 0; partition < version.partitionCount(); partition++) {
       List<Replica> replicas = version.partitions().get(partition);
       for (int index = 0; index < replicas.size(); index++) {
         if (replicas.get(index).serverNumber() == server.number()) {

@@ -55,7 +55,8 @@ public final class HeartbeatFactory {
         routingStore.getHighestRevision(),
         resources.getResources(inventory),
         reportBuilds(view, inventory),
-        reportVersions(view, nowNanos));
+        reportVersions(view, nowNanos),
+        position.isUnstored());
   }
 
   private static List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {

@@ -29,9 +29,7 @@ final class Catalog {
       long buildId = served.buildId().getQualifiedId(served.table());
       CatalogEntry earlier =
           previous == null ? null : previous.findEntry(served.version(), buildId);
-      entries.add(
-          new CatalogEntry(
-              served, buildId, earlier == null ? new VersionTraffic() : earlier.traffic));
+      entries.add(new CatalogEntry(served, buildId, earlier));
     }
     // During a rolling upgrade, clients of release 0.1.0 send unqualified ids. Such an id is
     // answered only if one table has it, and a qualified id of the same value replaces it.

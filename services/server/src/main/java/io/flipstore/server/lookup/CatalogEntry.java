@@ -17,13 +17,25 @@ final class CatalogEntry {
   final VersionTraffic traffic;
   private final @Nullable OpenPartition[] partitions;
 
-  CatalogEntry(ServedVersion served, long buildId, VersionTraffic traffic) {
+  @SuppressWarnings(
+      "ReferenceEquality") // Most heartbeats change only leases, and must do no work per partition.
+  CatalogEntry(ServedVersion served, long buildId, @Nullable CatalogEntry earlier) {
     this.served = served;
-    this.traffic = traffic;
+    traffic = earlier == null ? new VersionTraffic() : earlier.traffic;
     version = served.version();
     this.buildId = buildId;
     hasher = new KeyHasher(served.hashSeed());
-    partitions = new OpenPartition[served.partitionCount()];
+    partitions =
+        earlier != null
+                && earlier.served.partitions() == served.partitions()
+                && earlier.served.hashSeed() == served.hashSeed()
+                && earlier.partitions.length == served.partitionCount()
+            ? earlier.partitions
+            : indexPartitions(served);
+  }
+
+  private static @Nullable OpenPartition[] indexPartitions(ServedVersion served) {
+    @Nullable OpenPartition[] partitions = new OpenPartition[served.partitionCount()];
     served
         .partitions()
         .forEach((index, partition) -> {
@@ -41,6 +53,7 @@ final class CatalogEntry {
           }
           partitions[index] = partition;
         });
+    return partitions;
   }
 
   @Nullable OpenPartition findPartition(long hash) {

@@ -66,8 +66,7 @@ final class Connection extends ByteToMessageDecoder {
     this.shared = shared;
     this.worker = worker;
     replies =
-        new ReplyWriter(
-            channel, shared.largeBufferBudget, () -> worker.scheduler.resumeConnection(this));
+        new ReplyWriter(channel, shared.largeBufferBudget, () -> worker.resumeConnection(this));
   }
 
   @Override
@@ -82,7 +81,7 @@ final class Connection extends ByteToMessageDecoder {
     shared.statistics.connections.decrement();
     shared.relay.removeSubscriber(this);
     setClientTimeout(false);
-    worker.scheduler.resumeConnection(this);
+    worker.resumeConnection(this);
     super.channelInactive(context);
   }
 
@@ -90,7 +89,7 @@ final class Connection extends ByteToMessageDecoder {
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     channel.config().setAutoRead(channel.isWritable());
     setClientTimeout(!channel.isWritable());
-    worker.scheduler.resumeConnection(this);
+    worker.resumeConnection(this);
   }
 
   // The superclass would request another read whenever decode() emits no message, which is

@@ -208,7 +208,7 @@ public final class LookupServer implements AutoCloseable {
     channels.close().awaitUninterruptibly();
     // The kernel writes to a read's buffer until the read completes.
     workers.forEach((eventLoop, worker) -> {
-      while (!eventLoop.submit(worker.scheduler::isIdle).syncUninterruptibly().getNow()) {
+      while (!eventLoop.submit(worker::isIdle).syncUninterruptibly().getNow()) {
         LockSupport.parkNanos(MILLISECONDS.toNanos(1));
       }
     });

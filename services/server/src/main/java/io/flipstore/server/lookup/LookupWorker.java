@@ -12,6 +12,7 @@ import io.flipstore.storage.SearchResult;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Answers the lookups of one event loop, from the record cache or the disk. Confined to that loop.
  */
 final class LookupWorker implements ReadScheduler.Listener {
-  final ReadScheduler scheduler;
+  /** One for each disk in use, so that a slow or hung disk takes no slots of the others. */
+  private final @Nullable ReadScheduler[] schedulers = new ReadScheduler[Disk.MAX_COUNT];
+
+  private final Function<DiskReader.Listener, DiskReader> readerFactory;
   private final SharedState shared;
   private final RecordSearcher searcher = new RecordSearcher();
   private final LookupBatch batch = new LookupBatch();
@@ -32,7 +36,30 @@ final class LookupWorker implements ReadScheduler.Listener {
 
   LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
     this.shared = shared;
-    scheduler = new ReadScheduler(this, shared.clock, readerFactory);
+    this.readerFactory = readerFactory;
+    schedulers[0] = new ReadScheduler(this, shared.clock, readerFactory);
+  }
+
+  ReadScheduler getScheduler(Disk disk) {
+    ReadScheduler scheduler = schedulers[disk.getIndex()];
+    if (scheduler == null) {
+      scheduler = new ReadScheduler(this, shared.clock, readerFactory);
+      schedulers[disk.getIndex()] = scheduler;
+    }
+    return scheduler;
+  }
+
+  /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
+  void resumeConnection(Connection connection) {
+    for (ReadScheduler scheduler : schedulers) {
+      if (scheduler != null) {
+        scheduler.resumeConnection(connection);
+      }
+    }
+  }
+
+  boolean isIdle() {
+    return Arrays.stream(schedulers).allMatch(scheduler -> scheduler == null || scheduler.isIdle());
   }
 
   /**
@@ -102,6 +129,7 @@ final class LookupWorker implements ReadScheduler.Listener {
       cachedReplies.writerIndex(valueOffset + Math.max(valueLength, 0));
       return;
     }
+    ReadScheduler scheduler = getScheduler(partition.getDisk());
     DiskRead read = scheduler.acquireRead();
     connection.readLookupLimits(batch.frames, frameIndex, read);
     read.connection = connection;

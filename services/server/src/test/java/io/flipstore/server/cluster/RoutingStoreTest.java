@@ -94,4 +94,17 @@ class RoutingStoreTest {
       assertThat(openStore().getWitness().revision()).isZero();
     }
   }
+
+  @Test
+  void failedWriteIsReportedAndRetried() throws IOException {
+    RoutingStore store = openStore();
+    Path obstacle = Files.createDirectory(directory.resolve("routing.bin"));
+    store.applyUpdates(createSnapshot("cluster", 1), 0);
+    assertThat(store.getPosition().isUnstored()).isTrue();
+
+    Files.delete(obstacle);
+    store.applyUpdates(List.of(), 1);
+    assertThat(store.getPosition().isUnstored()).isFalse();
+    assertThat(openStore().getWitness().revision()).isOne();
+  }
 }

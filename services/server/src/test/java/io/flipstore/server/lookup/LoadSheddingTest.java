@@ -113,6 +113,28 @@ class LoadSheddingTest {
   }
 
   @Test
+  void hungDiskTakesNoSlotsOfAnother() throws IOException {
+    Client client = connectClient(TIMEOUT_MILLIS);
+    client.sendLookups(2 * ReadScheduler.SLOT_COUNT);
+    assertThat(runningReads).hasSize(ReadScheduler.SLOT_COUNT);
+    try (OpenPartition other =
+        OpenPartition.open(
+            partition.getPath(),
+            BUILD_ID,
+            0,
+            new OpenPartition.Access(new Disk(1), false, false, DescriptorCache.PROCESS_CACHE))) {
+      shared.catalog =
+          new Catalog(
+              List.of(
+                  new ServedVersion(
+                      "table", 1, BUILD_ID, 7, 1, Map.of(0, other), Long.MAX_VALUE, 0, false)),
+              null);
+      client.sendLookups(1);
+      assertThat(runningReads.getLast().partition).isSameAs(other);
+    }
+  }
+
+  @Test
   void answersOutOfLineValuesWhileShedding() throws IOException {
     Client client = connectClient(TIMEOUT_MILLIS);
     client.key = OUT_OF_LINE_KEY;
@@ -258,7 +280,7 @@ class LoadSheddingTest {
         DiskRead read = runningReads.removeFirst();
         partition.readBlocking(read.fileOffset, read.data.clear().limit(read.length));
         read.data.clear();
-        worker.scheduler.completeRead(read, null);
+        worker.getScheduler(read.partition.getDisk()).completeRead(read, null);
       }
       clients.forEach(Client::receiveReplies);
     }

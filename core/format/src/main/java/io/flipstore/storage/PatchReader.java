@@ -102,6 +102,15 @@ public final class PatchReader {
     target.position(offset);
   }
 
+  /**
+   * Drops the base's current buffer, and returns how many of its bytes the next one must repeat.
+   */
+  public int releaseBaseBuffer() {
+    int unreadBytes = baseLimit - baseOffset;
+    baseLimit = baseOffset;
+    return unreadBytes;
+  }
+
   private boolean isComplete() {
     return uncoveredBytes == 0 && editLength == 0;
   }

@@ -48,7 +48,7 @@ final class PatchFixture {
    * result.
    */
   byte[] applyPatch(byte[] patchBytes, int bufferBytes) throws IOException {
-    InputStream baseFile = new ByteArrayInputStream(base.bytes);
+    ByteBuffer baseFile = ByteBuffer.wrap(base.bytes);
     InputStream patchFile =
         new ByteArrayInputStream(patchBytes) {
           @Override
@@ -58,11 +58,20 @@ final class PatchFixture {
         };
     PatchReader reader =
         new PatchReader(
-            patchFile, "test-patch", spec, () -> ByteBuffer.wrap(baseFile.readNBytes(bufferBytes)));
+            patchFile,
+            "test-patch",
+            spec,
+            () -> {
+              ByteBuffer chunk =
+                  baseFile.slice().limit(Math.min(bufferBytes, baseFile.remaining()));
+              baseFile.position(baseFile.position() + chunk.limit());
+              return chunk;
+            });
     ByteArrayOutputStream result = new ByteArrayOutputStream();
     ByteBuffer buffer = ByteBuffer.allocate(bufferBytes);
     do {
       reader.readTarget(buffer.clear());
+      baseFile.position(baseFile.position() - reader.releaseBaseBuffer());
       result.write(buffer.array(), 0, buffer.position());
     } while (buffer.position() > 0);
     return result.toByteArray();

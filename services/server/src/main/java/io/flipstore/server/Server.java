@@ -103,7 +103,9 @@ public final class Server implements AutoCloseable {
               new ServiceClient(configuration),
               settings,
               transfers.statistics(),
-              state::getView);
+              state::getView,
+              transfers.volumes(),
+              state::getInventory);
 
       reconciler = new FileReconciler(transfers, state, sources, this::openPartition);
       closeActions.push(reconciler::close);

@@ -55,8 +55,16 @@ final class ServerMetrics {
     TransferStatistics statistics = context.statistics();
     metrics.addCounter(
         "downloaded_bytes_total",
-        "Bytes received from the blob store and peers.",
+        "Bytes received from the blob store and peers, patches included.",
         statistics.downloadedBytes::sum);
+    metrics.addCounter(
+        "patch_saved_bytes_total",
+        "Size of the files that were rebuilt from patches, minus that of the patches.",
+        statistics.patchSavedBytes::sum);
+    metrics.addCounter(
+        "patch_failures_total",
+        "Patches that failed and were replaced by a full download.",
+        statistics.patchFailures::sum);
     metrics.addCounter(
         "peer_downloaded_bytes_total",
         "Bytes received from peers.",

@@ -9,8 +9,12 @@ import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.Inventory;
+import io.flipstore.server.storage.Volumes;
 import io.flipstore.service.Errors;
 import io.flipstore.service.http.ServiceClient;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.PatchSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +54,19 @@ public final class FileSources {
   private final ServerSettings settings;
   private final TransferStatistics statistics;
   private final Supplier<ClusterView> view;
+  private final Volumes volumes;
+  private final Supplier<Inventory> inventory;
 
   public FileSources(
       BlobStore blobStore,
       ServiceClient peerClient,
       ServerSettings settings,
       TransferStatistics statistics,
-      Supplier<ClusterView> view) {
+      Supplier<ClusterView> view,
+      Volumes volumes,
+      Supplier<Inventory> inventory) {
+    this.volumes = volumes;
+    this.inventory = inventory;
     bucket = new BucketSource(blobStore, settings, statistics);
     this.peerClient = peerClient;
     this.settings = settings;
@@ -81,6 +92,13 @@ public final class FileSources {
             LOG.info("The warm-up request to the blob store failed: {}", Errors.describe(e));
           }
         });
+  }
+
+  /** Returns the source that rebuilds a partition from its patch, or null if it has no patch. */
+  public @Nullable PartitionSource findPatch(Manifest manifest, int partition) {
+    return PatchSpec.findInManifest(manifest, partition)
+        .map(spec -> new PatchSource(bucket, volumes, inventory, spec))
+        .orElse(null);
   }
 
   public RemoteFile locateFile(FileKey file) {
@@ -109,6 +127,12 @@ public final class FileSources {
       return System.nanoTime() - peerWaitEndNanos < 0
           && assignment.hasOtherSeeder(file)
           && assignment.findPeers(file).isEmpty();
+    }
+
+    /** Returns whether the blob store has failed recently, and a peer can replace it. */
+    public boolean isBlobStoreAvoided() {
+      return findPenalizedSources().contains(bucket.getName())
+          && !view.get().assignment().findPeers(file).isEmpty();
     }
 
     /** Passes the best source's bytes from {@code offset} to {@code reader}. */

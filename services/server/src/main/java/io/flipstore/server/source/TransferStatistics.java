@@ -12,6 +12,8 @@ public final class TransferStatistics {
   public final LongAdder uploadedBytes = new LongAdder();
   public final LongAdder scrubbedBytes = new LongAdder();
   public final LongAdder downloadFailures = new LongAdder();
+  public final LongAdder patchSavedBytes = new LongAdder();
+  public final LongAdder patchFailures = new LongAdder();
   public final LongAdder damagedFiles = new LongAdder();
 
   private int runningDownloadCount;

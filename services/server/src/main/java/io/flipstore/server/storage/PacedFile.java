@@ -40,9 +40,15 @@ public final class PacedFile implements Closeable {
 
   /** Returns the chunk at {@code offset}, which is empty at the end. The next call reuses it. */
   public ByteBuffer readChunk(long offset) throws IOException {
+    return readChunk(offset, /* usesBudget= */ true);
+  }
+
+  /** Without {@code usesBudget}, the caller's writes must pace the reads. */
+  public ByteBuffer readChunk(long offset, boolean usesBudget) throws IOException {
     prepareChunk(Long.MAX_VALUE);
     pacer.runOperation(
-        Math.clamp(channel.size() - offset, 0, buffer.limit()), () -> channel.read(buffer, offset));
+        usesBudget ? Math.clamp(channel.size() - offset, 0, buffer.limit()) : 0,
+        () -> channel.read(buffer, offset));
     return buffer.flip();
   }
 

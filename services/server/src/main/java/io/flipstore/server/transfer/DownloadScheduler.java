@@ -1,5 +1,6 @@
 package io.flipstore.server.transfer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.server.cluster.ServingState;
@@ -123,6 +124,7 @@ final class DownloadScheduler {
               file,
               build.getPartitionInfo(partition),
               sources.locateFile(file),
+              sources.findPatch(requireNonNull(build.manifest), partition),
               volume,
               context.statistics(),
               opener);

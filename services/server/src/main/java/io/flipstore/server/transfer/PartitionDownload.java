@@ -2,11 +2,13 @@ package io.flipstore.server.transfer;
 
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.source.FileSources;
+import io.flipstore.server.source.PartitionSource;
 import io.flipstore.server.source.SourceException;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.PacedFile;
 import io.flipstore.server.storage.Volume;
+import io.flipstore.service.RepeatedErrorLog;
 import io.flipstore.storage.CorruptFileException;
 import io.flipstore.storage.FileVerifier;
 import io.flipstore.storage.PartitionIndex;
@@ -17,12 +19,17 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Downloads one partition file: write, verify, sync, rename, open. A later attempt resumes after
- * the last written chunk, from any source.
+ * the last written chunk, from any source. A patch is tried first; its failure only costs the full
+ * download.
  */
 final class PartitionDownload extends Transfer {
+  private static final RepeatedErrorLog ERRORS =
+      new RepeatedErrorLog(LoggerFactory.getLogger(PartitionDownload.class));
+
   final Volume volume;
 
   private final FileKey file;
@@ -31,6 +38,11 @@ final class PartitionDownload extends Transfer {
   private final TransferStatistics statistics;
   private final PartitionOpener opener;
   private final Path partialFile;
+
+  private @Nullable PartitionSource patch;
+
+  /** Whether the written bytes come from {@link #patch}. They are wrong if the base is damaged. */
+  private boolean isPatching;
 
   private FileVerifier verifier;
   private volatile long writtenBytes;
@@ -41,12 +53,14 @@ final class PartitionDownload extends Transfer {
       FileKey file,
       PartitionInfo expected,
       FileSources.RemoteFile remoteFile,
+      @Nullable PartitionSource patch,
       Volume volume,
       TransferStatistics statistics,
       PartitionOpener opener) {
     this.file = file;
     this.expected = expected;
     this.remoteFile = remoteFile;
+    this.patch = patch;
     this.volume = volume;
     this.statistics = statistics;
     this.opener = opener;
@@ -89,7 +103,9 @@ final class PartitionDownload extends Transfer {
     attemptStartBytes = writtenBytes;
     statistics.beginDownload();
     try {
-      remoteFile.readFrom(writtenBytes, this::writeFile);
+      if (!tryApplyPatch()) {
+        remoteFile.readFrom(writtenBytes, this::writeFile);
+      }
       if (writtenBytes == expected.sizeBytes()) {
         commitFile();
       }
@@ -100,6 +116,38 @@ final class PartitionDownload extends Transfer {
       }
       statistics.endDownload();
     }
+  }
+
+  /** Returns false if the file must be downloaded in full. */
+  private boolean tryApplyPatch() throws IOException {
+    if (patch == null || (!isPatching && (writtenBytes > 0 || remoteFile.isBlobStoreAvoided()))) {
+      return false;
+    }
+    try (ReadableByteChannel source = patch.openFile(file, writtenBytes)) {
+      if (source != null) {
+        isPatching = true;
+        writeFile(source);
+        if (writtenBytes == expected.sizeBytes()) {
+          statistics.patchSavedBytes.add(expected.sizeBytes() - expected.patchBytes());
+        }
+        return true;
+      }
+    } catch (SourceException e) {
+      statistics.patchFailures.increment();
+      ERRORS.warn(
+          "Downloading a file of table "
+              + file.build().table()
+              + " in full, because "
+              + patch.getName()
+              + " failed",
+          e);
+      if (writtenBytes > 0) {
+        // One that failed at once, as in an outage of the blob store, is tried again with the file.
+        patch = null;
+      }
+    }
+    resetProgress();
+    return false;
   }
 
   private void writeFile(ReadableByteChannel source) throws IOException {
@@ -153,6 +201,7 @@ final class PartitionDownload extends Transfer {
   }
 
   private void resetProgress() {
+    isPatching = false;
     writtenBytes = 0;
     verifier = new FileVerifier(expected);
   }

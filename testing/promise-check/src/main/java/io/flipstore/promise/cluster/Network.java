@@ -16,6 +16,9 @@ public final class Network {
   /** The address of the scenario's own process. */
   static final String ROUTER_HOST = "10.200.0.1";
 
+  /** Both ends of a link have this address, so links need no ARP, whose settings they inherit. */
+  private static final String LINK_ADDRESS = "02:00:00:00:00:01";
+
   private final List<String> undoCommands = new ArrayList<>();
   private int hostCount;
 
@@ -58,14 +61,15 @@ public final class Network {
     runScript(
         """
         ip netns add ID
-        ip link add ID up type veth peer name eth0 netns ID
+        ip link add ID address MAC arp off up type veth peer name eth0 address MAC netns ID
         ip address add ROUTER peer HOST dev ID
         nsenter --net=/run/netns/ID sh -ec '
           ip link set lo up
-          ip link set eth0 up
+          ip link set eth0 arp off up
           ip address add HOST dev eth0
           ip route add 10.200.0.0/16 via ROUTER dev eth0 onlink'
         """
+            .replace("MAC", LINK_ADDRESS)
             .replace("ID", id)
             .replace("HOST", host)
             .replace("ROUTER", ROUTER_HOST));

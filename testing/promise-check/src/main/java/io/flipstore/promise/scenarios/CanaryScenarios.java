@@ -15,7 +15,7 @@ record CanaryScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(groupsPerZone = 2, coordinatorCount = 3)
   void killLeaderDuringCanary() {
     // At this lower rate, the leader dies before it has counted enough lookups to decide.
-    load.getCallers().setBatchKeyCount(4);
+    load.getCallers().setBatchKeyCount(1);
     load.expectServed(FIRST);
     String leader = cluster.findLeader();
     long version = operator.startSwap(SECOND.withPresentPercent(5));

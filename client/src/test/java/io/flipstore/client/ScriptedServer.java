@@ -11,6 +11,7 @@ import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.protocol.wire.Subscription;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -222,7 +223,7 @@ final class ScriptedServer {
         case UNSUBSCRIBE -> isSubscribed = false;
         case SUBSCRIBE -> {
           isSubscribed = true;
-          revision = Frames.readSubscribeRevision(Frames.slicePayload(frame, 0));
+          revision = Subscription.readPayload(Frames.slicePayload(frame, 0)).revision();
           pushRouting();
         }
         case LOOKUP -> {

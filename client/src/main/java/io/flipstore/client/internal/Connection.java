@@ -1,5 +1,7 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.protocol.wire.Subscription;
+
 /**
  * One connection to a server. Frames accumulate until {@link #flushOutput}, and may be written
  * before it is established. Confined to its event loop.
@@ -32,7 +34,7 @@ interface Connection {
 
   void writePing(long nowNanos);
 
-  void writeSubscribe(long revision, long nowNanos);
+  void writeSubscribe(Subscription subscription, long nowNanos);
 
   void writeUnsubscribe();
 

@@ -143,8 +143,7 @@ final class IoWorker implements ConnectionListener {
 
   @Override
   public void onRouting(Endpoint endpoint, RoutingPush push, long nowNanos) {
-    subscription.applyPush(endpoint, push, nowNanos);
-    dispatcher.refreshRouting(nowNanos);
+    subscription.applyPush(endpoint, push, nowNanos, this::finishEvent);
   }
 
   @Override

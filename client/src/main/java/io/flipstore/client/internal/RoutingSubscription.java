@@ -4,6 +4,8 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.protocol.wire.Subscription;
+import io.flipstore.protocol.wire.Subscription.LargeUpdateMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +31,19 @@ final class RoutingSubscription {
   private static final int MAX_FRESH_AGE_MILLIS = 3000;
   private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
+  private static final long DOWNLOAD_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final class Source {
     final Endpoint endpoint;
     long lastFreshNanos;
     boolean hasReplied;
     boolean hasRouting;
     boolean isExtra;
+
+    /** Whether its last push omitted updates that this client lacks. */
+    boolean isAhead;
+
+    List<RoutingPush.Fragment> fragments = new ArrayList<>();
 
     Source(Endpoint endpoint, long nowNanos) {
       this.endpoint = endpoint;
@@ -48,6 +58,9 @@ final class RoutingSubscription {
   private final long startNanos = System.nanoTime();
   private boolean hasFreshRouting;
   private boolean hasRoutingConfirmedSinceStart;
+  private @Nullable Source downloadSource;
+  private long downloadProgressNanos;
+  private int decodingPushCount;
   private long requestedRevision;
   private long highestPushedRevision;
   private long highestPushNanos;
@@ -129,17 +142,67 @@ final class RoutingSubscription {
     sources.subList(regularCount, sources.size()).forEach(source -> source.isExtra = true);
   }
 
-  void applyPush(Endpoint endpoint, RoutingPush push, long nowNanos) {
+  /**
+   * Decodes the updates of {@code push} on another thread, and then runs {@code onApplied} on the
+   * loop.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // It fails only once the event loop has stopped.
+  void applyPush(Endpoint endpoint, RoutingPush push, long nowNanos, Runnable onApplied) {
     Source source = findSource(endpoint);
-    for (byte[] update : push.updates()) {
-      if (routingLog.applyUpdate(update) == RoutingLog.Outcome.BASE_MISMATCH) {
-        if (source != null) {
-          sendSubscribe(endpoint, nowNanos);
-        }
-        return;
+    if (push.fragment() != null) {
+      if (source != null) {
+        source.fragments.add(push.fragment());
+        source.lastFreshNanos = nowNanos;
+        downloadProgressNanos = nowNanos;
       }
+      return;
+    }
+    List<RoutingPush.Fragment> fragments = source == null ? List.of() : source.fragments;
+    if (fragments.isEmpty() && push.updates().isEmpty() && decodingPushCount == 0) {
+      recordPush(endpoint, push, nowNanos);
+      return;
     }
     if (source != null) {
+      source.fragments = new ArrayList<>();
+    }
+    decodingPushCount++;
+    Connection connection = endpoint.getConnection();
+    CompletableFuture.runAsync(
+            () -> {
+              FragmentAssembler.joinFragments(fragments).forEach(routingLog::applyUpdate);
+              push.updates().forEach(routingLog::applyUpdate);
+            },
+            SharedThreads.ROUTING_EXECUTOR)
+        .whenCompleteAsync(
+            (unused, failure) -> {
+              decodingPushCount--;
+              if (failure == null) {
+                recordPush(endpoint, push, nowNanos);
+              } else if (connection != null) {
+                connection.close(String.valueOf(failure.getCause()));
+              }
+              onApplied.run();
+            },
+            pool.eventLoop);
+  }
+
+  private void recordPush(Endpoint endpoint, RoutingPush push, long nowNanos) {
+    Source source = findSource(endpoint);
+    if (source == null) {
+      return;
+    }
+    source.isAhead = push.revision() > routingLog.getRouting().revision();
+    // A push that crossed the request for the download must not restart it.
+    if (source == downloadSource && (!source.isAhead || !push.updates().isEmpty())) {
+      downloadSource = null;
+      sources.stream()
+          .filter(other -> other.isAhead && other != source)
+          .toList()
+          .forEach(other -> sendSubscribe(other.endpoint, System.nanoTime()));
+    }
+    if (source.isAhead) {
+      startDownload(source, System.nanoTime());
+    } else {
       source.hasReplied = true;
       source.hasRouting = push.revision() != 0;
       if (source.hasRouting && push.ageMillis() <= MAX_FRESH_AGE_MILLIS) {
@@ -242,10 +305,27 @@ final class RoutingSubscription {
         && connection.getSilenceNanos(nowNanos) > pool.state.settings.getBacklogNanos();
   }
 
+  /** Asks {@code source} for the missing updates, unless another source is sending them. */
+  private void startDownload(Source source, long nowNanos) {
+    if (downloadSource == null
+        || !sources.contains(downloadSource)
+        || nowNanos - downloadProgressNanos > DOWNLOAD_STALL_NANOS) {
+      downloadSource = source;
+      downloadProgressNanos = nowNanos;
+      writeSubscribe(source.endpoint, LargeUpdateMode.FRAGMENT_ONCE, nowNanos);
+    }
+  }
+
   private void sendSubscribe(Endpoint endpoint, long nowNanos) {
+    if (downloadSource == null || findSource(endpoint) != downloadSource) {
+      writeSubscribe(endpoint, LargeUpdateMode.OMIT, nowNanos);
+    }
+  }
+
+  private void writeSubscribe(Endpoint endpoint, LargeUpdateMode mode, long nowNanos) {
     endpoint
         .acquireConnection(nowNanos)
-        .writeSubscribe(routingLog.getRouting().revision(), nowNanos);
+        .writeSubscribe(new Subscription(routingLog.getRouting().revision(), mode), nowNanos);
   }
 
   private @Nullable Source findSource(Endpoint endpoint) {

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class SharedThreads {
 
   /** Reads token files, which must not block an event loop. */
-  static final Executor BLOCKING_EXECUTOR = createBlockingExecutor();
+  static final Executor BLOCKING_EXECUTOR = createExecutor(2, "flipstore-client-blocking");
+
+  /** Decodes routing updates, in the order of their arrival. */
+  static final Executor ROUTING_EXECUTOR = createExecutor(1, "flipstore-client-routing");
 
   static final AddressResolver RESOLVER = new AddressResolver(Addresses::resolveAddress);
 
   private static final String EVENT_LOOP_NAME = "flipstore-client-io";
-  private static final int BLOCKING_THREAD_COUNT = 2;
 
   private static @Nullable EventLoopGroup group;
   private static int referenceCount;
@@ -54,15 +56,15 @@ final class SharedThreads {
     return Thread.currentThread().getName().startsWith(EVENT_LOOP_NAME);
   }
 
-  private static Executor createBlockingExecutor() {
+  private static Executor createExecutor(int threadCount, String threadName) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
-            BLOCKING_THREAD_COUNT,
-            BLOCKING_THREAD_COUNT,
+            threadCount,
+            threadCount,
             5,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("flipstore-client-blocking", true));
+            new DefaultThreadFactory(threadName, true));
     executor.allowCoreThreadTimeOut(true);
     return executor;
   }

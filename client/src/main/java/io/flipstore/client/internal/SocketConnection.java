@@ -9,6 +9,7 @@ import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.protocol.wire.Subscription;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -132,8 +133,8 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   }
 
   @Override
-  public void writeSubscribe(long revision, long nowNanos) {
-    Frames.writeSubscribe(getOutput(), revision);
+  public void writeSubscribe(Subscription subscription, long nowNanos) {
+    subscription.writeFrame(getOutput());
     expectInput(nowNanos);
   }
 

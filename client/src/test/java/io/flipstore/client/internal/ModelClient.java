@@ -5,6 +5,7 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.protocol.wire.Subscription;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -218,7 +219,7 @@ final class ModelClient implements ConnectionListener {
     }
 
     @Override
-    public void writeSubscribe(long revision, long nowNanos) {
+    public void writeSubscribe(Subscription subscription, long nowNanos) {
       throw new UnsupportedOperationException();
     }
 

@@ -14,6 +14,7 @@ import io.flipstore.control.admin.RestoreResult;
 import io.flipstore.control.admin.RollbackRequest;
 import io.flipstore.control.admin.StageRequest;
 import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatDelta;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.DatasetStatus;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ public final class CoordinatorClient {
   private final ServiceClient client;
   private final List<CoordinatorAddress> coordinators;
   private final LeaderConnection connection;
+  private final AtomicReference<@Nullable Heartbeat> answeredHeartbeat = new AtomicReference<>();
   private final Duration retryTimeout;
 
   private CoordinatorClient(Configuration configuration, Duration retryTimeout) {
@@ -69,11 +72,37 @@ public final class CoordinatorClient {
     return new CoordinatorClient(configuration, retryTimeout);
   }
 
-  /** Tries each coordinator once. The caller retries with a new heartbeat. */
+  /**
+   * Tries each coordinator once, with only the changes since the last answered heartbeat if the
+   * leader still has that one. The caller retries with a new heartbeat.
+   */
   public HeartbeatResponse sendHeartbeat(Heartbeat heartbeat) {
+    Heartbeat base = answeredHeartbeat.getAndSet(null);
+    HeartbeatDelta delta = base == null ? null : HeartbeatDelta.computeDelta(base, heartbeat);
+    HeartbeatResponse response = delta == null ? null : sendDelta(delta);
+    if (response == null) {
+      response = postHeartbeat(CoordinatorApi.HEARTBEAT_PATH, heartbeat);
+    }
+    answeredHeartbeat.set(heartbeat);
+    return response;
+  }
+
+  /** Returns null if the leader refuses {@code delta}. */
+  private @Nullable HeartbeatResponse sendDelta(HeartbeatDelta delta) {
+    try {
+      return postHeartbeat(CoordinatorApi.HEARTBEAT_DELTA_PATH, delta);
+    } catch (AdminException e) {
+      if (e.getCode() == AdminException.Code.UNAVAILABLE) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private HeartbeatResponse postHeartbeat(String path, Object body) {
     try {
       return HeartbeatResponseCodec.decodeResponse(
-          connection.sendRequest(CoordinatorApi.HEARTBEAT_PATH, heartbeat, Duration.ZERO));
+          connection.sendRequest(path, body, Duration.ZERO));
     } catch (IOException e) {
       throw createInvalidResponseError(HeartbeatResponse.class, e);
     }

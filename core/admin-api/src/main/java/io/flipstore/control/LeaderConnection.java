@@ -95,7 +95,7 @@ final class LeaderConnection {
         throw e;
       }
       preferredId = leaderId;
-      if (!isSuspected(leaderId) || !path.equals(CoordinatorApi.HEARTBEAT_PATH)) {
+      if (!isSuspected(leaderId) || !path.startsWith(CoordinatorApi.HEARTBEAT_PATH)) {
         throw e;
       }
       // The follower reaches a leader that this process may not reach.

@@ -138,7 +138,7 @@ public final class Cluster {
 
   /** Returns the time in which a routing change reaches a server and its reply comes back. */
   public long getRoundTripMillis() {
-    return 2 * timing.getHeartbeatDelayMillis(fleet.getServers().size(), true);
+    return 2 * timing.getHeartbeatDelayMillis(fleet.getServers().size(), placements.size(), true);
   }
 
   /** Derives each placement's role from the versions that use it, and deletes unused placements. */

@@ -164,6 +164,7 @@ public final class Reconciler {
     long delayMillis =
         cluster.timing.getHeartbeatDelayMillis(
             cluster.fleet.getServers().size(),
+            cluster.placements.size(),
             isBusy || heartbeat.routingRevision() < cluster.revision);
     return new HeartbeatResponse(
         null,

@@ -51,9 +51,13 @@ public final class Timing {
     return (long) ((remainingMillis - stagingMarginMillis) * SAFE_BANDWIDTH_FRACTION);
   }
 
-  /** Returns a delay that keeps a fleet of up to 1,000 servers within 1,000 heartbeats a second. */
-  long getHeartbeatDelayMillis(int serverCount, boolean isBusy) {
+  /**
+   * Returns a delay that aims at 1,000 heartbeats a second, or fewer in proportion above 60 builds.
+   */
+  long getHeartbeatDelayMillis(int serverCount, int buildCount, boolean isBusy) {
     return Math.clamp(
-        serverCount, heartbeatIntervalMillis / (isBusy ? 10 : 2), heartbeatIntervalMillis);
+        (long) serverCount * Math.max(1, buildCount / 60),
+        heartbeatIntervalMillis / (isBusy ? 10 : 2),
+        heartbeatIntervalMillis);
   }
 }

@@ -5,6 +5,7 @@ import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.heartbeat.Lease;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.routing.ReplicaLists;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
@@ -92,7 +93,7 @@ final class FakeCoordinator {
             build.buildId(),
             build.hashSeed(),
             phase,
-            Collections.nCopies(build.getPartitionCount(), replicas),
+            ReplicaLists.copyOf(Collections.nCopies(build.getPartitionCount(), replicas)),
             TaggedFields.EMPTY.withValue(
                 VersionRouting.BUILT_AT_MILLIS, build.createdAt().toEpochMilli())));
     publishRouting();

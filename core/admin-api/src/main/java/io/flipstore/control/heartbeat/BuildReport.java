@@ -1,6 +1,7 @@
 package io.flipstore.control.heartbeat;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +17,8 @@ public record BuildReport(
     BuildId buildId,
     List<Integer> readyPartitions,
     long partialBytes,
-    @Nullable String problem) {}
+    @Nullable String problem) {
+  public BuildReport {
+    readyPartitions = IntList.copyOf(readyPartitions);
+  }
+}

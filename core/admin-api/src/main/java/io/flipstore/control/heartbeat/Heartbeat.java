@@ -26,5 +26,18 @@ public record Heartbeat(
     long highestRevision,
     ServerResources resources,
     List<BuildReport> builds,
-    List<VersionReport> versions,
-    boolean isRoutingUnstored) {}
+List<VersionReport> versions, boolean isRoutingUnstored) {
+  Heartbeat withInventory(@Nullable List<Long> newDigests, List<BuildReport> newBuilds) {
+    return new Heartbeat(
+        identity,
+        sequence,
+        isStopping,
+        routingRevision,
+        newDigests,
+        highestRevision,
+        resources,
+        newBuilds,
+        versions, isRoutingUnstored);
+  }
+}
+

@@ -12,4 +12,7 @@ public record ServerWitness(
     String clusterId, String serverId, long revision, byte[] routingSnapshot) {
   /** The path on a server's HTTP port. */
   public static final String PATH = "/v1/witness";
+
+  /** The query parameter that leaves {@code routingSnapshot} empty. */
+  public static final String REVISION_ONLY_PARAMETER = "revision_only";
 }

@@ -15,13 +15,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Encodes the difference between two {@link Routing} values. A snapshot is the difference from
@@ -179,10 +177,9 @@ final class RoutingCodec {
           .writeLong(version.buildId().value())
           .writeLong(version.hashSeed());
       writeEnum(out, version.phase());
-      writePartitions(
-          out,
-          getPartitionsOrEmpty(base, version.version(), version.buildId()),
-          version.partitions());
+      version
+          .partitions()
+          .writeChanges(out, getPartitionsOrEmpty(base, version.version(), version.buildId()));
     }
   }
 
@@ -199,50 +196,22 @@ final class RoutingCodec {
               buildId,
               in.readLong(),
               readEnum(in, VersionPhase.values()),
-              readPartitions(in, getPartitionsOrEmpty(base, version, buildId))));
+              shareEqualPartitions(
+                  getPartitionsOrEmpty(base, version, buildId).readChanges(in), versions)));
     }
     return new TableRouting(base.name(), activeVersions, versions);
   }
 
-  // The partition count of a build is fixed, so base is either empty or as long as next.
-  private static void writePartitions(
-      ByteBuf out, List<List<Replica>> base, List<List<Replica>> next) {
-    int[] changed =
-        IntStream.range(0, next.size())
-            .filter(index -> base.isEmpty() || !next.get(index).equals(base.get(index)))
-            .toArray();
-    writeVarint(out, changed.length);
-    for (int index : changed) {
-      writeVarint(out, index);
-      writeVarint(out, next.get(index).size());
-      for (Replica replica : next.get(index)) {
-        writeVarint(out, replica.serverNumber() * 2 + (replica.isReady() ? 1 : 0));
-      }
-    }
-  }
-
-  private static List<List<Replica>> readPartitions(ByteBuf in, List<List<Replica>> base) {
-    int changedCount = readCount(in);
-    if (changedCount == 0) {
-      return base;
-    }
-    List<List<Replica>> partitions = new ArrayList<>(base);
-    Map<Integer, Replica> sharedReplicas = new HashMap<>();
-    for (int i = 0; i < changedCount; i++) {
-      int index = readVarint(in);
-      Replica[] replicas = new Replica[readCount(in)];
-      for (int j = 0; j < replicas.length; j++) {
-        replicas[j] =
-            sharedReplicas.computeIfAbsent(
-                readVarint(in), code -> new Replica(code / 2, code % 2 == 1));
-      }
-      if (index == partitions.size()) {
-        partitions.add(List.of(replicas));
-      } else {
-        partitions.set(index, List.of(replicas));
-      }
-    }
-    return partitions;
+  /**
+   * A build inherits its predecessor's placement, so a table's versions usually have equal lists.
+   */
+  private static ReplicaLists shareEqualPartitions(
+      ReplicaLists partitions, List<VersionRouting> versions) {
+    return versions.stream()
+        .map(VersionRouting::partitions)
+        .filter(partitions::equals)
+        .findFirst()
+        .orElse(partitions);
   }
 
   static TableRouting getTableOrEmpty(Routing routing, String name) {
@@ -250,9 +219,10 @@ final class RoutingCodec {
     return table != null ? table : new TableRouting(name, Map.of(), List.of());
   }
 
-  static List<List<Replica>> getPartitionsOrEmpty(
-      TableRouting table, long version, BuildId buildId) {
+  static ReplicaLists getPartitionsOrEmpty(TableRouting table, long version, BuildId buildId) {
     VersionRouting found = table.findVersion(version);
-    return found != null && found.buildId().equals(buildId) ? found.partitions() : List.of();
+    return found != null && found.buildId().equals(buildId)
+        ? found.partitions()
+        : ReplicaLists.EMPTY;
   }
 }

@@ -59,7 +59,7 @@ final class RoutingDigests {
         knownDigests.contains(getHash(routing.servers())) ? Map.of() : routing.servers(),
         (table, version) ->
             knownDigests.contains(computeDigest(table, version))
-                ? List.of()
+                ? ReplicaLists.EMPTY
                 : version.partitions());
   }
 
@@ -79,9 +79,9 @@ final class RoutingDigests {
                 : version.partitions());
   }
 
-  private static List<List<Replica>> getKnownPartitions(
+  private static ReplicaLists getKnownPartitions(
       Routing known, String table, VersionRouting version) {
-    List<List<Replica>> partitions =
+    ReplicaLists partitions =
         RoutingCodec.getPartitionsOrEmpty(
             RoutingCodec.getTableOrEmpty(known, table), version.version(), version.buildId());
     if (partitions.isEmpty()) {
@@ -95,7 +95,7 @@ final class RoutingDigests {
   private static Routing replaceParts(
       Routing routing,
       Map<Integer, ServerInfo> servers,
-      BiFunction<TableRouting, VersionRouting, List<List<Replica>>> selectPartitions) {
+      BiFunction<TableRouting, VersionRouting, ReplicaLists> selectPartitions) {
     Map<String, TableRouting> tables = new HashMap<>();
     for (TableRouting table : routing.tables().values()) {
       List<VersionRouting> versions =
@@ -143,15 +143,8 @@ final class RoutingDigests {
     return hash.getAsLong();
   }
 
-  private static long hashPartitions(List<List<Replica>> partitions) {
-    HashStream64 hash = createHashStream();
-    for (List<Replica> replicas : partitions) {
-      hash.putInt(replicas.size());
-      for (Replica replica : replicas) {
-        hash.putInt(replica.serverNumber()).putBoolean(replica.isReady());
-      }
-    }
-    return hash.getAsLong();
+  private static long hashPartitions(ReplicaLists partitions) {
+    return Hashing.xxh3_64().hashBytesToLong(partitions.getEntries());
   }
 
   private static HashStream64 createHashStream() {

@@ -16,7 +16,7 @@ import java.util.Set;
  * <p>The returned arrays are shared and must not be modified.
  */
 public final class RoutingLog {
-  private static final int DEFAULT_HISTORY_BYTES = 1024 * 1024;
+  private static final int DEFAULT_HISTORY_BYTES = 8 * 1024 * 1024;
   private static final int MAX_HISTORY_LENGTH = 256;
   private static final int MAX_CACHED_SNAPSHOTS = 16;
 

@@ -7,15 +7,14 @@ import java.util.List;
 /**
  * The placement of one version. After a rollback, two versions have the same {@code buildId}.
  *
- * @param partitions the replicas of each partition, by partition index; the inner lists must be
- *     immutable
+ * @param partitions the replicas of each partition, by partition index
  */
 public record VersionRouting(
     long version,
     BuildId buildId,
     long hashSeed,
     VersionPhase phase,
-    List<List<Replica>> partitions,
+    ReplicaLists partitions,
     TaggedFields fields) {
   /**
    * The {@code version} of a build that is staged but not published. It is below every client's
@@ -27,17 +26,13 @@ public record VersionRouting(
   public static final TaggedField<Long> BUILT_AT_MILLIS =
       new TaggedField<>(7, 0L, ByteBuf::writeLong, ByteBuf::readLong);
 
-  public VersionRouting {
-    partitions = List.copyOf(partitions);
-  }
-
   public VersionRouting(
       long version,
       BuildId buildId,
       long hashSeed,
       VersionPhase phase,
       List<List<Replica>> partitions) {
-    this(version, buildId, hashSeed, phase, partitions, TaggedFields.EMPTY);
+    this(version, buildId, hashSeed, phase, ReplicaLists.copyOf(partitions), TaggedFields.EMPTY);
   }
 
   public VersionRouting withFields(TaggedFields newFields) {
@@ -52,7 +47,7 @@ public record VersionRouting(
     return partitions.size();
   }
 
-  VersionRouting withPartitions(List<List<Replica>> newPartitions) {
+  VersionRouting withPartitions(ReplicaLists newPartitions) {
     return new VersionRouting(version, buildId, hashSeed, phase, newPartitions, fields);
   }
 }

@@ -176,17 +176,6 @@ public final class Frames {
     return in.getLong(frameIndex + LOOKUP_BUILD_ID_OFFSET);
   }
 
-  /** Writes a SUBSCRIBE frame for a client that holds {@code revision}, or 0 for none. */
-  public static void writeSubscribe(ByteBuf out, long revision) {
-    writeHeader(out, FrameType.SUBSCRIBE, CONNECTION_REQUEST_ID, Long.BYTES);
-    out.writeLong(revision);
-  }
-
-  public static long readSubscribeRevision(ByteBuf payload) {
-    Fields.requireBytes(payload, Long.BYTES);
-    return payload.readLong();
-  }
-
   /** Writes a frame whose payload {@code payloadWriter} appends to {@code out}. */
   static void writeFrame(ByteBuf out, FrameType type, int requestId, Runnable payloadWriter) {
     int frameIndex = out.writerIndex();

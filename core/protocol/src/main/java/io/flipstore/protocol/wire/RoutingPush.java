@@ -3,6 +3,7 @@ package io.flipstore.protocol.wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of {@link FrameType#ROUTING}.
@@ -11,8 +12,22 @@ import java.util.List;
  * @param ageMillis the time since the server sent its last answered heartbeat, or {@link
  *     Integer#MAX_VALUE} if none was answered
  * @param updates the arguments for {@code RoutingLog.applyUpdate}, in order; empty in a keep-alive
+ * @param fragment if set, the frame has only a part of an update of the next push without a
+ *     fragment
  */
-public record RoutingPush(long revision, int ageMillis, List<byte[]> updates) {
+public record RoutingPush(
+    long revision, int ageMillis, List<byte[]> updates, @Nullable Fragment fragment) {
+  /** Bounds the time that an event loop spends copying and encrypting one frame. */
+  public static final int MAX_FRAGMENT_BYTES = 32 * 1024;
+
+  /** The bytes of an update from {@code offset} on. */
+  @SuppressWarnings("ArrayRecordComponent") // A message that is never compared or modified.
+  public record Fragment(int updateLength, int offset, byte[] bytes) {}
+
+  public RoutingPush(long revision, int ageMillis, List<byte[]> updates) {
+    this(revision, ageMillis, updates, null);
+  }
+
   public void writeFrame(ByteBuf out) {
     Frames.writeFrame(
         out,
@@ -22,6 +37,11 @@ public record RoutingPush(long revision, int ageMillis, List<byte[]> updates) {
           Fields.writeVarint(out.writeLong(revision), ageMillis);
           Fields.writeVarint(out, updates.size());
           updates.forEach(update -> Fields.writeByteArray(out, update));
+          if (fragment != null) {
+            Fields.writeVarint(out, fragment.updateLength());
+            Fields.writeVarint(out, fragment.offset());
+            Fields.writeByteArray(out, fragment.bytes());
+          }
         });
   }
 
@@ -33,6 +53,13 @@ public record RoutingPush(long revision, int ageMillis, List<byte[]> updates) {
     for (int remaining = Fields.readCount(payload); remaining > 0; remaining--) {
       updates.add(Fields.readByteArray(payload));
     }
-    return new RoutingPush(revision, ageMillis, updates);
+    Fragment fragment =
+        payload.isReadable()
+            ? new Fragment(
+                Fields.readVarint(payload),
+                Fields.readVarint(payload),
+                Fields.readByteArray(payload))
+            : null;
+    return new RoutingPush(revision, ageMillis, updates, fragment);
   }
 }

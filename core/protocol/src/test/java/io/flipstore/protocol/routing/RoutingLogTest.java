@@ -187,7 +187,7 @@ class RoutingLogTest {
                 new BuildId(-version),
                 version,
                 List.of(VersionPhase.values()).get(random.nextInt(3)),
-                partitions,
+                ReplicaLists.copyOf(partitions),
                 createFields()));
       }
       tables.put(

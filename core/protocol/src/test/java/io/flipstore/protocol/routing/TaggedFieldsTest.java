@@ -59,7 +59,7 @@ class TaggedFieldsTest {
             new BuildId(5),
             6,
             VersionPhase.ACTIVATED,
-            List.of(List.of(new Replica(3, true)), List.of()),
+            ReplicaLists.copyOf(List.of(List.of(new Replica(3, true)), List.of())),
             fields);
     TableRouting table = new TableRouting("t", Map.of("a", 2L), List.of(version), fields);
     return new Routing("c", 7, Map.of(3, server), Map.of("a", 1), Map.of("t", table), fields);

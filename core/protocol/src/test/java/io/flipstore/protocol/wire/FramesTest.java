@@ -87,7 +87,7 @@ class FramesTest {
     LoadSignal load = new LoadSignal();
     load.setShare(1, 0);
     load.writeFrame(out, 0);
-    Frames.writeSubscribe(out, 9);
+    new Subscription(9, Subscription.LargeUpdateMode.OMIT).writeFrame(out);
     new RoutingPush(10, 300, List.of(new byte[4])).writeFrame(out);
     return out;
   }
@@ -120,7 +120,7 @@ class FramesTest {
               load.readPayload(payload, 0);
               yield load.getShare(0);
             }
-            case SUBSCRIBE -> Frames.readSubscribeRevision(payload);
+            case SUBSCRIBE -> Subscription.readPayload(payload).revision();
             case ROUTING -> {
               RoutingPush push = RoutingPush.readPayload(payload);
               yield List.of(push.revision(), push.ageMillis(), push.updates().size());

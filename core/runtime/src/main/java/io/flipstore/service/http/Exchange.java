@@ -105,7 +105,11 @@ public final class Exchange {
 
   /** Parses a JSON body of at most 16 MiB, or fails with status 400 or 413. */
   public <T> T readJson(Class<T> type) throws IOException {
-    byte[] body = readBody(MAX_JSON_BYTES);
+    return readJson(type, MAX_JSON_BYTES);
+  }
+
+  public <T> T readJson(Class<T> type, int maxBytes) throws IOException {
+    byte[] body = readBody(maxBytes);
     try {
       return Json.parse(body, type);
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import io.flipstore.control.CoordinatorApi;
 import io.flipstore.control.HeartbeatResponseCodec;
 import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatDelta;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.protocol.Limits;
@@ -31,28 +32,42 @@ final class HeartbeatRoute {
 
   void addTo(ApiRouter router) {
     router.addRawRoute("POST", CoordinatorApi.HEARTBEAT_PATH, this::handleHeartbeat);
+    router.addRawRoute("POST", CoordinatorApi.HEARTBEAT_DELTA_PATH, this::handleDelta);
   }
 
   private void handleHeartbeat(Exchange exchange) throws IOException {
     exchange.requireRight(Right.NODE);
     Heartbeat heartbeat = exchange.readJson(Heartbeat.class);
     checkHeartbeat(heartbeat);
-    boolean isRelayRequested =
-        exchange.findQueryParameter(CoordinatorApi.RELAY_PARAMETER).isPresent();
-    if (!isRelayRequested || !relayHeartbeat(exchange, heartbeat)) {
+    if (!relayHeartbeat(exchange, CoordinatorApi.HEARTBEAT_PATH, heartbeat)) {
       HeartbeatResponseCodec.sendResponse(
           exchange, leader.requireTerm().loop().processHeartbeat(heartbeat));
     }
   }
 
-  /** Returns false, having sent no response, unless this is a follower with capacity to relay. */
-  private boolean relayHeartbeat(Exchange exchange, Heartbeat heartbeat) throws IOException {
-    if (!relayPermits.tryAcquire()) {
+  private void handleDelta(Exchange exchange) throws IOException {
+    exchange.requireRight(Right.NODE);
+    HeartbeatDelta delta = exchange.readJson(HeartbeatDelta.class);
+    requireFields("delta", delta.changes());
+    checkHeartbeat(delta.changes());
+    if (!relayHeartbeat(exchange, CoordinatorApi.HEARTBEAT_DELTA_PATH, delta)) {
+      HeartbeatResponseCodec.sendResponse(
+          exchange, leader.requireTerm().loop().processDelta(delta));
+    }
+  }
+
+  /**
+   * Returns false, having sent no response, unless a relay is requested of a follower with
+   * capacity.
+   */
+  private boolean relayHeartbeat(Exchange exchange, String path, Object request)
+      throws IOException {
+    if (exchange.findQueryParameter(CoordinatorApi.RELAY_PARAMETER).isEmpty()
+        || !relayPermits.tryAcquire()) {
       return false;
     }
     try {
-      Optional<byte[]> body =
-          leader.relayRequest(exchange, CoordinatorApi.HEARTBEAT_PATH, heartbeat);
+      Optional<byte[]> body = leader.relayRequest(exchange, path, request);
       if (body.isPresent()) {
         HeartbeatResponseCodec.sendResponse(
             exchange, HeartbeatResponseCodec.decodeResponse(body.get()));
@@ -85,8 +100,7 @@ final class HeartbeatRoute {
     }
     for (BuildReport build : heartbeat.builds()) {
       requireFields("builds", build);
-      requireFields("builds", build.table(), build.buildId(), build.readyPartitions());
-      requireFields("ready_partitions", build.readyPartitions().toArray());
+      requireFields("builds", build.table(), build.buildId());
     }
     for (VersionReport version : heartbeat.versions()) {
       requireFields("versions", version);

@@ -18,7 +18,8 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * Splits a {@link ClusterState} into named documents, so that a commit writes only those that
- * changed. Each is stored as gzip-compressed JSON in one child znode of {@link #ROOT_PATH}.
+ * changed. Each is one child znode of {@link #ROOT_PATH}, in gzip-compressed JSON or, for a group's
+ * copy of a build, in the form of {@link GroupCopyCodec}.
  */
 public final class StateCodec {
   /** The znode that holds the {@link StateHeader}. Its version guards every commit. */
@@ -27,6 +28,8 @@ public final class StateCodec {
   public static final String SERVERS_NAME = "servers";
   private static final String TABLE_PREFIX = "table-";
   private static final String PLACEMENT_PREFIX = "placement-";
+
+  private static final String COPY_PREFIX = "copy-";
 
   private StateCodec() {}
 
@@ -39,12 +42,20 @@ public final class StateCodec {
     documents.put(SERVERS_NAME, state.servers());
     state.tables().forEach(table -> documents.put(TABLE_PREFIX + table.name(), table));
     for (PlacementRecord placement : state.placements()) {
-      documents.put(PLACEMENT_PREFIX + placement.table() + "-" + placement.buildId(), placement);
+      documents.put(
+          PLACEMENT_PREFIX + placement.table() + "-" + placement.buildId(),
+          placement.withGroups(List.of()));
+      for (int index = 0; index < placement.groups().size(); index++) {
+        documents.put(getCopyName(placement, index), placement.groups().get(index));
+      }
     }
     return documents;
   }
 
   public static byte[] encodeDocument(Object document) throws IOException {
+    if (document instanceof PlacementRecord.Group copy) {
+      return GroupCopyCodec.encodeCopy(copy);
+    }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
       output.write(Json.toBytes(document));
@@ -52,26 +63,51 @@ public final class StateCodec {
     return bytes.toByteArray();
   }
 
-  public static ClusterState decodeState(Map<String, byte[]> documents) throws IOException {
-    List<ServerRecord> servers = List.of();
-    List<TableRecord> tables = new ArrayList<>();
-    List<PlacementRecord> placements = new ArrayList<>();
-    for (Map.Entry<String, byte[]> document : new TreeMap<>(documents).entrySet()) {
-      String name = document.getKey();
-      if (name.equals(SERVERS_NAME)) {
-        servers = List.of(decodeDocument(document.getValue(), ServerRecord[].class));
-      } else if (name.startsWith(TABLE_PREFIX)) {
-        tables.add(decodeDocument(document.getValue(), TableRecord.class));
-      } else if (name.startsWith(PLACEMENT_PREFIX)) {
-        placements.add(decodeDocument(document.getValue(), PlacementRecord.class));
-      } else {
-        throw new IOException("The coordinator state has an unknown document '" + name + "'");
-      }
+  public static Object decodeDocument(String name, byte[] bytes) throws IOException {
+    if (name.equals(SERVERS_NAME)) {
+      return decodeServers(bytes);
+    } else if (name.startsWith(TABLE_PREFIX)) {
+      return decodeJson(bytes, TableRecord.class);
+    } else if (name.startsWith(PLACEMENT_PREFIX)) {
+      return decodeJson(bytes, PlacementRecord.class);
+    } else if (name.startsWith(COPY_PREFIX)) {
+      return GroupCopyCodec.decodeCopy(bytes);
     }
-    return new ClusterState(servers, List.copyOf(tables), List.copyOf(placements));
+    throw new IOException("The coordinator state has an unknown document '" + name + "'");
   }
 
-  private static <T> T decodeDocument(byte[] bytes, Class<T> type) throws IOException {
+  public static List<ServerRecord> decodeServers(byte[] bytes) throws IOException {
+    return List.of(decodeJson(bytes, ServerRecord[].class));
+  }
+
+  /** Reverses {@link #splitState}. */
+  public static ClusterState joinDocuments(Map<String, Object> documents) {
+    List<ServerRecord> servers = new ArrayList<>();
+    List<TableRecord> tables = new ArrayList<>();
+    List<PlacementRecord> placements = new ArrayList<>();
+    for (Object document : new TreeMap<>(documents).values()) {
+      if (document instanceof List<?> records) {
+        records.forEach(record -> servers.add((ServerRecord) record));
+      } else if (document instanceof TableRecord table) {
+        tables.add(table);
+      } else if (document instanceof PlacementRecord placement) {
+        // Format 1 has the copies inside the placement's document.
+        List<PlacementRecord.Group> groups = new ArrayList<>(placement.groups());
+        while (documents.get(getCopyName(placement, groups.size()))
+            instanceof PlacementRecord.Group copy) {
+          groups.add(copy);
+        }
+        placements.add(placement.withGroups(List.copyOf(groups)));
+      }
+    }
+    return new ClusterState(List.copyOf(servers), List.copyOf(tables), List.copyOf(placements));
+  }
+
+  private static String getCopyName(PlacementRecord placement, int index) {
+    return COPY_PREFIX + placement.table() + "-" + placement.buildId() + "-" + index;
+  }
+
+  private static <T> T decodeJson(byte[] bytes, Class<T> type) throws IOException {
     try (GZIPInputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
       return Json.parse(input.readAllBytes(), type);
     }

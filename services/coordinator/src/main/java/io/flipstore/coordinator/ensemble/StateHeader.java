@@ -10,7 +10,7 @@ import java.io.IOException;
  * @param revision no routing with a higher revision has left a leader
  */
 public record StateHeader(int formatVersion, String clusterId, long revision) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   public static byte[] encode(String clusterId, long revision) {
     return Json.toBytes(new StateHeader(FORMAT_VERSION, clusterId, revision));
@@ -19,7 +19,7 @@ public record StateHeader(int formatVersion, String clusterId, long revision) {
   /** Throws {@link ConfigurationException} for another format version or another cluster. */
   public static StateHeader decode(byte[] json, String expectedClusterId) throws IOException {
     StateHeader header = Json.parse(json, StateHeader.class);
-    if (header.formatVersion != FORMAT_VERSION) {
+    if (header.formatVersion < 1 || header.formatVersion > FORMAT_VERSION) {
       throw new ConfigurationException(
           "The coordinator state is too %s for this release: expected format version %d, actual %d"
               .formatted(

@@ -1,6 +1,6 @@
 package io.flipstore.coordinator.gate;
 
-import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.control.witness.WitnessReader;
 import io.flipstore.coordinator.ensemble.DiskSummary;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.Routing;
@@ -55,7 +55,8 @@ final class ServerWitnesses {
 
   /** Asks the bootstrap servers, those in {@code disk}, and those in the routing that they hold. */
   Responses queryServers(DiskSummary disk) {
-    RoutingLog log = new RoutingLog(0);
+    WitnessReader reader = new WitnessReader(client, clusterId);
+    RoutingLog log = reader.getLog();
     Set<String> asked = new HashSet<>();
     Set<String> answered = new HashSet<>();
     Set<String> pending = new HashSet<>(bootstrapAddresses);
@@ -65,7 +66,7 @@ final class ServerWitnesses {
           .gather(
               Gatherers.mapConcurrent(
                   MAX_CONCURRENT_REQUESTS,
-                  address -> Optional.of(address).filter(_ -> fetchRouting(address, log))))
+                  address -> Optional.of(address).filter(_ -> fetchRouting(address, reader))))
           .forEach(address -> address.ifPresent(answered::add));
       asked.addAll(pending);
       log.getRouting().servers().values().forEach(server -> pending.add(server.httpAddress()));
@@ -83,17 +84,10 @@ final class ServerWitnesses {
     return new Responses(routing, answered, expected.size());
   }
 
-  private boolean fetchRouting(String address, RoutingLog log) {
+  private boolean fetchRouting(String address, WitnessReader reader) {
     try {
-      ServerWitness witness =
-          client.getJson(address, ServerWitness.PATH, ServerWitness.class, REQUEST_TIMEOUT);
-      if (!clusterId.equals(witness.clusterId())) {
-        return false;
-      }
-      if (witness.revision() > 0) {
-        log.applyUpdate(witness.routingSnapshot());
-      }
-      return log.getRouting().revision() >= witness.revision();
+      reader.readServer(address, REQUEST_TIMEOUT);
+      return true;
     } catch (IOException | HttpException | ProtocolException e) {
       return false;
     }

@@ -2,6 +2,7 @@ package io.flipstore.coordinator.leader;
 
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatDelta;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterEvent;
@@ -18,9 +19,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -59,6 +62,7 @@ public final class LeaderLoop {
   private final ReconcilerClock clock = new SystemClock();
   private final RoutingLog routingLog = new RoutingLog();
   private final ServerAcknowledgements acknowledgements = new ServerAcknowledgements();
+  private final Map<String, Heartbeat> lastHeartbeats = new ConcurrentHashMap<>();
   private final StaleStateDetector staleStateDetector = new StaleStateDetector();
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final String clusterId;
@@ -126,11 +130,26 @@ public final class LeaderLoop {
   /** Returns the server's leases, with the committed routing that it lacks. */
   public HeartbeatResponse processHeartbeat(Heartbeat heartbeat) {
     metrics.countHeartbeat();
+    lastHeartbeats.put(heartbeat.identity().id(), heartbeat);
     return submitCall(target -> {
       checkReportedVersions(heartbeat);
       target.processHeartbeat(heartbeat);
       return () -> createResponse(heartbeat);
     });
+  }
+
+  /**
+   * Like {@link #processHeartbeat}, but refused unless this term received the delta's base last.
+   */
+  public HeartbeatResponse processDelta(HeartbeatDelta delta) {
+    Heartbeat base = lastHeartbeats.get(delta.changes().identity().id());
+    Heartbeat heartbeat = base == null ? null : delta.applyTo(base);
+    if (heartbeat == null) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "The leader lacks the heartbeat with sequence " + delta.baseSequence());
+    }
+    return processHeartbeat(heartbeat);
   }
 
   /**

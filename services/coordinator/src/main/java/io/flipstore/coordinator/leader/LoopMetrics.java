@@ -39,7 +39,7 @@ public final class LoopMetrics {
         .name("flipstore_coordinator_" + name + "_seconds")
         .help(help)
         .classicOnly()
-        .classicUpperBounds(0.001, 0.005, 0.025, 0.1, 0.5, 2)
+        .classicUpperBounds(0.001, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 2)
         .register(registry);
   }
 }

@@ -91,7 +91,7 @@ final class MemberDatabase {
     StateHeader header = StateHeader.decode(readNode(StateCodec.ROOT_PATH), clusterId);
     byte[] servers = readNode(StateCodec.getPath(StateCodec.SERVERS_NAME));
     List<String> serverAddresses =
-        StateCodec.decodeState(Map.of(StateCodec.SERVERS_NAME, servers)).servers().stream()
+        StateCodec.decodeServers(servers).stream()
             .filter(server -> server.availability() == ServerRecord.Availability.AVAILABLE)
             .filter(server -> server.membership() != ServerRecord.Membership.DECOMMISSIONED)
             .map(ServerRecord::httpAddress)

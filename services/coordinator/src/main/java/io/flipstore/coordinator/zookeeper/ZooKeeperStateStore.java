@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -18,14 +19,18 @@ import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the changed documents and the header in one version-checked ZooKeeper transaction. */
 final class ZooKeeperStateStore implements StateStore {
+  private static final int DOCUMENTS_PER_READ = 100;
+
   private final ZooKeeper session;
   private final String clusterId;
   private final long epoch;
   private final ClusterState initialState;
   private Map<String, Object> storedDocuments;
+  private @Nullable ClusterState storedState;
   private int headerVersion;
 
   /** Starts a term: the write of the new epoch makes every commit of an earlier term fail. */
@@ -42,12 +47,8 @@ final class ZooKeeperStateStore implements StateStore {
     byte[] claim = StateHeader.encode(clusterId, Routing.createRevision(epoch, 0));
     headerVersion = session.setData(StateCodec.ROOT_PATH, claim, stat.getVersion()).getVersion();
 
-    Map<String, byte[]> documents = new HashMap<>();
-    for (String name : session.getChildren(StateCodec.ROOT_PATH, false)) {
-      documents.put(name, session.getData(StateCodec.getPath(name), false, null));
-    }
-    initialState = StateCodec.decodeState(documents);
-    storedDocuments = StateCodec.splitState(initialState);
+    storedDocuments = readDocuments(session);
+    initialState = StateCodec.joinDocuments(storedDocuments);
   }
 
   @Override
@@ -63,15 +64,19 @@ final class ZooKeeperStateStore implements StateStore {
   @Override
   public long commitState(ClusterState state, long revision)
       throws IOException, InterruptedException {
-    Map<String, Object> documents = StateCodec.splitState(state);
+    boolean isChanged = !state.equals(storedState);
+    Map<String, Object> documents = isChanged ? StateCodec.splitState(state) : storedDocuments;
     List<Op> operations = new ArrayList<>();
     operations.add(
         Op.setData(StateCodec.ROOT_PATH, StateHeader.encode(clusterId, revision), headerVersion));
-    addDocumentChanges(documents, operations);
+    if (isChanged) {
+      addDocumentChanges(documents, operations);
+    }
     try {
       Stat stat = ((OpResult.SetDataResult) session.multi(operations).getFirst()).getStat();
       headerVersion = stat.getVersion();
       storedDocuments = documents;
+      storedState = state;
       return stat.getMzxid();
     } catch (KeeperException e) {
       throw new IOException("ZooKeeper did not confirm the write: " + e.code(), e);
@@ -92,6 +97,25 @@ final class ZooKeeperStateStore implements StateStore {
         Thread.currentThread().interrupt();
       }
     });
+  }
+
+  private static Map<String, Object> readDocuments(ZooKeeper session)
+      throws IOException, InterruptedException, KeeperException {
+    Map<String, Object> documents = new HashMap<>();
+    List<String> allNames = session.getChildren(StateCodec.ROOT_PATH, false);
+    for (List<String> names :
+        allNames.stream().gather(Gatherers.windowFixed(DOCUMENTS_PER_READ)).toList()) {
+      List<OpResult> results =
+          session.multi(names.stream().map(name -> Op.getData(StateCodec.getPath(name))).toList());
+      for (int index = 0; index < names.size(); index++) {
+        String name = names.get(index);
+        if (!(results.get(index) instanceof OpResult.GetDataResult result)) {
+          throw new IOException("ZooKeeper did not return document '" + name + "'");
+        }
+        documents.put(name, StateCodec.decodeDocument(name, result.getData()));
+      }
+    }
+    return documents;
   }
 
   private void addDocumentChanges(Map<String, Object> documents, List<Op> operations)

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.control.heartbeat.HeartbeatDelta;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.ServerResources;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.TablePolicy;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
 import java.io.IOException;
 import java.time.Duration;
@@ -101,19 +104,40 @@ class LeaderLoopTest {
         .hasMessageContaining("out of date");
   }
 
+  @Test
+  void deltaCarriesOnlyChangedBuildsAndNeedsItsBase() {
+    BuildReport unchanged = new BuildReport("t", new BuildId(1), List.of(1, 2), 0, null);
+    BuildReport started = new BuildReport("t", new BuildId(2), List.of(), 5, null);
+    BuildReport finished = new BuildReport("t", new BuildId(2), List.of(3), 0, null);
+    Heartbeat first = createHeartbeat("test", 1, List.of(unchanged, started), List.of());
+    Heartbeat second = createHeartbeat("test", 2, List.of(unchanged, finished), List.of());
+    HeartbeatDelta delta = HeartbeatDelta.computeDelta(first, second);
+
+    assertThat(delta.changes().builds()).containsExactly(finished);
+    assertThat(delta.applyTo(first)).isEqualTo(second);
+    assertThat(HeartbeatDelta.computeDelta(second, createHeartbeat("test", List.of()))).isNull();
+    assertThatThrownBy(() -> loop.processDelta(delta)).hasMessageContaining("sequence 1");
+    loop.processHeartbeat(first);
+    assertThat(loop.processDelta(delta).rejection()).isNull();
+    assertThatThrownBy(() -> loop.processDelta(delta)).hasMessageContaining("sequence 1");
+  }
+
   private static Heartbeat createHeartbeat(String clusterId, List<VersionReport> versions) {
+    return createHeartbeat(clusterId, 1, List.of(), versions);
+  }
+
+  private static Heartbeat createHeartbeat(
+      String clusterId, long sequence, List<BuildReport> builds, List<VersionReport> versions) {
     return new Heartbeat(
         new ServerIdentity(
             clusterId, "server-0", "a", 1, 1, "127.0.0.1:1", "127.0.0.1:2", 1, List.of()),
-        1,
+        sequence,
         false,
         0,
         null,
         0,
         new ServerResources(1, 1, 1, 1, 1, 1, 1),
-        List.of(),
-        versions,
-        false);
+builds, versions, false);
   }
 
   private static void failCommit() throws IOException {

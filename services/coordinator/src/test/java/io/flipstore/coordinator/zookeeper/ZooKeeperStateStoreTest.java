@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.zookeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -83,6 +84,27 @@ class ZooKeeperStateStoreTest {
   }
 
   @Test
+  void readsFormatOneAndRewritesItWithTheFirstCommit() throws Exception {
+    ClusterState state = createState(1, 4);
+    try (ZooKeeper session =
+        new ZooKeeper("127.0.0.1:" + (ports.getFirstPort() + 1), 10_000, _ -> {})) {
+      session.addAuthInfo("digest", ZooKeeperProperties.SUPERUSER_CREDENTIALS.getBytes(UTF_8));
+      session.setData(StateCodec.ROOT_PATH, Json.toBytes(new StateHeader(1, CLUSTER_ID, 0)), -1);
+      session.create(
+          "/flipstore/placement-table-0000000000000000",
+          StateCodec.encodeDocument(state.placements().getFirst()),
+          MemberDatabase.createAcl(),
+          CreateMode.PERSISTENT);
+
+      assertThat(commitInNewTerm(state)).isEqualTo(state);
+      assertThat(commitInNewTerm(state)).isEqualTo(state);
+      assertThat(session.getChildren(StateCodec.ROOT_PATH, false))
+          .filteredOn(name -> name.startsWith("copy-"))
+          .hasSize(6);
+    }
+  }
+
+  @Test
   void imageOfRunningMemberStartsAnotherWithSkippedEpochs(@TempDir Path otherDirectory)
       throws Exception {
     ClusterState state = createState(2, 4);
@@ -145,9 +167,9 @@ class ZooKeeperStateStoreTest {
   void stateOfAnotherClusterOrFormatIsAnError() {
     assertThatThrownBy(new EmbeddedZooKeeper(directory, "other")::readImage)
         .hasMessageContaining("belongs to cluster 'test', but cluster_id is 'other'");
-    byte[] newerHeader = Json.toBytes(new StateHeader(2, CLUSTER_ID, 0));
+    byte[] newerHeader = Json.toBytes(new StateHeader(3, CLUSTER_ID, 0));
     assertThatThrownBy(() -> StateHeader.decode(newerHeader, CLUSTER_ID))
-        .hasMessageContaining("too new for this release: expected format version 1, actual 2");
+        .hasMessageContaining("too new for this release: expected format version 2, actual 3");
   }
 
   /** Returns the state that the term started from. */

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.protocol.IntList;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Availability;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -62,6 +64,19 @@ public final class Fleet {
       throw new AdminException(AdminException.Code.NOT_FOUND, "Unknown server '" + id + "'");
     }
     return server;
+  }
+
+  public List<Server> getServersByNumber(IntList numbers) {
+    Server[] known = new Server[records.lastKey() + 1];
+    List<Server> result = new ArrayList<>(numbers.size());
+    for (int index = 0; index < numbers.size(); index++) {
+      int number = numbers.getInt(index);
+      if (known[number] == null) {
+        known[number] = getServerByNumber(number);
+      }
+      result.add(known[number]);
+    }
+    return result;
   }
 
   public Server getServerByNumber(int number) {

@@ -84,12 +84,13 @@ public final class HeartbeatProcessor {
         heartbeat.routingRevision() >= server.expectedRevision
             ? server.expectedRevisionMillis
             : Timing.DISTANT_PAST;
+    boolean isFirstOfTerm = server.heartbeat == null;
     server.heartbeat = heartbeat;
     server.lastHeartbeatMillis = cluster.nowMillis;
     server.zone.lastHeartbeatMillis = cluster.nowMillis;
     server.expectedRevision = cluster.revision;
     server.expectedRevisionMillis = cluster.revisionMillis;
-    applyBuildReports(server, heartbeat);
+    applyBuildReports(server, heartbeat, isFirstOfTerm);
     applyVersionReports(server, heartbeat, previous == null);
   }
 
@@ -117,7 +118,7 @@ public final class HeartbeatProcessor {
     return server;
   }
 
-  private void applyBuildReports(Server server, Heartbeat heartbeat) {
+  private void applyBuildReports(Server server, Heartbeat heartbeat, boolean isFirstOfTerm) {
     Map<BuildId, BuildReport> reports = HashMap.newHashMap(heartbeat.builds().size());
     long partialBytes = 0;
     for (BuildReport report : heartbeat.builds()) {
@@ -126,7 +127,8 @@ public final class HeartbeatProcessor {
     }
     long completedBytes = 0;
     for (Allocation allocation : server.allocations.getAll()) {
-      completedBytes += allocation.applyReport(reports.get(allocation.placement.buildId));
+      completedBytes +=
+          allocation.applyReport(reports.get(allocation.placement.buildId), isFirstOfTerm);
     }
     server.progress.recordReport(completedBytes, partialBytes);
     long keptBytes =

@@ -156,7 +156,7 @@ public final class ServerOperations {
   private static boolean isServedByOther(PartitionAssignment assignment, Server server) {
     return assignment.getOwner().placement.getCopies(server.zone).stream()
         .anyMatch(copy ->
-            copy.get(assignment.partition)
+            copy.getAssignment(assignment.partition)
                 .isServedBy(other -> !other.equals(server) && !other.isDraining()));
   }
 }

@@ -1,12 +1,11 @@
 package io.flipstore.reconciler.placement;
 
 import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.protocol.IntList;
+import io.flipstore.protocol.routing.Replica;
 import io.flipstore.reconciler.membership.Server;
-import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions of one build that are assigned to one server, and which of them are ready. */
@@ -14,30 +13,53 @@ public final class Allocation {
   public final Placement placement;
   public final Server server;
 
-  private final NavigableSet<Integer> partitions = new TreeSet<>();
-  private final NavigableSet<Integer> pendingPartitions = new TreeSet<>();
+  private final SortedIntSet partitions = new SortedIntSet();
+  private SortedIntSet pendingPartitions = new SortedIntSet();
   private long assignedBytes;
   private long pendingBytes;
   private long projectedBytes;
   private int projectedCount;
   private @Nullable BuildReport report;
-  private @Nullable List<Integer> appliedReadyPartitions;
+  private @Nullable IntList appliedReadyPartitions;
 
   Allocation(Placement placement, Server server) {
     this.placement = placement;
     this.server = server;
   }
 
-  public NavigableSet<Integer> getPartitions() {
-    return partitions;
+  public IntStream streamPartitions() {
+    return partitions.stream();
   }
 
-  public Set<Integer> getPendingPartitions() {
-    return pendingPartitions;
+  public IntStream streamPendingPartitions() {
+    return pendingPartitions.stream();
+  }
+
+  public boolean hasPendingPartitions() {
+    return pendingPartitions.getSize() > 0;
+  }
+
+  boolean isEmpty() {
+    return partitions.getSize() == 0;
+  }
+
+  /** Returns the highest partition that has no candidate, or null if all have one. */
+  @Nullable PartitionAssignment findMovableAssignment() {
+    for (int index = partitions.getSize() - 1; index >= 0; index--) {
+      PartitionAssignment assignment = getAssignment(partitions.getValue(index));
+      if (assignment.findCandidate() == null) {
+        return assignment;
+      }
+    }
+    return null;
+  }
+
+  Replica toReplica(int partition) {
+    return new Replica(server.number, placement.isListedReady(this, partition));
   }
 
   public List<PartitionAssignment> getAssignments() {
-    return partitions.stream().map(this::getAssignment).toList();
+    return partitions.stream().mapToObj(this::getAssignment).toList();
   }
 
   public PartitionAssignment getAssignment(int partition) {
@@ -86,57 +108,74 @@ public final class Allocation {
   /** Assigns a partition. It counts as ready only after a later heartbeat says so. */
   void addPartition(int partition) {
     partitions.add(partition);
-    assignedBytes += placement.getPartitionBytes(partition);
-    setPending(partition, true);
+    pendingPartitions.add(partition);
+    long sizeBytes = placement.getPartitionBytes(partition);
+    addBytes(sizeBytes, sizeBytes, 0);
     appliedReadyPartitions = null;
   }
 
   void removePartition(int partition) {
-    setPending(partition, false);
     partitions.remove(partition);
-    assignedBytes -= placement.getPartitionBytes(partition);
-    server.allocations.invalidateTotals();
+    long sizeBytes = placement.getPartitionBytes(partition);
+    addBytes(-sizeBytes, pendingPartitions.remove(partition) ? -sizeBytes : 0, 0);
   }
 
   /** Adds {@code sign} (1 or -1) times a partition to what the server is expected to own. */
   void adjustProjection(int partition, int sign) {
     projectedCount += sign;
-    projectedBytes += sign * placement.getPartitionBytes(partition);
-    server.allocations.invalidateTotals();
+    addBytes(0, 0, sign * placement.getPartitionBytes(partition));
   }
 
-  /** Applies a heartbeat's report, and returns the size of the partitions that became ready. */
-  public long applyReport(@Nullable BuildReport newReport) {
+  /**
+   * Applies a heartbeat's report, and returns the size of the partitions that became ready.
+   *
+   * @param isFirstOfTerm whether the routing has so far listed a presumed readiness
+   */
+  public long applyReport(@Nullable BuildReport newReport, boolean isFirstOfTerm) {
     report = newReport;
-    if (!pendingPartitions.isEmpty()) {
-      server.allocations.invalidateTotals(); // The partial bytes may have changed.
-    }
-    List<Integer> readyPartitions = newReport == null ? List.of() : newReport.readyPartitions();
+    server.allocations.invalidateDownloadBytes();
+    IntList readyPartitions =
+        IntList.copyOf(newReport == null ? List.of() : newReport.readyPartitions());
     if (readyPartitions.equals(appliedReadyPartitions)) {
       return 0;
     }
-    if (appliedReadyPartitions == null) {
-      partitions.forEach(placement::invalidateReplicas);
-    }
     appliedReadyPartitions = readyPartitions;
+    SortedIntSet stillPending = new SortedIntSet();
     long completedBytes = 0;
-    for (int partition : partitions) {
-      boolean isReady = Collections.binarySearch(readyPartitions, partition) >= 0;
-      if (setPending(partition, !isReady) && isReady) {
-        completedBytes += placement.getPartitionBytes(partition);
+    long lostBytes = 0;
+    int readyIndex = 0;
+    int pendingIndex = 0;
+    for (int index = 0; index < partitions.getSize(); index++) {
+      int partition = partitions.getValue(index);
+      while (readyIndex < readyPartitions.size()
+          && readyPartitions.getInt(readyIndex) < partition) {
+        readyIndex++;
+      }
+      boolean isReady =
+          readyIndex < readyPartitions.size() && readyPartitions.getInt(readyIndex) == partition;
+      boolean wasReady =
+          pendingIndex == pendingPartitions.getSize()
+              || pendingPartitions.getValue(pendingIndex) != partition;
+      pendingIndex += wasReady ? 0 : 1;
+      if (!isReady) {
+        stillPending.add(partition);
+      }
+      completedBytes += isReady && !wasReady ? placement.getPartitionBytes(partition) : 0;
+      lostBytes += wasReady && !isReady ? placement.getPartitionBytes(partition) : 0;
+      if (isReady != (isFirstOfTerm ? placement.wasActivatedBeforeTerm : wasReady)) {
+        placement.invalidateReplicas(partition);
       }
     }
+    pendingPartitions = stillPending;
+    addBytes(0, lostBytes - completedBytes, 0);
     return completedBytes;
   }
 
-  private boolean setPending(int partition, boolean isPending) {
-    boolean isChanged =
-        isPending ? pendingPartitions.add(partition) : pendingPartitions.remove(partition);
-    if (isChanged) {
-      pendingBytes += (isPending ? 1 : -1) * placement.getPartitionBytes(partition);
-      placement.invalidateReplicas(partition);
-      server.allocations.invalidateTotals();
-    }
-    return isChanged;
+  private void addBytes(long assigned, long pending, long projected) {
+    server.allocations.addToTotals(this, -1);
+    assignedBytes += assigned;
+    pendingBytes += pending;
+    projectedBytes += projected;
+    server.allocations.addToTotals(this, 1);
   }
 }

@@ -21,16 +21,17 @@ public final class PartitionAssignment {
   /** Since when the replica that will keep the partition has been serving it. */
   long handoverStartMillis = Timing.DISTANT_FUTURE;
 
+  private final GroupCopy copy;
   private final Placement placement;
 
   /** The owner, then the candidates from oldest to current. The last is the projected owner. */
   private List<Allocation> allocations;
 
-  PartitionAssignment(Placement placement, int partition, Server server) {
-    this.placement = placement;
+  PartitionAssignment(GroupCopy copy, int partition, Allocation owner) {
+    this.copy = copy;
     this.partition = partition;
-    allocations = List.of(placement.assignPartition(server, partition));
-    allocations.getLast().adjustProjection(partition, 1);
+    placement = copy.placement;
+    allocations = List.of(owner);
   }
 
   public List<Allocation> getAllocations() {
@@ -93,6 +94,6 @@ public final class PartitionAssignment {
         .forEach(allocation -> placement.unassignPartition(allocation, partition));
     allocations = newAllocations;
     handoverStartMillis = Timing.DISTANT_FUTURE;
-    placement.recordChange(this);
+    copy.recordChange(this);
   }
 }

@@ -3,7 +3,9 @@ package io.flipstore.reconciler.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.IntList;
 import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.routing.ReplicaLists;
 import io.flipstore.reconciler.membership.Fleet;
 import io.flipstore.reconciler.membership.ReplicaGroup;
 import io.flipstore.reconciler.membership.Server;
@@ -12,15 +14,12 @@ import io.flipstore.reconciler.state.PlacementRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The copies of one build: for each replica group, a {@link PartitionAssignment} per partition. */
+/** The copies of one build: a {@link GroupCopy} for each replica group. */
 public final class Placement {
   /**
    * How a table's versions use the build.
@@ -40,16 +39,15 @@ public final class Placement {
   public final BuildId buildId;
   public final int formatVersion;
   public final List<Long> partitionBytes;
-  final Set<PartitionAssignment> assignmentsWithCandidate = new LinkedHashSet<>();
 
   /** Whether an earlier leader activated the build, so that its owners probably hold it. */
   public boolean wasActivatedBeforeTerm;
 
-  private final Map<ReplicaGroup, List<PartitionAssignment>> copies = new LinkedHashMap<>();
+  private final Map<ReplicaGroup, GroupCopy> copies = new LinkedHashMap<>();
   private final Map<Server, Allocation> allocationsByServer = new LinkedHashMap<>();
   private final BitSet invalidReplicaLists = new BitSet();
-  private List<List<Replica>> replicaLists;
-  private boolean hasUnlistedAssignments;
+  private ReplicaLists replicaLists = ReplicaLists.EMPTY;
+  private boolean hasUnlistedAssignments = true;
   private Role role = new Role(false, false, false);
   private @Nullable PlacementRecord cachedRecord;
 
@@ -58,7 +56,7 @@ public final class Placement {
     this.buildId = buildId;
     this.formatVersion = formatVersion;
     this.partitionBytes = partitionBytes;
-    replicaLists = List.copyOf(Collections.nCopies(partitionBytes.size(), List.<Replica>of()));
+    invalidReplicaLists.set(0, partitionBytes.size());
   }
 
   public static Placement fromRecord(PlacementRecord record, Fleet fleet) {
@@ -66,7 +64,7 @@ public final class Placement {
         new Placement(
             record.table(), record.buildId(), record.formatVersion(), record.partitionBytes());
     for (PlacementRecord.Group copy : record.groups()) {
-      List<Server> owners = copy.owners().stream().map(fleet::getServerByNumber).toList();
+      List<Server> owners = fleet.getServersByNumber(IntList.copyOf(copy.owners()));
       ReplicaGroup group = owners.getFirst().group;
       placement.addCopy(group, owners);
       for (PlacementRecord.Candidate candidate : copy.candidates()) {
@@ -93,8 +91,11 @@ public final class Placement {
 
   public void setRole(Role newRole) {
     if (!newRole.equals(role)) {
+      getAllocations()
+          .forEach(allocation -> allocation.server.allocations.addToTotals(allocation, -1));
       role = newRole;
-      allocationsByServer.keySet().forEach(server -> server.allocations.invalidateTotals());
+      getAllocations()
+          .forEach(allocation -> allocation.server.allocations.addToTotals(allocation, 1));
     }
   }
 
@@ -110,8 +111,11 @@ public final class Placement {
     return copies.containsKey(group);
   }
 
-  /** Returns the assignments of each group in {@code zone} that has a copy. */
-  public List<List<PartitionAssignment>> getCopies(Zone zone) {
+  Collection<GroupCopy> getCopies() {
+    return copies.values();
+  }
+
+  public List<GroupCopy> getCopies(Zone zone) {
     return zone.getGroups().stream()
         .filter(this::hasCopy)
         .map(group -> requireNonNull(copies.get(group)))
@@ -119,20 +123,21 @@ public final class Placement {
   }
 
   public PartitionAssignment getAssignment(ReplicaGroup group, int partition) {
-    return requireNonNull(copies.get(group)).get(partition);
+    return requireNonNull(copies.get(group)).getAssignment(partition);
   }
 
   void addCopy(ReplicaGroup group, List<Server> owners) {
-    List<PartitionAssignment> assignments = new ArrayList<>(owners.size());
-    for (Server owner : owners) {
-      assignments.add(new PartitionAssignment(this, assignments.size(), owner));
-    }
-    copies.put(group, assignments);
+    copies.put(group, new GroupCopy(this, group, owners));
   }
 
   public void removeCopy(ReplicaGroup group) {
-    for (PartitionAssignment assignment : requireNonNull(copies.remove(group))) {
-      assignment.finishHandover(assignment.getOwner());
+    GroupCopy copy = requireNonNull(copies.remove(group));
+    for (int partition = getPartitionCount() - 1; partition >= 0; partition--) {
+      PartitionAssignment assignment = copy.getAssignment(partition);
+      if (assignment.findCandidate() != null) {
+        assignment.finishHandover(assignment.getOwner());
+      }
+      assignment.getOwner().adjustProjection(partition, -1);
       unassignPartition(assignment.getOwner(), assignment.partition);
     }
   }
@@ -149,28 +154,17 @@ public final class Placement {
       server.allocations.addAllocation(allocation);
     }
     allocation.addPartition(partition);
-    markAssignmentsChanged();
+    markAssignmentChanged(partition);
     return allocation;
   }
 
   void unassignPartition(Allocation allocation, int partition) {
     allocation.removePartition(partition);
-    if (allocation.getPartitions().isEmpty()) {
+    if (allocation.isEmpty()) {
       allocationsByServer.remove(allocation.server);
       allocation.server.allocations.removeAllocation(allocation);
     }
-    invalidateReplicas(partition);
-    markAssignmentsChanged();
-  }
-
-  void recordChange(PartitionAssignment assignment) {
-    if (assignment.findCandidate() == null) {
-      assignmentsWithCandidate.remove(assignment);
-    } else {
-      assignmentsWithCandidate.add(assignment);
-    }
-    invalidateReplicas(assignment.partition);
-    markAssignmentsChanged();
+    markAssignmentChanged(partition);
   }
 
   void invalidateReplicas(int partition) {
@@ -188,68 +182,39 @@ public final class Placement {
   }
 
   /**
-   * Returns the replicas of each partition. Unchanged lists keep their identity.
+   * Returns the replicas of each partition. It is the same object while it is unchanged.
    *
    * @param mayDeferReadiness whether to return the previous result if only readiness has changed
    */
-  public List<List<Replica>> getReplicaLists(boolean mayDeferReadiness) {
+  public ReplicaLists getReplicaLists(boolean mayDeferReadiness) {
     if (!invalidReplicaLists.isEmpty() && (hasUnlistedAssignments || !mayDeferReadiness)) {
       hasUnlistedAssignments = false;
-      List<List<Replica>> lists = new ArrayList<>(replicaLists);
-      invalidReplicaLists.stream()
-          .forEach(partition -> {
-            List<Replica> replicas = createReplicaList(partition);
-            if (!replicas.equals(lists.get(partition))) {
-              lists.set(partition, replicas);
-            }
-          });
+      replicaLists = replicaLists.withReplicas(invalidReplicaLists, this::createReplicaList);
       invalidReplicaLists.clear();
-      if (!lists.equals(replicaLists)) {
-        replicaLists = List.copyOf(lists);
-      }
     }
     return replicaLists;
   }
 
   public PlacementRecord toRecord() {
     if (cachedRecord == null) {
-      List<PlacementRecord.Group> groups = new ArrayList<>();
-      copies.forEach((group, assignments) -> groups.add(toGroupRecord(group, assignments)));
-      cachedRecord =
-          new PlacementRecord(table, buildId, formatVersion, partitionBytes, List.copyOf(groups));
+      List<PlacementRecord.Group> groups =
+          copies.values().stream().map(GroupCopy::toRecord).toList();
+      cachedRecord = new PlacementRecord(table, buildId, formatVersion, partitionBytes, groups);
     }
     return cachedRecord;
   }
 
-  private void markAssignmentsChanged() {
+  void markAssignmentChanged(int partition) {
+    invalidateReplicas(partition);
     cachedRecord = null;
     hasUnlistedAssignments = true;
   }
 
   private List<Replica> createReplicaList(int partition) {
     List<Replica> replicas = new ArrayList<>();
-    for (List<PartitionAssignment> copy : copies.values()) {
-      for (Allocation allocation : copy.get(partition).getAllocations()) {
-        replicas.add(new Replica(allocation.server.number, isListedReady(allocation, partition)));
-      }
+    for (GroupCopy copy : copies.values()) {
+      copy.appendReplicas(partition, replicas);
     }
-    return List.copyOf(replicas);
-  }
-
-  private static PlacementRecord.Group toGroupRecord(
-      ReplicaGroup group, List<PartitionAssignment> assignments) {
-    List<Integer> owners = new ArrayList<>(assignments.size());
-    List<PlacementRecord.Candidate> candidates = new ArrayList<>();
-    for (PartitionAssignment assignment : assignments) {
-      owners.add(assignment.getOwner().server.number);
-      List<Allocation> replicas = assignment.getAllocations();
-      for (Allocation candidate : replicas.subList(1, replicas.size())) {
-        candidates.add(
-            new PlacementRecord.Candidate(
-                assignment.partition, candidate.server.number, assignment.isMove));
-      }
-    }
-    return new PlacementRecord.Group(
-        group.zone.name, group.index, List.copyOf(owners), List.copyOf(candidates));
+    return replicas;
   }
 }

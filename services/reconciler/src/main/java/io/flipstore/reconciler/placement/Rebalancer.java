@@ -116,12 +116,7 @@ public final class Rebalancer {
           allocation.getProjectedCount()
               - target.allocations.getProjectedCount(allocation.placement.buildId);
       if (role.isServed() && role.isNewest() && excessCount > bestExcessCount) {
-        PartitionAssignment assignment =
-            allocation.getPartitions().descendingSet().stream()
-                .map(allocation::getAssignment)
-                .filter(owned -> owned.findCandidate() == null)
-                .findFirst()
-                .orElse(null);
+        PartitionAssignment assignment = allocation.findMovableAssignment();
         if (assignment != null && assignment.getSizeBytes() <= maxSizeBytes) {
           best = assignment;
           bestExcessCount = excessCount;

@@ -7,7 +7,6 @@ import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +18,9 @@ public final class Repairer {
   /** Fewer servers than this may well be stalled for reasons of their own. */
   private static final int MIN_COPIES_TO_SUSPECT_BLOB_STORE = 4;
 
+  /** Bounds the duration of a tick and the size of its commit. */
+  private static final int MAX_ALLOCATIONS_PER_TICK = 40;
+
   private final Cluster cluster;
 
   public Repairer(Cluster cluster) {
@@ -27,15 +29,18 @@ public final class Repairer {
 
   public void repairAssignments() {
     for (Placement placement : cluster.placements.values()) {
-      if (!placement.assignmentsWithCandidate.isEmpty()) {
-        List.copyOf(placement.assignmentsWithCandidate).forEach(this::resolveCandidate);
+      for (GroupCopy copy : placement.getCopies()) {
+        copy.getHandovers().forEach(this::resolveCandidate);
       }
     }
+    int changedCount = 0;
     for (Server server : cluster.fleet.getServers()) {
       if (server.zone.isReachable && isFaulty(server)) {
         for (Allocation allocation : server.allocations.getAll()) {
-          if (allocation.placement.getRole().isServed() && allocation.getProjectedCount() > 0) {
-            addCandidates(allocation);
+          if (changedCount < MAX_ALLOCATIONS_PER_TICK
+              && allocation.placement.getRole().isServed()
+              && allocation.getProjectedCount() > 0) {
+            changedCount += addCandidates(allocation) ? 1 : 0;
           }
         }
       }
@@ -63,7 +68,8 @@ public final class Repairer {
         .orElse(null);
   }
 
-  private void addCandidates(Allocation allocation) {
+  /** Returns whether it added any. */
+  private boolean addCandidates(Allocation allocation) {
     int count = 0;
     for (PartitionAssignment assignment : allocation.getAssignments()) {
       if (assignment.findCandidate() == null && needsCandidate(assignment)) {
@@ -80,6 +86,7 @@ public final class Repairer {
           "Assigned %d partitions of table %s on server %s to other servers of its group",
           count, allocation.placement.table, allocation.server.id);
     }
+    return count > 0;
   }
 
   private boolean needsCandidate(PartitionAssignment assignment) {
@@ -107,8 +114,8 @@ public final class Repairer {
   private boolean isWaitingForBlobStore(PartitionAssignment assignment) {
     int copyCount = 0;
     for (Zone zone : cluster.fleet.getZones()) {
-      for (List<PartitionAssignment> copy : assignment.getOwner().placement.getCopies(zone)) {
-        PartitionAssignment replica = copy.get(assignment.partition);
+      for (GroupCopy copy : assignment.getOwner().placement.getCopies(zone)) {
+        PartitionAssignment replica = copy.getAssignment(assignment.partition);
         if (replica.isServedBy(_ -> true)) {
           return false;
         }
@@ -121,13 +128,13 @@ public final class Repairer {
   /** Returns whether a running server of the zone has the partition or is assigned to get it. */
   private static boolean hasReplicaInZone(Allocation allocation, int partition) {
     return allocation.placement.getCopies(allocation.server.zone).stream()
-        .flatMap(copy -> copy.get(partition).getAllocations().stream())
+        .flatMap(copy -> copy.getAssignment(partition).getAllocations().stream())
         .anyMatch(replica -> replica.server.isServing());
   }
 
   private static boolean hasHealthyOwnerInZone(Allocation allocation, int partition) {
     return allocation.placement.getCopies(allocation.server.zone).stream()
-        .map(copy -> copy.get(partition).getOwner())
+        .map(copy -> copy.getAssignment(partition).getOwner())
         .anyMatch(owner ->
             owner.server.isEligible()
                 && (owner.isReady(partition) || !owner.server.progress.isStraggler));

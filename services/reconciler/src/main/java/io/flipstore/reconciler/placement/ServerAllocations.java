@@ -7,16 +7,16 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One server's allocations of all builds, with totals that are recomputed only after a change. */
+/** One server's allocations of all builds, with their totals. */
 public final class ServerAllocations {
 
   private final Map<BuildId, Allocation> allocations = new LinkedHashMap<>();
-  private boolean areTotalsValid;
+
   private long assignedBytes;
   private long loadBytes;
   private long pendingBytes;
   private long reservedBytes;
-  private boolean needsTurn;
+  private int largeDownloadCount;
   private long @Nullable [] downloadBytesByBuild;
 
   public Collection<Allocation> getAll() {
@@ -33,11 +33,9 @@ public final class ServerAllocations {
 
   void removeAllocation(Allocation allocation) {
     allocations.remove(allocation.placement.buildId);
-    invalidateTotals();
   }
 
-  void invalidateTotals() {
-    areTotalsValid = false;
+  void invalidateDownloadBytes() {
     downloadBytesByBuild = null;
   }
 
@@ -49,25 +47,21 @@ public final class ServerAllocations {
 
   /** Returns the disk space that all assignments need. */
   public long getAssignedBytes() {
-    refreshTotals();
     return assignedBytes;
   }
 
   /** Returns the projected bytes of each table's newest build. Placement balances this figure. */
   long getLoadBytes() {
-    refreshTotals();
     return loadBytes;
   }
 
   /** Returns the size of the partitions that the routing tells the server to download. */
   public long getPendingBytes() {
-    refreshTotals();
     return pendingBytes;
   }
 
   /** Returns the pending bytes plus those of publishes that are admitted but not yet committed. */
   public long getAdmittedBytes() {
-    refreshTotals();
     return pendingBytes + reservedBytes;
   }
 
@@ -88,30 +82,21 @@ public final class ServerAllocations {
   }
 
   public boolean needsTurn() {
-    refreshTotals();
-    return needsTurn;
+    return largeDownloadCount > 0;
   }
 
-  private void refreshTotals() {
-    if (areTotalsValid) {
-      return;
+  /** Adds {@code sign} times {@code allocation}: -1 before it or its role changes, and 1 after. */
+  void addToTotals(Allocation allocation, int sign) {
+    Placement.Role role = allocation.placement.getRole();
+    assignedBytes += sign * allocation.getAssignedBytes();
+    loadBytes += role.isNewest() ? sign * allocation.getProjectedBytes() : 0;
+    if (role.isServed()) {
+      pendingBytes += sign * allocation.getPendingBytes();
+      largeDownloadCount +=
+          allocation.getPendingBytes() >= TransferTurnRules.SMALL_WORK_BYTES ? sign : 0;
+    } else if (role.isNewest()) {
+      reservedBytes += sign * allocation.getPendingBytes();
     }
-    assignedBytes = 0;
-    loadBytes = 0;
-    pendingBytes = 0;
-    reservedBytes = 0;
-    needsTurn = false;
-    for (Allocation allocation : allocations.values()) {
-      Placement.Role role = allocation.placement.getRole();
-      assignedBytes += allocation.getAssignedBytes();
-      loadBytes += role.isNewest() ? allocation.getProjectedBytes() : 0;
-      if (role.isServed()) {
-        pendingBytes += allocation.getPendingBytes();
-        needsTurn |= allocation.getPendingBytes() >= TransferTurnRules.SMALL_WORK_BYTES;
-      } else if (role.isNewest()) {
-        reservedBytes += allocation.getPendingBytes();
-      }
-    }
-    areTotalsValid = true;
+    invalidateDownloadBytes();
   }
 }

@@ -4,8 +4,9 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.placement.Allocation;
-import io.flipstore.reconciler.placement.PartitionAssignment;
+import io.flipstore.reconciler.placement.GroupCopy;
 import io.flipstore.reconciler.placement.Placement;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 public final class Coverage {
   private final Zone zone;
   private final Placement placement;
-  private final List<List<PartitionAssignment>> copies;
+  private final List<GroupCopy> copies;
   private final Predicate<Server> hasLease;
 
   public Coverage(Cluster cluster, Version version, Zone zone) {
@@ -45,10 +46,14 @@ public final class Coverage {
 
   /** Returns whether each partition has a verified file on a serving server of any zone. */
   static boolean hasEveryPartition(Placement placement, Collection<Zone> zones) {
-    List<Coverage> coverages = zones.stream().map(zone -> new Coverage(placement, zone)).toList();
-    return IntStream.range(0, placement.getPartitionCount())
-        .allMatch(partition ->
-            coverages.stream().anyMatch(coverage -> coverage.countReplicas(partition) > 0));
+    BitSet missing = new BitSet();
+    missing.set(0, placement.getPartitionCount());
+    for (Zone zone : zones) {
+      if (!missing.isEmpty()) {
+        missing.and(new Coverage(placement, zone).findUncoveredPartitions());
+      }
+    }
+    return missing.isEmpty();
   }
 
   /** Returns whether the version is assigned to any group of the zone. */
@@ -58,16 +63,21 @@ public final class Coverage {
 
   /** Returns whether every partition has a serving replica. */
   public boolean isComplete() {
-    return getReplicaCounts().allMatch(count -> count > 0);
+    return findUncoveredPartitions().isEmpty();
   }
 
   public int countCoveredPartitions() {
-    return (int) getReplicaCounts().filter(count -> count > 0).count();
+    return placement.getPartitionCount() - findUncoveredPartitions().cardinality();
   }
 
-  /** Returns the number of groups that serve each partition. */
-  public IntStream getReplicaCounts() {
-    return IntStream.range(0, placement.getPartitionCount()).map(this::countReplicas);
+  /** Returns the lowest number of groups that serve any partition. */
+  public int computeMinReplicaCount() {
+    List<BitSet> unserved =
+        copies.stream().map(copy -> copy.findUnservedPartitions(hasLease)).toList();
+    int[] missingCounts = new int[unserved.stream().mapToInt(BitSet::length).max().orElse(0)];
+    unserved.forEach(
+        partitions -> partitions.stream().forEach(partition -> missingCounts[partition]++));
+    return copies.size() - IntStream.of(missingCounts).max().orElse(0);
   }
 
   /** Returns whether a healthy server is about to supply a replica that its group lacks. */
@@ -77,21 +87,22 @@ public final class Coverage {
       if (allocation == null || !server.isEligible() || server.progress.isStraggler) {
         continue;
       }
-      for (int partition :
-          hasLease.test(server) ? allocation.getPendingPartitions() : allocation.getPartitions()) {
-        if (!allocation.getAssignment(partition).isServedBy(hasLease)) {
-          return true;
-        }
+      IntStream expected =
+          hasLease.test(server)
+              ? allocation.streamPendingPartitions()
+              : allocation.streamPartitions();
+      if (!expected.allMatch(
+          partition -> allocation.getAssignment(partition).isServedBy(hasLease))) {
+        return true;
       }
     }
     return false;
   }
 
-  private int countReplicas(int partition) {
-    int count = 0;
-    for (List<PartitionAssignment> copy : copies) {
-      count += copy.get(partition).isServedBy(hasLease) ? 1 : 0;
-    }
-    return count;
+  private BitSet findUncoveredPartitions() {
+    BitSet uncovered = new BitSet();
+    uncovered.set(0, placement.getPartitionCount());
+    copies.forEach(copy -> uncovered.and(copy.findUnservedPartitions(hasLease)));
+    return uncovered;
   }
 }

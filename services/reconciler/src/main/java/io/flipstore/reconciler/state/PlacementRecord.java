@@ -10,6 +10,11 @@ public record PlacementRecord(
     int formatVersion,
     List<Long> partitionBytes,
     List<Group> groups) {
+
+  public PlacementRecord withGroups(List<Group> newGroups) {
+    return new PlacementRecord(table, buildId, formatVersion, partitionBytes, newGroups);
+  }
+
   /**
    * One replica group's copy.
    *

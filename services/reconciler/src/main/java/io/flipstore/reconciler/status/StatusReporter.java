@@ -30,7 +30,6 @@ import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -228,17 +227,13 @@ public final class StatusReporter {
 
   private ZoneCoverage getZoneCoverage(Version version, Zone zone) {
     int partitionCount = version.publication.build().partitionCount();
-    IntSummaryStatistics covered =
-        new Coverage(cluster, version, zone)
-            .getReplicaCounts()
-            .filter(count -> count > 0)
-            .summaryStatistics();
+    Coverage coverage = new Coverage(cluster, version, zone);
     return new ZoneCoverage(
         zone.name,
         version.number,
         partitionCount,
-        (int) covered.getCount(),
-        covered.getCount() < partitionCount ? 0 : covered.getMin());
+        coverage.countCoveredPartitions(),
+        coverage.computeMinReplicaCount());
   }
 
   private VersionTimings getTimings(Version version, VersionRecord record) {

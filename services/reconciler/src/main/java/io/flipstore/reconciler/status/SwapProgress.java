@@ -106,7 +106,7 @@ public final class SwapProgress {
     return placements.stream()
         .flatMap(placement -> placement.getAllocations().stream())
         .filter(allocation ->
-            (!allocation.getPendingPartitions().isEmpty() || !allocation.server.isLive())
+            (allocation.hasPendingPartitions() || !allocation.server.isLive())
                 && !isFlipped.test(allocation.server.zone))
         .sorted(
             Comparator.comparing(SwapProgress::isFaulty)

@@ -118,6 +118,10 @@ public final class RoutingStore {
     return Math.max(storedRevision, getRevision());
   }
 
+  public ServerWitness getRevisionWitness() {
+    return createWitness(getHighestRevision(), new byte[0]);
+  }
+
   /** Returns the newest routing that this process or an earlier one has seen. */
   public synchronized ServerWitness getWitness() throws IOException {
     return getRevision() == 0 ? readFile() : createWitness(getRevision(), getSnapshot());

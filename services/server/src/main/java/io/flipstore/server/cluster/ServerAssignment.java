@@ -1,6 +1,6 @@
 package io.flipstore.server.cluster;
 
-import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.routing.ReplicaLists;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
@@ -70,15 +70,19 @@ public final class ServerAssignment {
       return this;
     }
     ServerInfo nextSelf =
+
         self != null && self.equals(next.servers().get(self.number()))
             ? self
             : next.servers().values().stream()
                 .filter(server -> server.id().equals(serverId))
                 .findAny()
                 .orElse(null);
-    IdentityHashMap<VersionRouting, BitSet> scanned = new IdentityHashMap<>();
-    if (Objects.equals(self, nextSelf)) {
-      versions.forEach(version -> scanned.put(version.routing(), version.partitions()));
+    
+    IdentityHashMap<ReplicaLists, BitSet> scanned = new IdentityHashMap<>();
+    if (self != null && nextSelf != null && self.number() == nextSelf.number()) {
+      versions.forEach(
+          version -> scanned.put(version.routing().partitions(), version.partitions()));
+
     }
     Map<BuildKey, List<AssignedVersion>> nextVersions = new LinkedHashMap<>();
     for (TableRouting table : next.tables().values()) {
@@ -86,8 +90,7 @@ public final class ServerAssignment {
         BuildKey build = new BuildKey(table.name(), version.buildId());
         BitSet partitions =
             scanned.computeIfAbsent(
-                version,
-                _ -> nextSelf == null ? new BitSet() : partitionFinder.apply(version, nextSelf));
+version.partitions(), _ -> nextSelf == null ? new BitSet() : partitionFinder.apply(version, nextSelf));
         nextVersions
             .computeIfAbsent(build, _ -> new ArrayList<>())
             .add(new AssignedVersion(build, version, partitions));
@@ -212,16 +215,7 @@ public final class ServerAssignment {
     return partitions;
   }
 
-  private static BitSet findPartitions(VersionRouting version, ServerInfo server) {
-    BitSet partitions = new BitSet();
-    for (int partition = 0; partition < version.partitionCount(); partition++) {
-      List<Replica> replicas = version.partitions().get(partition);
-      for (int index = 0; index < replicas.size(); index++) {
-        if (replicas.get(index).serverNumber() == server.number()) {
-          partitions.set(partition);
-        }
-      }
-    }
-    return partitions;
-  }
+private static BitSet findPartitions(VersionRouting version, ServerInfo server) {
+return version.partitions().findPartitions(server.number());
+}
 }

@@ -11,7 +11,7 @@ import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.protocol.wire.ProtocolException;
-import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.protocol.wire.Subscription;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -57,8 +57,7 @@ final class Connection extends ByteToMessageDecoder {
   private long helloTimeoutNanos;
   private long nextLoadReportNanos;
   private boolean hasSentTimedLookup;
-  private boolean isSubscribed;
-  private volatile long pushedRevision;
+  private @Nullable RoutingSubscriber subscriber;
   private boolean isClosed;
 
   Connection(Channel channel, SharedState shared, LookupWorker worker) {
@@ -79,7 +78,7 @@ final class Connection extends ByteToMessageDecoder {
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     isClosed = true;
     shared.statistics.connections.decrement();
-    shared.relay.removeSubscriber(this);
+    cancelSubscription();
     setClientTimeout(false);
     worker.resumeConnection(this);
     super.channelInactive(context);
@@ -176,21 +175,6 @@ final class Connection extends ByteToMessageDecoder {
     return isClosed;
   }
 
-  /** Returns the newest revision that this client has or was sent. Thread-safe. */
-  long getPushedRevision() {
-    return pushedRevision;
-  }
-
-  /** Sends a ROUTING frame from the event loop. Thread-safe. */
-  void scheduleRoutingPush() {
-    channel
-        .eventLoop()
-        .execute(() -> {
-          writeRouting();
-          replies.flush();
-        });
-  }
-
   /** Sends a GOAWAY frame from the event loop. Thread-safe. */
   void scheduleGoAway() {
     channel
@@ -231,15 +215,13 @@ final class Connection extends ByteToMessageDecoder {
       }
       case PING -> Frames.writeHeader(replies.getBuffer(), FrameType.PONG, requestId, 0);
       case SUBSCRIBE -> {
-        pushedRevision = Frames.readSubscribeRevision(payload);
-        isSubscribed = true;
-        shared.relay.addSubscriber(this);
-        writeRouting();
+        cancelSubscription();
+        subscriber =
+            new RoutingSubscriber(
+                channel, replies, shared.relay, Subscription.readPayload(payload));
+        subscriber.start();
       }
-      case UNSUBSCRIBE -> {
-        isSubscribed = false;
-        shared.relay.removeSubscriber(this);
-      }
+      case UNSUBSCRIBE -> cancelSubscription();
       default -> throw new ProtocolException("Unexpected " + type + " frame from a client");
     }
   }
@@ -255,14 +237,9 @@ final class Connection extends ByteToMessageDecoder {
     return true;
   }
 
-  // A client whose replies have backed up catches up at the first keep-alive after they drain.
-  private void writeRouting() {
-    if (isSubscribed && !isClosed && channel.isWritable()) {
-      RoutingPush push = shared.relay.createPush(pushedRevision);
-      push.writeFrame(replies.getBuffer());
-      if (!push.updates().isEmpty()) {
-        pushedRevision = push.revision();
-      }
+  private void cancelSubscription() {
+    if (subscriber != null) {
+      subscriber.cancel();
     }
   }
 
@@ -277,6 +254,7 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     isClosed = true;
+    cancelSubscription();
     shared.statistics.recordError(code);
     new ErrorReply(code, 0, 0, message)
         .writeFrame(replies.getBuffer(), Frames.CONNECTION_REQUEST_ID);

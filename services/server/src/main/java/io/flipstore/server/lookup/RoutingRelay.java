@@ -2,16 +2,29 @@ package io.flipstore.server.lookup;
 
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.RoutingPush;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Passes a server's routing on to the clients that subscribe to it. Thread-safe. */
 final class RoutingRelay {
   private static final long NEVER = Long.MIN_VALUE;
 
+  private final Executor encoder =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("routing-relay", true));
   private final RoutingLog log;
-  private final Set<Connection> subscribers = ConcurrentHashMap.newKeySet();
+  private final Set<RoutingSubscriber> subscribers = ConcurrentHashMap.newKeySet();
   private volatile long confirmedAtNanos = NEVER;
 
   RoutingRelay(RoutingLog log) {
@@ -22,29 +35,34 @@ final class RoutingRelay {
     return log.getRouting().revision();
   }
 
-  void addSubscriber(Connection connection) {
-    subscribers.add(connection);
+  void addSubscriber(RoutingSubscriber subscriber) {
+    subscribers.add(subscriber);
   }
 
-  void removeSubscriber(Connection connection) {
-    subscribers.remove(connection);
+  void removeSubscriber(RoutingSubscriber subscriber) {
+    subscribers.remove(subscriber);
   }
 
   void confirmRouting(long heartbeatSentAtNanos) {
     confirmedAtNanos = heartbeatSentAtNanos;
     long revision = getRevision();
-    for (Connection subscriber : subscribers) {
+    for (RoutingSubscriber subscriber : subscribers) {
       if (subscriber.getPushedRevision() < revision) {
-        subscriber.scheduleRoutingPush();
+        subscriber.schedulePush();
       }
     }
   }
 
   void sendKeepAlives() {
-    subscribers.forEach(Connection::scheduleRoutingPush);
+    subscribers.forEach(RoutingSubscriber::schedulePush);
   }
 
-  RoutingPush createPush(long clientRevision) {
+  /** Encoding a snapshot takes milliseconds, and so may the wait for the log's lock. */
+  CompletableFuture<RoutingPush> createPushAsync(long clientRevision) {
+    return CompletableFuture.supplyAsync(() -> createPush(clientRevision), encoder);
+  }
+
+  private RoutingPush createPush(long clientRevision) {
     // The age is read first, so that it never describes a later revision than the one sent.
     long confirmed = confirmedAtNanos;
     long ageMillis =

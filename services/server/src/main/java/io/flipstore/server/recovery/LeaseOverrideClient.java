@@ -1,9 +1,10 @@
 package io.flipstore.server.recovery;
 
-import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.control.witness.WitnessReader;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.Errors;
 import io.flipstore.service.http.HttpException;
@@ -28,13 +29,16 @@ public final class LeaseOverrideClient {
    */
   public record ServerOutcome(String serverId, @Nullable String error) {}
 
-  private final RoutingLog newestRouting = new RoutingLog(0);
+  private final WitnessReader witnesses;
+  private final RoutingLog newestRouting;
   private final Configuration configuration;
   private final ServiceClient client;
 
   public LeaseOverrideClient(Configuration configuration) {
     this.configuration = configuration;
     client = new ServiceClient(configuration);
+    witnesses = new WitnessReader(client, configuration.getClusterId());
+    newestRouting = witnesses.getLog();
   }
 
   /**
@@ -57,13 +61,16 @@ public final class LeaseOverrideClient {
     callServers(getServers().stream().map(ServerInfo::httpAddress).toList(), this::readWitness);
 
     List<ServerInfo> servers = getServers();
-    var request = new LeaseOverride(duration, reason, newestRouting.getUpdatesSince(0).getFirst());
+    long revision = newestRouting.getRouting().revision();
+    byte[] snapshot = newestRouting.getUpdatesSince(0).getFirst();
     List<Optional<String>> errors =
         callServers(
             servers.stream().map(ServerInfo::httpAddress).toList(),
-            address ->
-                client.sendRequest(
-                    "POST", address, RecoveryRoutes.OVERRIDE_PATH, request, TIMEOUT));
+            address -> {
+              boolean isCurrent = witnesses.readServer(address, TIMEOUT) >= revision;
+              var request = new LeaseOverride(duration, reason, isCurrent ? new byte[0] : snapshot);
+              client.sendRequest("POST", address, RecoveryRoutes.OVERRIDE_PATH, request, TIMEOUT);
+            });
     return IntStream.range(0, servers.size())
         .mapToObj(
             index -> new ServerOutcome(servers.get(index).id(), errors.get(index).orElse(null)))
@@ -75,16 +82,7 @@ public final class LeaseOverrideClient {
   }
 
   private void readWitness(String address) throws IOException {
-    ServerWitness witness =
-        client.getJson(address, ServerWitness.PATH, ServerWitness.class, TIMEOUT);
-    if (!witness.clusterId().equals(configuration.getClusterId())) {
-      throw new IOException(
-          "%s has cluster id '%s', expected '%s'"
-              .formatted(address, witness.clusterId(), configuration.getClusterId()));
-    }
-    if (witness.revision() > 0) {
-      newestRouting.applyUpdate(witness.routingSnapshot());
-    }
+    witnesses.readServer(address, TIMEOUT);
   }
 
   @FunctionalInterface
@@ -103,7 +101,7 @@ public final class LeaseOverrideClient {
     try {
       call.callServer(address);
       return Optional.empty();
-    } catch (IOException | HttpException e) {
+    } catch (IOException | HttpException | ProtocolException e) {
       return Optional.of(Errors.describe(e));
     }
   }

@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryRoutes {
   static final String OVERRIDE_PATH = "/v1/lease-override";
 
+  /** An override may carry a routing snapshot. */
+  private static final int MAX_OVERRIDE_BYTES = 256 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryRoutes.class);
 
   private final RoutingStore routingStore;
@@ -36,12 +39,14 @@ public final class RecoveryRoutes {
     if (!exchange.authenticate().hasRight(Right.NODE)) {
       exchange.requireRight(Right.ADMIN);
     }
-    return routingStore.getWitness();
+    return exchange.findQueryParameter(ServerWitness.REVISION_ONLY_PARAMETER).isPresent()
+        ? routingStore.getRevisionWitness()
+        : routingStore.getWitness();
   }
 
   private void overrideLeases(Exchange exchange) throws IOException {
     Principal operator = exchange.requireRight(Right.ADMIN);
-    LeaseOverride request = exchange.readJson(LeaseOverride.class);
+    LeaseOverride request = exchange.readJson(LeaseOverride.class, MAX_OVERRIDE_BYTES);
     long nowNanos = BootClock.readNanos();
     state.overrideLeases(
         request.routingSnapshot(), nowNanos, nowNanos + request.duration().toNanos());

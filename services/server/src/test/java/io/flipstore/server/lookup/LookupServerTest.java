@@ -18,6 +18,7 @@ import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.service.ByteSize;
 import io.flipstore.storage.PartitionFiles;
 import io.flipstore.storage.PartitionSpec;
@@ -358,7 +359,8 @@ class LookupServerTest {
 
   @Test
   void subscriberReceivesNewRouting() throws IOException {
-    connection.sendFrames(out -> Frames.writeSubscribe(out, 0));
+    connection.sendFrames(
+        out -> new Subscription(0, Subscription.LargeUpdateMode.OMIT).writeFrame(out));
     assertThat(receiveRouting()).isEqualTo(new RoutingPush(0, Integer.MAX_VALUE, List.of()));
     routingLog.publish(new Routing("cluster", 3, Map.of(), Map.of("a", 1), Map.of()));
     server.confirmRouting(BootClock.readNanos());

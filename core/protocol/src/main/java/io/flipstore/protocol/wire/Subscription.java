@@ -1,0 +1,42 @@
+package io.flipstore.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The payload of {@link FrameType#SUBSCRIBE}.
+ *
+ * @param revision the routing revision that the client holds, or 0 for none
+ */
+public record Subscription(long revision, LargeUpdateMode mode) {
+  /**
+   * How updates above {@link RoutingPush#MAX_FRAGMENT_BYTES} are sent. Ordinals are part of the
+   * wire format.
+   */
+  public enum LargeUpdateMode {
+    /** Like small ones. It applies if the payload ends after the revision. */
+    ONE_FRAME,
+
+    /** Not at all: the push has only the revision, so that the client downloads from one server. */
+    OMIT,
+
+    /** In fragments for the next push, and then as {@link #OMIT}. */
+    FRAGMENT_ONCE
+  }
+
+  public void writeFrame(ByteBuf out) {
+    Frames.writeFrame(
+        out,
+        FrameType.SUBSCRIBE,
+        Frames.CONNECTION_REQUEST_ID,
+        () -> Fields.writeEnum(out.writeLong(revision), mode));
+  }
+
+  public static Subscription readPayload(ByteBuf payload) {
+    Fields.requireBytes(payload, Long.BYTES);
+    return new Subscription(
+        payload.readLong(),
+        payload.isReadable()
+            ? Fields.readEnum(payload, LargeUpdateMode.values())
+            : LargeUpdateMode.ONE_FRAME);
+  }
+}

@@ -43,7 +43,7 @@ start_server() {
 
 # Usage: wait_until COMMAND...
 wait_until() {
-  local deadline=$((SECONDS + 900))
+  local deadline=$((SECONDS + 1800))
   until "$@" >/dev/null; do
     ((SECONDS < deadline)) || { echo "error: timeout of $*" >&2 && exit 1; }
     sleep "${poll_seconds:-0.05}"
@@ -139,9 +139,13 @@ measure_failover() {
 }
 
 run_start() {
-  local index started_count=0
+  local index
   if ((host_index == 0)); then for index in 0 1 2; do start_coordinator "$index"; done; fi
   if [[ " ${workers[*]} " == *" $host "* ]]; then start_node blob "" blob-service --listen "$host:$base_port"; fi
+}
+
+run_serve() {
+  local index started_count=0
   for ((index = 0; index < server_count; index++)); do
     [[ $(get_server_address "$index") == "$host":* ]] || continue
     start_server "$index"
@@ -150,9 +154,13 @@ run_start() {
 }
 
 run_build() {
-  local shard
+  local shard worker
+  for worker in "${workers[@]}"; do
+    wait_until curl --silent --fail --noproxy '*' "http://$worker:$((base_port + 1))/health/ready"
+  done
   for shard in "${!workers[@]}"; do
-    [[ ${workers[shard]} != "$host" ]] || build_generations 1,2,3 --shards "${#workers[@]}" --shard "$shard" >/dev/null
+    [[ ${workers[shard]} != "$host" ]] || build_generations 1,2,3 --shards "${#workers[@]}" --shard "$shard" \
+      >"$data_directory/logs/build.log" 2>&1
   done
 }
 

@@ -48,7 +48,7 @@ public final class Coordinator implements AutoCloseable {
             configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
     RoleRunner roles = new RoleRunner(context, ensemble, blobStore);
     context.getMetricsRegistry().register(new StatusMetrics(roles, context.getDataDirectory()));
-    http = context.createHttpService(address, roles::hasQuorum);
+    http = context.createHttpService(address, roles::isReady);
     ApiRouter.addRoutes(http, context, roles, roles.getGate());
     CoordinatorClient client = CoordinatorClient.create(configuration, Duration.ZERO);
     new ConsoleRoutes(client::getStatus, client::getCoordinators, context.isLookupTokenRequired())

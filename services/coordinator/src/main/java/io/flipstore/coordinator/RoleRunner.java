@@ -64,6 +64,11 @@ final class RoleRunner implements RoleSource {
     settings = configuration.getSection(CoordinatorSettings.SECTION, CoordinatorSettings.DEFAULTS);
     bucket = new BucketWitness(blobStore, configuration.getClusterId());
     engine = new EmbeddedZooKeeper(context.getDataDirectory(), configuration.getClusterId());
+    context
+        .findCertificate()
+        .ifPresent(certificate ->
+            certificate.addReloadListener(
+                () -> engine.reloadCertificate(certificate.getSettings())));
     gate = new StartGate(configuration, ensemble, engine, bucket, settings.startWithoutWitnesses());
     metrics = new LoopMetrics(context.getMetricsRegistry());
   }
@@ -96,6 +101,11 @@ final class RoleRunner implements RoleSource {
     return Optional.ofNullable(member)
         .flatMap(ConsensusEngine.Member::findLeader)
         .filter(leader -> !leader.equals(ensemble.self()));
+  }
+
+  /** The first coordinator to start is ready too, so that an orchestrator goes on to the second. */
+  boolean isReady() {
+    return hasQuorum() || (member == null && gate.isMajorityStopped());
   }
 
   boolean hasQuorum() {

@@ -59,4 +59,7 @@ public interface ConsensusEngine {
 
   /** Returns the epoch of the leader that issued the transaction id {@code zxid}. */
   long getEpoch(long zxid);
+
+  /** Makes new connections use the present contents of the files in {@code tls}. */
+  void reloadCertificate(TlsSettings tls);
 }

@@ -18,9 +18,13 @@ import io.flipstore.service.RepeatedErrorLog;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -50,6 +54,7 @@ public final class StartGate {
   private final boolean ignoresMissingWitnesses;
   private final BackgroundCalls<String, Long> bucketReads = new BackgroundCalls<>(Duration.ZERO);
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
+  private final Set<CoordinatorAddress> stoppedPeers = ConcurrentHashMap.newKeySet();
   private volatile String waitReason = "it is starting";
 
   /** The last answer of the bucket, which still counts while a later read is slow or fails. */
@@ -90,6 +95,14 @@ public final class StartGate {
    */
   public boolean isDiskDamaged() {
     return isDiskDamaged;
+  }
+
+  /**
+   * Returns whether most members refuse connections or have names that do not resolve. A timeout or
+   * a TLS failure does not count: the others may then be running, and a rolling restart must stop.
+   */
+  public boolean isMajorityStopped() {
+    return stoppedPeers.size() * 2 > ensemble.members().size();
   }
 
   public String getWaitReason() {
@@ -249,6 +262,7 @@ public final class StartGate {
   }
 
   private Optional<MemberReport> fetchReport(CoordinatorAddress peer) {
+    boolean isStopped = false;
     try {
       MemberReport report = fetchFromPeer(peer, REPORT_PATH, MemberReport.class);
       if (report.member().id().equals(peer.id())) {
@@ -259,6 +273,13 @@ public final class StartGate {
       errorLog.warn("Coordinator " + peer.id() + " sent no report: " + e.getMessage());
     } catch (IOException e) {
       LOG.debug("Coordinator {} does not answer: {}", peer.id(), Errors.describe(e));
+      isStopped = e instanceof ConnectException || e instanceof UnknownHostException;
+    } finally {
+      if (isStopped) {
+        stoppedPeers.add(peer);
+      } else {
+        stoppedPeers.remove(peer);
+      }
     }
     return Optional.empty();
   }

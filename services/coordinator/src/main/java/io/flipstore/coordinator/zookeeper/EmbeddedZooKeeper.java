@@ -7,6 +7,7 @@ import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.service.AtomicFiles;
 import io.flipstore.service.TlsSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -99,6 +100,15 @@ public final class EmbeddedZooKeeper implements ConsensusEngine {
   @Override
   public long getEpoch(long zxid) {
     return ZxidUtils.getEpochFromZxid(zxid);
+  }
+
+  @Override
+  public void reloadCertificate(TlsSettings tls) {
+    try {
+      ZooKeeperProperties.writeIdentity(tls, dataDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Path getDataDirectory() {

@@ -9,6 +9,7 @@ import io.flipstore.protocol.net.Addresses;
 import io.flipstore.service.CoordinatorAddress;
 import io.flipstore.service.TlsSettings;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +21,7 @@ import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.X509Util;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -85,6 +87,7 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
     peer.setMultiAddressEnabled(false);
     peer.setSslQuorum(usesTls);
     if (usesTls) {
+      enableCertificateReload(peer);
       peer.setSecureCnxnFactory(bindClientPort(NettyServerCnxnFactory.class));
     } else {
       peer.setCnxnFactory(bindClientPort(NIOServerCnxnFactory.class));
@@ -165,6 +168,19 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
       throw new IOException("Cannot listen on " + clientAddress + ": " + e.getMessage(), e);
     }
     return factory;
+  }
+
+  /**
+   * Does what QuorumPeerMain does for sslQuorumReloadCertFiles, through a package-private getter.
+   */
+  private static void enableCertificateReload(QuorumPeer peer) throws IOException {
+    try {
+      Method getter = QuorumPeer.class.getDeclaredMethod("getX509Util");
+      getter.setAccessible(true);
+      ((X509Util) getter.invoke(peer)).enableCertFileReloading();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("This ZooKeeper release has no QuorumPeer.getX509Util", e);
+    }
   }
 
   private static QuorumMaj createQuorum(Ensemble ensemble) {

@@ -25,6 +25,8 @@ final class ZooKeeperProperties {
    */
   static final String SUPERUSER_CREDENTIALS = "super:" + UUID.randomUUID();
 
+  private static final String CA_FILE_NAME = "zookeeper-ca.pem";
+
   private ZooKeeperProperties() {}
 
   /** Must run before any other ZooKeeper class is initialized. */
@@ -55,28 +57,39 @@ final class ZooKeeperProperties {
 
   /** Requires TLS with a certificate of the cluster's CA, on both sides of every connection. */
   static void applyTls(TlsSettings tls, Path dataDirectory) throws IOException {
-    // ZooKeeper reads the key and the certificate chain from one file.
-    Path identityFile = dataDirectory.resolve("zookeeper-identity.pem");
-    AtomicFiles.writeString(
-        identityFile,
-        Files.readString(tls.requireKeyFile())
-            + "\n"
-            + Files.readString(tls.requireCertificateFile()));
+    Path identityFile = writeIdentity(tls, dataDirectory);
     for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
       System.setProperty(prefix + "keyStore.location", identityFile.toString());
       System.setProperty(prefix + "keyStore.type", "PEM");
-      System.setProperty(prefix + "trustStore.location", tls.caFile().toString());
+      System.setProperty(
+          prefix + "trustStore.location", dataDirectory.resolve(CA_FILE_NAME).toString());
       System.setProperty(prefix + "trustStore.type", "PEM");
       System.setProperty(prefix + "clientAuth", "need");
       System.setProperty(prefix + "protocol", "TLSv1.3");
       System.setProperty(prefix + "enabledProtocols", "TLSv1.3");
     }
     System.setProperty("zookeeper.authProvider.x509", X509AuthenticationProvider.class.getName());
+    System.setProperty("zookeeper.client.certReload", "true");
     // The client port is on loopback, which the certificate need not name.
     System.setProperty("zookeeper.ssl.hostnameVerification", "false");
     // A connecting peer is identified by the cluster's CA. Its reverse DNS name may differ from
     // the name in its certificate.
     System.setProperty("zookeeper.ssl.quorum.clientHostnameVerification", "false");
+  }
+
+  /**
+   * Writes the files that ZooKeeper watches, and returns the one with the key and the certificate
+   * chain.
+   */
+  static Path writeIdentity(TlsSettings tls, Path dataDirectory) throws IOException {
+    AtomicFiles.writeString(dataDirectory.resolve(CA_FILE_NAME), Files.readString(tls.caFile()));
+    Path identityFile = dataDirectory.resolve("zookeeper-identity.pem");
+    AtomicFiles.writeString(
+        identityFile,
+        Files.readString(tls.requireKeyFile())
+            + "\n"
+            + Files.readString(tls.requireCertificateFile()));
+    return identityFile;
   }
 
   private static void setDefault(String name, Object value) {

@@ -137,7 +137,9 @@ class LeaderLoopTest {
         null,
         0,
         new ServerResources(1, 1, 1, 1, 1, 1, 1),
-builds, versions, false);
+        builds,
+        versions,
+        false);
   }
 
   private static void failCommit() throws IOException {

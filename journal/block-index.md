@@ -64,3 +64,24 @@ The format has no filter. One would pay only on disk-bound servers with small ta
 Random damage only exercises the checksums, so the fuzz targets repair them after patching a file. The seeded cases found
 one bug at once: a partition number above the partition count gave an untyped exception. Jazzer then ran for 150 s on each
 target, 194,000 partition inputs and 1.7 million manifest inputs, and found nothing more.
+
+## Size and lookup cost at 1a36fec
+
+Measured on one partition with 32 MiB of records, on an AMD EPYC virtual machine, three runs:
+
+```sh
+testing/benchmarks/run compile
+testing/benchmarks/run FormatBenchmark BINARY TINY HEX UUID BASE64 JSON
+```
+
+| Records (key + value bytes) | File size / raw size | Index memory, bit per key | CPU per lookup, mean |
+|---|---|---|---|
+| Incompressible, 16 + 34 | 1.014 | 0.133 | 0.76-0.94 us |
+| Incompressible, 5 + 4 | 1.025 | 0.024 | 0.77-0.84 us |
+| Hexadecimal, 32 + 40 | 0.509 | 0.113 | 0.89-0.93 us |
+| UUID, 36 + 36 | 0.533 | 0.118 | 0.93-1.02 us |
+| Base64, 24 + 48 | 0.760 | 0.159 | 0.91-1.08 us |
+| UUID and a JSON object, 36 + 78 | 0.612 | 0.208 | 0.88-1.11 us |
+
+The CPU time covers the hash, the index, a 4 KiB copy from memory in place of the disk read, the checksum, the search and
+decoding. The index takes about 11 bits per block, so its cost per key grows with the record size.

@@ -2,7 +2,7 @@
 
 ## Problem
 The goal is 3.5 million 50-byte records/s per core, which is 285 ns per record, and 500 million records in a 2 GiB heap.
-The partition count depends on the input size, which is known only at the end. Current figures are in docs/building.md.
+The partition count depends on the input size, which is known only at the end.
 
 ## Design
 Hashes are uniform, so the builder uses a distribution sort. Threads append records to 1,024 bucket files by the leading
@@ -87,3 +87,37 @@ collector. With 16 KiB chunks, single builds of 30 million rows took 8.6 s in pl
 A warm JVM builds 55 million records/s on 30 cores, at 2.1 million per CPU-second. In a profile of 500 million records the
 kernel has 31% of the samples, a third of them at spin locks, and three quarters in writes to the page cache. Reading also
 slowed to a fifth after about 23 GB, which matches the kernel's limit on dirty pages, so larger builds wait for the disk.
+
+## Speed at 1a36fec
+
+Generated incompressible 50-byte records, a 2 GiB heap, and a virtual machine with 32 AMD EPYC vCPUs and 125 GB of
+memory. Times cover generation, sorting, writing, read-back and JIT compilation, but no upload. Temporary files fit in
+the page cache here; where they do not, expect the disk to be the limit.
+
+```sh
+testing/benchmarks/run compile
+FLIPSTORE_JAVA_OPTIONS=-Xmx2g taskset -c 0-7 testing/benchmarks/run BuildBenchmark 100000000    # 8 cores
+FLIPSTORE_JAVA_OPTIONS=-Xms6g taskset -c 0 testing/benchmarks/run RocksDbBenchmark 40000000 0   # or 10 filter bits
+```
+
+| Builder | Cores | Records | Million records/s: median (range of 3 runs) | Bytes per record |
+|---|---|---|---|---|
+| RocksDB 11.8, 10-bit filter | 1 | 40 million | 1.38 (1.02-1.42) | 60.5 |
+| RocksDB 11.8, no filter | 1 | 40 million | 1.47 (1.13-1.66) | 59.2 |
+| Flipstore | 1 | 40 million | 3.63 (1.88-3.79) | 50.7 |
+
+These three ran at the same time, and each lowest figure is the first run on a newly started machine. RocksDB gets
+an in-memory primitive sort and an uncompressed `SstFileWriter`.
+
+Scaling was measured on another day, when one core was slower:
+
+| Cores | Records | Million records/s: median (range of 3 runs) |
+|---|---|---|
+| 1 | 40 million | 3.0 (2.1-3.2) |
+| 8 | 100 million | 19.4 (18.6-20.2) |
+| 16 | 100 million | 28.1 (27.7-28.2) |
+| 32 | 100 million | 36.7 (34.7-37.9) |
+
+On 32 cores, about a third of those 2.7 s is JIT warm-up. 500 million records also build within the 2 GiB heap.
+
+For ten rows, `time flipstore build` gives 1.1-2.3 s, and `time flipstore push --wait` on the default local cluster 2.7-4.4 s.

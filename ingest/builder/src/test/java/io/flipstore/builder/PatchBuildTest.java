@@ -49,6 +49,28 @@ class PatchBuildTest {
   }
 
   @Test
+  void manifestWithoutDigestsServesAsBase() throws IOException {
+    List<PartitionInfo> partitions =
+        live.partitions().stream()
+            .map(info ->
+                new PartitionInfo(
+                    info.sizeBytes(), info.recordCount(), info.rawBytes(), info.crc32c()))
+            .toList();
+    repository.writeManifest(
+        new Manifest(
+            1,
+            TABLE,
+            live.buildId(),
+            live.hashSeed(),
+            live.createdAt(),
+            live.keyColumn(),
+            live.valueColumns(),
+            partitions));
+
+    assertThat(buildTable(SETTINGS, 20_400).partitions()).allMatch(PartitionInfo::hasPatch);
+  }
+
+  @Test
   void usesTheNewestBuildIfThePublishRecordIsUnreadable() throws IOException {
     store.put(BucketLayout.getPublishRecordKey(TABLE, 1), new byte[1]);
 

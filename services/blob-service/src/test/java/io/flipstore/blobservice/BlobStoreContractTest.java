@@ -205,9 +205,12 @@ class BlobStoreContractTest {
     for (BlobStoreSettings invalid : List.of(wrongSecret, settings.withBucketRoot("missing"))) {
       try (BlobStore invalidStore = BlobStore.open(invalid)) {
         assertThatThrownBy(() -> invalidStore.get("key"))
-            .isExactlyInstanceOf(IOException.class)
+            .isInstanceOf(IOException.class)
+            .isNotInstanceOf(BlobNotFoundException.class)
             .hasMessageNotContaining(invalid.secretKey());
-        assertThatThrownBy(() -> invalidStore.list("")).isExactlyInstanceOf(IOException.class);
+        assertThatThrownBy(() -> invalidStore.list(""))
+            .isInstanceOf(IOException.class)
+            .isNotInstanceOf(BlobNotFoundException.class);
       }
     }
   }

@@ -38,7 +38,7 @@ public record BuildSummary(
   public String formatText() {
     return String.format(
         Locale.ROOT,
-        "Built %s: build_id %s (records: %,d; size: %s; %s partitions: %d; key: %s; value: %s)",
+        "Built %s: build_id %s (records: %,d; size: %s; %spartitions: %d; key: %s; value: %s)",
         table,
         buildId,
         recordCount,

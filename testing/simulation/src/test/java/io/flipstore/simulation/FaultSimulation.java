@@ -20,12 +20,15 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
   /** Seeds from this one on use a dataset of three tables, and lower ones only lone tables. */
   static final long FIRST_DATASET_SEED = 10_000_000;
 
+  /** Seeds from this one up to the dataset seeds publish mostly builds with patches. */
+  static final long FIRST_PATCH_SEED = 5_000_000;
+
   /** Returns the first violation of an {@link Invariant} under {@code seed}, if there is one. */
   @Override
   public Optional<String> apply(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try {
-      runScenario(cluster, seed >= FIRST_DATASET_SEED);
+      runScenario(cluster, seed >= FIRST_DATASET_SEED, seed >= FIRST_PATCH_SEED);
       return Optional.empty();
     } catch (AssertionError violation) {
       return Optional.of(
@@ -53,7 +56,7 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     return new SimulatedCluster(seed, settings, 500);
   }
 
-  static void runScenario(SimulatedCluster cluster, boolean hasDataset) {
+  static void runScenario(SimulatedCluster cluster, boolean hasDataset, boolean hasPatches) {
     InvariantChecker checker = new InvariantChecker(cluster);
     List<String> zones =
         List.of("a", "b", "c").subList(0, Math.min(3, cluster.random.nextInt(1, 6)));
@@ -81,6 +84,8 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
             cluster, hasDataset ? List.of(tables.getLast()) : tables, FAULT_PERIOD_MILLIS);
     if (hasDataset) {
       new DatasetOperator(cluster, operator).addOperations(hasFaults);
+    } else if (hasPatches) {
+      new PatchOperator(cluster, operator, tables).addOperations();
     }
     tables.stream().limit(2).forEach(table -> cluster.startSwap(table, operator.createBuild()));
     operator.startOperations();

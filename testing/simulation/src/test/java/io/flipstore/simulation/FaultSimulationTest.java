@@ -22,6 +22,11 @@ class FaultSimulationTest {
     assertNoViolation(FaultSimulation.FIRST_DATASET_SEED, 1_000);
   }
 
+  @Test
+  void patchesKeepEveryInvariantUnderRandomFaults() {
+    assertNoViolation(FaultSimulation.FIRST_PATCH_SEED, 500);
+  }
+
   private static void assertNoViolation(long firstSeed, long seedCount) {
 
     List<String> violations =
@@ -56,7 +61,7 @@ class FaultSimulationTest {
     SimulatedCluster cluster = FaultSimulation.createCluster(seed);
     List<Routing> routings = new ArrayList<>();
     cluster.commitListeners.add(routings::add);
-    FaultSimulation.runScenario(cluster, seed % 2 == 0);
+    FaultSimulation.runScenario(cluster, seed % 2 == 0, seed % 3 == 0);
     return routings;
   }
 }

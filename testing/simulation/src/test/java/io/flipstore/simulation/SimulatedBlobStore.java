@@ -40,6 +40,15 @@ final class SimulatedBlobStore {
   /** A limit of 1 lets a leader fail between the publish records of one version. */
   int maxRecordsPerRound = Integer.MAX_VALUE;
 
+  /** The base of each build that has patches. */
+  final Map<BuildId, BuildId> baseBuilds = new HashMap<>();
+
+  /** The builds whose patches are missing from the bucket. */
+  final Set<BuildId> missingPatches = new HashSet<>();
+
+  /** The builds whose patches produce wrong files. */
+  final Set<BuildId> damagedPatches = new HashSet<>();
+
   boolean isDown;
 
   /** Stores a build whose partitions differ in size by up to 1%. */
@@ -58,6 +67,26 @@ final class SimulatedBlobStore {
             0,
             "key",
             List.of("value"),
+            sizes));
+  }
+
+  /** Stores a build that has the layout of {@code base}, and patches against it. */
+  BuildDescription createPatchedBuild(SplittableRandom random, BuildDescription base) {
+    BuildId buildId = new BuildId(random.nextLong());
+    baseBuilds.put(buildId, base.buildId());
+    List<Long> sizes =
+        base.partitionBytes().stream()
+            .map(bytes -> bytes + random.nextLong(bytes / 50 + 1))
+            .toList();
+    return addBuild(
+        new BuildDescription(
+            buildId,
+            base.hashSeed(),
+            1,
+            base.recordCount(),
+            0,
+            base.keyColumn(),
+            base.valueColumns(),
             sizes));
   }
 

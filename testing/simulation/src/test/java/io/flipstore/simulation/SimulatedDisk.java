@@ -9,6 +9,7 @@ import io.flipstore.server.storage.BuildKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,18 @@ import java.util.stream.Stream;
 final class SimulatedDisk {
   record PartitionFile(String table, BuildId buildId, int partition) {}
 
+  static final double PATCH_SIZE_RATIO = 0.06;
+
   long capacityBytes = 1L << 44;
+
+  /** The bytes written by downloads, from patches too. */
   long downloadedBytes;
+
+  /** The bytes received over the network. */
+  double receivedBytes;
+
+  /** The builds whose files have damage that only the checksum of a patched file reveals. */
+  final Set<BuildId> damagedBases = new HashSet<>();
 
   /** The size of unassigned files that a test has left on the disk. */
   long undeletedBytes;
@@ -30,6 +41,8 @@ final class SimulatedDisk {
   private long usedBytes;
   private PartitionFile partialFile;
   private long partialBytes;
+  private boolean isPatching;
+  private final Set<PartitionFile> failedPatches = new HashSet<>();
 
   SimulatedDisk(SimulatedBlobStore blobStore) {
     this.blobStore = blobStore;
@@ -62,13 +75,24 @@ final class SimulatedDisk {
     if (!file.equals(partialFile)) {
       partialFile = file;
       partialBytes = 0;
+      isPatching = canPatch(file);
       builds.putIfAbsent(
           file.buildId(), new BuildReport(file.table(), file.buildId(), List.of(), 0, null));
     }
     long sizeBytes = getSizeBytes(file.buildId(), List.of(file.partition()));
+    if (isPatching && !canPatch(file)) {
+      restartInFull();
+    }
     long writtenBytes = Math.min(maxBytes, sizeBytes - partialBytes);
     partialBytes += writtenBytes;
     downloadedBytes += writtenBytes;
+    receivedBytes += (double) writtenBytes * (isPatching ? PATCH_SIZE_RATIO : 1);
+    if (partialBytes == sizeBytes
+        && isPatching
+        && (blobStore.damagedPatches.contains(file.buildId())
+            || damagedBases.contains(blobStore.baseBuilds.get(file.buildId())))) {
+      restartInFull();
+    }
     if (partialBytes == sizeBytes) {
       List<Integer> partitions =
           Stream.concat(getPartitions(file.buildId()).stream(), Stream.of(file.partition()))
@@ -160,6 +184,21 @@ final class SimulatedDisk {
               : build);
     }
     return reports;
+  }
+
+  private boolean canPatch(PartitionFile file) {
+    BuildId baseBuildId = blobStore.baseBuilds.get(file.buildId());
+    return baseBuildId != null
+        && !failedPatches.contains(file)
+        && hasFile(baseBuildId, file.partition())
+        && !blobStore.isDown
+        && !blobStore.missingPatches.contains(file.buildId());
+  }
+
+  private void restartInFull() {
+    failedPatches.add(partialFile);
+    isPatching = false;
+    partialBytes = 0;
   }
 
   private void replacePartitions(BuildReport build, List<Integer> partitions) {

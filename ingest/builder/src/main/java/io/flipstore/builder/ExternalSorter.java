@@ -18,13 +18,13 @@ final class ExternalSorter {
   private final HashFunction hashFunction;
   private final long memoryBytes;
   private final TemporaryDirectory directory;
-  private final RadixSorter radixSorter;
+  private final BucketSorter bucketSorter;
 
   ExternalSorter(HashFunction hashFunction, long memoryBytes, TemporaryDirectory directory) {
     this.hashFunction = hashFunction;
-    this.memoryBytes = Math.min(memoryBytes, RadixSorter.MAX_MEMORY_BYTES);
+    this.memoryBytes = Math.min(memoryBytes, BucketSorter.MAX_MEMORY_BYTES);
     this.directory = directory;
-    radixSorter = new RadixSorter(hashFunction);
+    bucketSorter = new BucketSorter(hashFunction);
   }
 
   /**
@@ -48,8 +48,8 @@ final class ExternalSorter {
       SpillRecord.Consumer consumer)
       throws IOException {
     HashRange range = bucketRange.intersectWith(requestedRange);
-    if (RadixSorter.estimateMemoryBytes(bucket) <= memoryBytes || bucket.getRecordCount() == 1) {
-      radixSorter.sortBucket(bucket, range, consumer);
+    if (BucketSorter.estimateMemoryBytes(bucket) <= memoryBytes || bucket.getRecordCount() == 1) {
+      bucketSorter.sortBucket(bucket, range, consumer);
     } else if (bucketRange.getBitWidth() == 0) {
       collapseDuplicates(bucket, consumer);
     } else {

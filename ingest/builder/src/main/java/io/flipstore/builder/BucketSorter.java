@@ -7,36 +7,34 @@ import java.util.Arrays;
  * Sorts one bucket in memory by hash, then by key. It sorts 64-bit entries, the 33 leading hash
  * bits that vary above a 31-bit record offset, and never moves a record. Not thread-safe.
  */
-final class RadixSorter {
+final class BucketSorter {
   static final long MAX_MEMORY_BYTES = 1 << 30;
 
   private static final int OFFSET_BITS = 31;
-  private static final int DIGIT_BITS = 11;
-  private static final int MIN_RADIX_SORT_COUNT = 256;
+
   private static final int PREFETCH_RECORDS = 64;
 
   private final HashFunction hashFunction;
-  private final int[] digitOffsets = new int[1 << DIGIT_BITS];
+
   private byte[] data = new byte[0];
   private long[] entries = new long[0];
-  private long[] spareEntries = new long[0];
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private int prefetchedByteSum;
 
-  RadixSorter(HashFunction hashFunction) {
+  BucketSorter(HashFunction hashFunction) {
     this.hashFunction = hashFunction;
   }
 
   static long estimateMemoryBytes(SpillBucket bucket) {
-    return bucket.getSizeBytes() + bucket.getRecordCount() * 2 * Long.BYTES;
+    return bucket.getSizeBytes() + bucket.getRecordCount() * Long.BYTES;
   }
 
   /** Passes the bucket's records within {@code range} to {@code consumer}, in order. */
   void sortBucket(SpillBucket bucket, HashRange range, SpillRecord.Consumer consumer)
       throws IOException {
     int count = loadEntries(bucket, range);
-    sortEntries(count);
+    Arrays.sort(entries, 0, count);
     sortTies(count);
     for (int start = 0; start < count; start += PREFETCH_RECORDS) {
       int end = Math.min(count, start + PREFETCH_RECORDS);
@@ -57,7 +55,7 @@ final class RadixSorter {
       long hash = SpillRecord.hashKey(hashFunction, data, offset);
       if (range.contains(hash)) {
         long prefix = ((hash - range.minHash()) << shift) >>> OFFSET_BITS;
-        entries[count++] = (prefix << OFFSET_BITS) | offset;
+        entries[count++] = ((prefix << OFFSET_BITS) | offset) ^ Long.MIN_VALUE;
       }
     }
     return count;
@@ -70,47 +68,7 @@ final class RadixSorter {
     }
     if (entries.length < recordCount) {
       entries = new long[recordCount + recordCount / 32];
-      spareEntries = new long[entries.length];
     }
-  }
-
-  private void sortEntries(int count) {
-    if (count < MIN_RADIX_SORT_COUNT) {
-      flipSignBits(count);
-      Arrays.sort(entries, 0, count);
-      flipSignBits(count);
-      return;
-    }
-    for (int shift = OFFSET_BITS; shift < Long.SIZE; shift += DIGIT_BITS) {
-      sortByDigit(count, shift);
-    }
-  }
-
-  private void flipSignBits(int count) {
-    for (int index = 0; index < count; index++) {
-      entries[index] ^= Long.MIN_VALUE;
-    }
-  }
-
-  private void sortByDigit(int count, int shift) {
-    long[] source = entries;
-    long[] destination = spareEntries;
-    int mask = digitOffsets.length - 1;
-    Arrays.fill(digitOffsets, 0);
-    for (int index = 0; index < count; index++) {
-      digitOffsets[(int) (source[index] >>> shift) & mask]++;
-    }
-    int total = 0;
-    for (int digit = 0; digit < digitOffsets.length; digit++) {
-      int digitCount = digitOffsets[digit];
-      digitOffsets[digit] = total;
-      total += digitCount;
-    }
-    for (int index = 0; index < count; index++) {
-      destination[digitOffsets[(int) (source[index] >>> shift) & mask]++] = source[index];
-    }
-    entries = destination;
-    spareEntries = source;
   }
 
   private void sortTies(int count) {

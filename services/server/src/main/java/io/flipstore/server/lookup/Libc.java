@@ -133,7 +133,7 @@ public final class Libc {
   }
 
   /** Asks for huge pages behind {@code memory}. A refusal costs only speed. */
-  static void requestHugePages(MemorySegment memory) {
+  public static void requestHugePages(MemorySegment memory) {
     callSystem(SYS_MADVISE, memory.address(), memory.byteSize(), MADV_HUGEPAGE);
     callSystem(SYS_MADVISE, memory.address(), memory.byteSize(), MADV_COLLAPSE);
   }

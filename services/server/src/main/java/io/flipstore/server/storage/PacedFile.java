@@ -1,5 +1,6 @@
 package io.flipstore.server.storage;
 
+import io.flipstore.server.lookup.Libc;
 import io.flipstore.server.pacing.TransferPacer;
 import io.flipstore.storage.PartitionIndex;
 import java.io.Closeable;
@@ -24,7 +25,13 @@ public final class PacedFile implements Closeable {
     this.channel = channel;
     this.pacer = pacer;
     this.maxUnsyncedBytes = maxUnsyncedBytes;
-    buffer = arena.allocate(chunkBytes, PartitionIndex.ALIGNMENT_BYTES).asByteBuffer();
+    if (Boolean.getBoolean("x.huge")) {
+      var m = arena.allocate(2 << 20, 2 << 20);
+      Libc.requestHugePages(m);
+      buffer = m.asSlice(0, chunkBytes).asByteBuffer();
+    } else {
+      buffer = arena.allocate(chunkBytes, PartitionIndex.ALIGNMENT_BYTES).asByteBuffer();
+    }
   }
 
   public long getSizeBytes() throws IOException {

@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,10 +109,7 @@ public final class BenchDriver implements AutoCloseable {
     SwapWaiter waiter = createWaiter();
     List<PublishResult> results = new ArrayList<>();
     for (Build build : buildGeneration(generation)) {
-      results.add(
-          checkPublished(
-              waiter.publish(
-                  PublishRequest.create(build.table(), BuildId.parse(build.buildId())))));
+      results.add(checkPublished(waiter.publish(createRequest(build))));
     }
     return results;
   }
@@ -264,5 +262,17 @@ public final class BenchDriver implements AutoCloseable {
       throw new IOException("Cannot publish table " + result.table() + ": " + result.reason());
     }
     return result;
+  }
+
+  /**
+   * Generations are built and published in any order, so each gets the present as its data time.
+   */
+  private static PublishRequest createRequest(Build build) {
+    return new PublishRequest(
+        build.table(),
+        BuildId.parse(build.buildId()),
+        false,
+        UUID.randomUUID().toString(),
+        System.currentTimeMillis());
   }
 }

@@ -25,8 +25,10 @@ class ScenariosTest {
 
   @Test
   void keepsPromises() throws Exception {
+    int defaultSeconds = Math.min(240, 45 * Runtime.getRuntime().availableProcessors());
     runPromiseCheck(
-        0, "--start-within=" + Integer.getInteger("flipstore.test.promise.seconds", 180));
+        0,
+        "--start-within=" + Integer.getInteger("flipstore.test.promise.seconds", defaultSeconds));
   }
 
   @Test

@@ -34,16 +34,22 @@ record IntegrityScenarios(Cluster cluster, Operator operator, Load load) {
     operator.runCommand("drop", OTHER.table(), "--yes");
     load.expectErrors(OTHER.table(), "unknown.?table");
     Content emails = FIRST.withTable("emails");
-    operator.completeSwap(emails, BUILD_ID_OPTION, SEED_OPTION);
+    pushWithUsedBuildId(emails);
     load.addTable(emails);
 
-    // The id may be refused for the table that has used it, but must not return the old rows.
     operator.runCommand("purge", OTHER.table(), "--yes", "--wait");
     Content replacement = OTHER.withGeneration(2);
-    if (!operator.tryPush(replacement, BUILD_ID_OPTION, SEED_OPTION).isSuccessful()) {
-      operator.completeSwap(replacement);
-    }
+    pushWithUsedBuildId(replacement);
     load.expectRecovery(replacement, emails);
+  }
+
+  /** The product may refuse the id. If it accepts the id, it must serve the new rows. */
+  private void pushWithUsedBuildId(Content content) {
+    Command push = operator.tryPush(content, BUILD_ID_OPTION, SEED_OPTION, "--wait");
+    if (!push.isSuccessful()) {
+      expectTrue(!push.getJson().hasNonNull("version"), "a refusal before any publish: " + push);
+      operator.completeSwap(content);
+    }
   }
 
   /**

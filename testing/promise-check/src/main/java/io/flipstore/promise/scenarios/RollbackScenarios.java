@@ -13,7 +13,9 @@ import io.flipstore.promise.load.Load;
 
 /** What a rollback serves, whom it reaches, and what commands report after it. */
 record RollbackScenarios(Cluster cluster, Operator operator, Load load) {
-  @Scenario(groupsPerZone = {1, 2})
+  @Scenario(
+      groupsPerZone = {1, 2},
+      isEssential = true)
   void rollBackWithDeadZone() {
     operator.completeSwap(SECOND);
     cluster.killNodes("server-c");

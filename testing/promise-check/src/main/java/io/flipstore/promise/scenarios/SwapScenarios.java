@@ -22,7 +22,8 @@ record SwapScenarios(Cluster cluster, Operator operator, Load load) {
       serversPerGroup = 2,
       gatewayZones = {"a", "b", "c"},
       confinesGateways = true,
-      settings = "server.transfer_rate=4MB")
+      settings = "server.transfer_rate=4MB",
+      isEssential = true)
   void swapOverlappingTables() {
     operator.completeSwap(OTHER);
     load.addTable(OTHER);

@@ -13,8 +13,11 @@ import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.protocol.BuildId;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -65,6 +68,31 @@ class PurgeTest {
                 .assertExitCode(1)
                 .stderr())
         .contains("already used");
+  }
+
+  @Test
+  void purgeRemovesStagedBuildThatIsOlderThanTheServedOne() throws Exception {
+    String stagedBuildId =
+        CLUSTER
+            .runCommand("build", "staged", CLUSTER.writeCsv(Map.of("k", "old")), "--json")
+            .assertSuccess()
+            .parseJson()
+            .get("build_id")
+            .asText();
+    CLUSTER.runCommand("stage", "staged", stagedBuildId, "--wait").assertSuccess();
+    CLUSTER.pushTable("staged", Map.of("k", "new"));
+
+    CLUSTER.runCommand("purge", "staged", "--yes", "--wait").assertSuccess();
+
+    try (Stream<Path> files =
+            Files.walk(
+                CLUSTER.getLocalCluster().getDataDirectory("server-a-0").resolve("tables/staged"));
+        BlobStore store = CLUSTER.openBlobStore()) {
+      assertThat(files.filter(Files::isRegularFile))
+          .isNotEmpty()
+          .noneMatch(file -> file.toString().contains(stagedBuildId));
+      assertThat(store.list(BucketLayout.getBuildsPrefix("staged") + stagedBuildId)).isEmpty();
+    }
   }
 
   @Test

@@ -2,10 +2,12 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -88,14 +91,24 @@ public final class Retention {
         purgedBuilds.add(version.buildId);
       }
     }
+    StagedBuildRecord staged = table.findStagedBuild();
+    if (staged != null
+        && (purgedBuilds.contains(staged.build().buildId())
+            || table.getPlacedVersions().stream()
+                .anyMatch(version ->
+                    version.publication.build().builtAtMillis()
+                        > staged.build().builtAtMillis()))) {
+      table.setStagedBuild(null);
+      purgedBuilds.add(staged.build().buildId());
+    }
     cluster.updatePlacementRoles();
     cluster.events.addInfo("Purged %d builds of table %s", purgedBuilds.size(), table.name);
     return List.copyOf(purgedBuilds);
   }
 
   /**
-   * Returns the servers that report a purged build of {@code table}, or that cannot be asked,
-   * decommissioned ones included.
+   * Returns the servers that report a purged or unplaced build of {@code table}, or that cannot be
+   * asked, decommissioned ones included.
    */
   public List<String> getPurgePendingServerIds(Table table) {
     Set<BuildId> purgedBuilds =
@@ -103,17 +116,21 @@ public final class Retention {
             .filter(version -> version.hasFlag(Flag.PURGED))
             .map(version -> version.buildId)
             .collect(Collectors.toSet());
-    if (purgedBuilds.isEmpty()) {
-      return List.of();
-    }
+    Predicate<BuildReport> isObsolete =
+        report ->
+            purgedBuilds.contains(report.buildId())
+                || (report.table().equals(table.name)
+                    && !cluster.placements.containsKey(report.buildId()));
     Stream<String> memberIds =
         cluster.fleet.getServers().stream()
             .filter(server ->
-                !server.isLive()
-                    || requireNonNull(server.heartbeat).builds().stream()
-                        .anyMatch(report -> purgedBuilds.contains(report.buildId())))
+                server.isLive()
+                    ? requireNonNull(server.heartbeat).builds().stream().anyMatch(isObsolete)
+                    : !purgedBuilds.isEmpty())
             .map(server -> server.id);
-    return Stream.concat(memberIds, cluster.fleet.getUnerasedServerIds(table.name))
+    return Stream.concat(
+            memberIds,
+            cluster.fleet.getUnerasedServerIds(table.name).filter(_ -> !purgedBuilds.isEmpty()))
         .sorted()
         .toList();
   }

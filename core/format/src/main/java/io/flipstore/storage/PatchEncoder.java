@@ -87,6 +87,7 @@ public final class PatchEncoder {
         return false;
       }
       if (isInBase) {
+        writer.copyBytes(isSampling ? 0 : target.skipEqualRecords(base));
         hasBaseRecord = section.nextRecord(base);
       }
     }

@@ -91,6 +91,37 @@ final class RecordCursor {
     return true;
   }
 
+  /**
+   * Advances both cursors over the following records that are equal, if both blocks hold records of
+   * one size, and returns their total length. The current record is then undefined.
+   */
+  int skipEqualRecords(RecordCursor other) {
+    int recordLength = getLength();
+    int count = Math.min(recordCount - nextRecord, other.recordCount - other.nextRecord);
+    int maxLength =
+        Math.min(
+            count * recordLength, Math.min(blockEnd - recordEnd, other.blockEnd - other.recordEnd));
+    if ((descriptorBits | other.descriptorBits) != 0
+        || recordLength != other.getLength()
+        || maxLength <= 0) {
+      return 0;
+    }
+    int mismatch =
+        Arrays.mismatch(
+            data,
+            recordEnd,
+            recordEnd + maxLength,
+            other.data,
+            other.recordEnd,
+            other.recordEnd + maxLength);
+    int equalCount = (mismatch < 0 ? maxLength : mismatch) / recordLength;
+    nextRecord += equalCount;
+    other.nextRecord += equalCount;
+    recordEnd += equalCount * recordLength;
+    other.recordEnd += equalCount * recordLength;
+    return equalCount * recordLength;
+  }
+
   /** Continues after the last block. Returns false after the last extent. */
   boolean nextExtentRecord() throws IOException {
     if (windowOffset + recordEnd >= index.getBlockBytes() + index.getOutOfLineBytes()) {

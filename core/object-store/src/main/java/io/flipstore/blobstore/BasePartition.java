@@ -2,9 +2,8 @@ package io.flipstore.blobstore;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.storage.FileVerifier;
+import io.flipstore.storage.CorruptFileException;
 import io.flipstore.storage.PartitionIndex;
-import io.flipstore.storage.PartitionInfo;
 import io.flipstore.storage.PatchEncoder;
 import io.flipstore.storage.PatchReader;
 import io.flipstore.storage.PatchSpec;
@@ -44,13 +43,12 @@ public final class BasePartition {
    * Writes the patch that produces {@code targetFile}, and proves it by applying it. The base is
    * downloaded once, into a temporary file beside {@code targetFile}.
    *
-   * @param expected the manifest entry of {@code targetFile}
    * @return a new file beside {@code targetFile}, which the caller deletes; or empty if a patch
    *     would save little or cannot be made
    */
-  public Optional<Path> createPatch(
-      Path targetFile, PartitionIndex targetIndex, PartitionInfo expected) throws IOException {
-    if (expected.sizeBytes() < MIN_FILE_BYTES) {
+  public Optional<Path> createPatch(Path targetFile, PartitionIndex targetIndex)
+      throws IOException {
+    if (targetIndex.getFileBytes() < MIN_FILE_BYTES) {
       return Optional.empty();
     }
     Path directory = requireNonNull(targetFile.toAbsolutePath().getParent());
@@ -58,7 +56,7 @@ public final class BasePartition {
     Path patchFile = Files.createTempFile(directory, "flipstore", ".patch");
     try {
       if (tryEncodePatch(targetFile, targetIndex, baseCopy, patchFile)) {
-        provePatch(patchFile, PatchSpec.between(index, targetIndex), baseCopy, expected);
+        provePatch(patchFile, PatchSpec.between(index, targetIndex), baseCopy, targetFile);
         return Optional.of(patchFile);
       }
     } catch (IOException e) {
@@ -85,12 +83,14 @@ public final class BasePartition {
     }
   }
 
-  private static void provePatch(
-      Path patchFile, PatchSpec spec, Path baseCopy, PartitionInfo expected) throws IOException {
+  /** Compares bytes, which is stricter and several times faster than comparing SHA-256 digests. */
+  private static void provePatch(Path patchFile, PatchSpec spec, Path baseCopy, Path targetFile)
+      throws IOException {
     ByteBuffer baseBytes = ByteBuffer.allocate(BUFFER_BYTES);
     ByteBuffer targetBytes = ByteBuffer.allocate(BUFFER_BYTES);
-    FileVerifier verifier = new FileVerifier(expected);
+    byte[] expectedBytes = new byte[BUFFER_BYTES];
     try (InputStream patch = Files.newInputStream(patchFile);
+        InputStream expected = Files.newInputStream(targetFile);
         FileChannel base = FileChannel.open(baseCopy)) {
       PatchReader reader =
           new PatchReader(
@@ -103,10 +103,12 @@ public final class BasePartition {
               });
       do {
         reader.readTarget(targetBytes.clear());
-        verifier.addBytes(targetBytes.flip());
+        int length = expected.readNBytes(expectedBytes, 0, BUFFER_BYTES);
+        if (!targetBytes.flip().equals(ByteBuffer.wrap(expectedBytes, 0, length))) {
+          throw new CorruptFileException(patchFile.toString(), "it does not produce " + targetFile);
+        }
       } while (targetBytes.hasRemaining());
     }
-    verifier.verifyFile("that " + patchFile + " produces");
   }
 
   /** Writes every byte that is read to {@code copy}. */

@@ -110,7 +110,7 @@ final class PartitionProducer {
     try (PartitionReader reader = PartitionReader.open(file, context.buildId(), partition)) {
       samplesByPartition.getOrDefault(partition, new RecordSample()).verify(reader);
       if (base.isPresent()) {
-        patch = base.get().createPatch(file, reader.getIndex(), info);
+        patch = base.get().createPatch(file, reader.getIndex());
       }
     }
     uploader.startUpload(

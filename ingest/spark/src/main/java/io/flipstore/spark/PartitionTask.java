@@ -95,7 +95,7 @@ record PartitionTask(BuildTarget target, int partitionCount, BaseFiles baseFiles
         store.putFileIfAbsent(objectKey, file, requireNonNull(info.sha256()))
             || matchesStoredFile(store, objectKey, info);
     Optional<Path> patch =
-        isStored && base.isPresent() ? base.get().createPatch(file, index, info) : Optional.empty();
+        isStored && base.isPresent() ? base.get().createPatch(file, index) : Optional.empty();
     if (patch.isPresent()) {
       try {
         store.putFile(BucketLayout.getPatchKey(target.table(), buildId, partition), patch.get());

@@ -74,7 +74,7 @@ class PatchDownloadTest extends ServerFixture {
               .getFiles(1)
               .openPartition(blobStore, 0)
               .orElseThrow()
-              .createPatch(file, reader.getIndex(), info)
+              .createPatch(file, reader.getIndex())
               .orElseThrow();
       blobStore.putFile(BucketLayout.getPatchKey(full.table(), full.buildId(), 0), patch);
       info = info.withPatchBytes(Files.size(patch));

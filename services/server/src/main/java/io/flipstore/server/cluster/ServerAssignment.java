@@ -70,19 +70,17 @@ public final class ServerAssignment {
       return this;
     }
     ServerInfo nextSelf =
-
         self != null && self.equals(next.servers().get(self.number()))
             ? self
             : next.servers().values().stream()
                 .filter(server -> server.id().equals(serverId))
                 .findAny()
                 .orElse(null);
-    
+
     IdentityHashMap<ReplicaLists, BitSet> scanned = new IdentityHashMap<>();
     if (self != null && nextSelf != null && self.number() == nextSelf.number()) {
       versions.forEach(
           version -> scanned.put(version.routing().partitions(), version.partitions()));
-
     }
     Map<BuildKey, List<AssignedVersion>> nextVersions = new LinkedHashMap<>();
     for (TableRouting table : next.tables().values()) {
@@ -90,7 +88,8 @@ public final class ServerAssignment {
         BuildKey build = new BuildKey(table.name(), version.buildId());
         BitSet partitions =
             scanned.computeIfAbsent(
-version.partitions(), _ -> nextSelf == null ? new BitSet() : partitionFinder.apply(version, nextSelf));
+                version.partitions(),
+                _ -> nextSelf == null ? new BitSet() : partitionFinder.apply(version, nextSelf));
         nextVersions
             .computeIfAbsent(build, _ -> new ArrayList<>())
             .add(new AssignedVersion(build, version, partitions));
@@ -215,7 +214,7 @@ version.partitions(), _ -> nextSelf == null ? new BitSet() : partitionFinder.app
     return partitions;
   }
 
-private static BitSet findPartitions(VersionRouting version, ServerInfo server) {
-return version.partitions().findPartitions(server.number());
-}
+  private static BitSet findPartitions(VersionRouting version, ServerInfo server) {
+    return version.partitions().findPartitions(server.number());
+  }
 }

@@ -237,6 +237,7 @@ public final class StateRestorer {
         datasetsByTable.get(name),
         witness.droppedVersion(),
         stagedBuild,
+        false,
         null);
   }
 

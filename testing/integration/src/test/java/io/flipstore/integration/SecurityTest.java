@@ -16,6 +16,7 @@ import io.flipstore.integration.support.TestCluster;
 import io.flipstore.local.LocalCluster;
 import io.flipstore.local.LocalNode;
 import io.flipstore.local.NodeRole;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
@@ -239,6 +240,28 @@ class SecurityTest {
             assertThat(nodes.getDataDirectory(node.id()).resolve("audit.log"))
                 .content(UTF_8)
                 .containsPattern("nightly-job.*devices"));
+  }
+
+  @Test
+  void datasetCommandsNeedTheRightOnEachTableThatTheyChange() throws Exception {
+    String tokenOption = "--set=token_file=" + createToken("graph-job", "publish", "people");
+    CLUSTER.runInProcess("dataset create graph people households").assertSuccess();
+    BuildId buildId = new BuildId(7);
+
+    for (String command :
+        List.of(
+            "dataset create other people",
+            "dataset publish graph people=" + buildId + " households=" + buildId,
+            "dataset rollback graph",
+            "rollback people",
+            "stage households " + buildId)) {
+      assertThat(CLUSTER.runInProcess(command, tokenOption).assertExitCode(1).stderr())
+          .as(command)
+          .contains("does not have the");
+    }
+    assertThat(
+            CLUSTER.runInProcess("dataset publish graph people=" + buildId, tokenOption).stderr())
+        .contains("no finished build");
   }
 
   @Test

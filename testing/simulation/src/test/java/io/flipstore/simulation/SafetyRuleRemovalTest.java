@@ -39,7 +39,12 @@ class SafetyRuleRemovalTest {
     }
   }
 
-  record Removal(String className, String methodName, Body body, Invariant invariant) {
+  record Removal(
+      String className, String methodName, Body body, Invariant invariant, long firstSeed) {
+    Removal(String className, String methodName, Body body, Invariant invariant) {
+      this(className, methodName, body, invariant, 0);
+    }
+
     @Override
     public String toString() {
       return className + "." + methodName;
@@ -96,6 +101,17 @@ class SafetyRuleRemovalTest {
             Body.RETURN_TRUE,
             UNIQUE_IDENTITY),
         new Removal("reconciler.placement.TurnScheduler", "hasWork", Body.RETURN_FALSE, LIVENESS),
+        new Removal(
+            "reconciler.rollout.LeaseIssuer",
+            "isIncomplete",
+            Body.RETURN_FALSE,
+            P1_ONE_PUBLISHED_BUILD),
+        new Removal(
+            "reconciler.rollout.Table",
+            "isJoining",
+            Body.RETURN_FALSE,
+            Invariant.DATASET_CONSISTENCY,
+            FaultSimulation.FIRST_DATASET_SEED),
         // These rules live in code that does I/O, so they are removed from the simulation's models.
         new Removal(
             "simulation.SimulatedServer",
@@ -121,7 +137,7 @@ class SafetyRuleRemovalTest {
             loader.loadClass(FaultSimulation.class.getName()).getConstructor().newInstance();
 
     Optional<String> violation =
-        LongStream.range(0, 2_000)
+        LongStream.range(removal.firstSeed(), removal.firstSeed() + 2_000)
             .mapToObj(seed -> (Optional<?>) simulation.apply(seed))
             .flatMap(Optional::stream)
             .map(Object::toString)

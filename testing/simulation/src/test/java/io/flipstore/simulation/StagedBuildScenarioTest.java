@@ -51,6 +51,30 @@ class StagedBuildScenarioTest extends ScenarioFixture {
     swapTo(createLargeBuild(2));
   }
 
+  @Test
+  void stagingDoesNotDelayTheSwapOfAnotherTable() {
+    getReconciler().stageBuild("other", createLargeBuild(60));
+
+    // Each group needs two turns for the swap, and would need two more for the staged build.
+    assertThat(swapTo(createLargeBuild(55))).isLessThan(130_000);
+  }
+
+  @Test
+  void purgeRemovesAStagedBuildOnlyIfItIsOlderThanTheLiveOne() {
+    BuildDescription older = stageBuild(createBuild(1, 1_000, "string", 0));
+    swapTo(createBuild(2, 2_000, "string", 0));
+    cluster.servers.getFirst().killProcess();
+
+    assertThat(getReconciler().purgeTable(TABLE)).containsExactly(older.buildId());
+    cluster.scheduler.runFor(10_000);
+    assertThat(getTableStatus().purgePendingServerIds())
+        .containsExactly(cluster.servers.getFirst().id);
+
+    cluster.servers.getFirst().startProcess();
+    stageBuild(createBuild(3, 3_000, "string", 0));
+    assertThat(getReconciler().purgeTable(TABLE)).isEmpty();
+  }
+
   private BuildDescription stageBuild(BuildDescription build) {
     assertThat(getReconciler().stageBuild(TABLE, build).state())
         .isEqualTo(PublishResult.State.STAGED);

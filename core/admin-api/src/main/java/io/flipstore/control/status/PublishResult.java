@@ -42,4 +42,16 @@ public record PublishResult(
       String table, BuildId buildId, State state, @Nullable String reason) {
     return new PublishResult(table, buildId, state, null, reason, 0, 0, 0);
   }
+
+  public PublishResult withBuild(String newTable, BuildId newBuildId) {
+    return new PublishResult(
+        newTable,
+        newBuildId,
+        state,
+        version,
+        reason,
+        requiredBytes,
+        requiredBytesPerServer,
+        estimatedMillis);
+  }
 }

@@ -38,6 +38,8 @@ interface ZoneStatus {
 
 interface TableStatus {
   name: string;
+  dataset: string | null;
+  staged_build: { build_id: string; is_ready: boolean } | null;
   is_frozen: boolean;
   active_versions: Record<string, number>;
   data_age_millis: number | null;

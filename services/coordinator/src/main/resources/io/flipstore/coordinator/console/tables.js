@@ -32,6 +32,7 @@ function createTableRow(table) {
     [
       createElement("strong", {}, `${table.name} `),
       table.is_frozen ? createBadge("warning", "frozen") : "",
+      table.dataset ? createBadge("inactive", `dataset ${table.dataset}`) : "",
     ],
     Object.entries(table.active_versions).map(([zone, version]) =>
       createBadge(version === lowestActive ? "ok" : "active", `${zone}: v${version}`),
@@ -40,9 +41,16 @@ function createTableRow(table) {
     [formatDuration(table.data_age_millis)],
     [formatCount(served?.record_count)],
     [formatBytes(served?.size_bytes)],
-    table.versions.map(createVersionBadge),
+    [...table.versions.map(createVersionBadge), createStagedBadge(table.staged_build)],
   ];
   return createElement("tr", {}, ...cells.map((content) => createElement("td", {}, ...content)));
+}
+
+/** @param {TableStatus["staged_build"]} build */
+function createStagedBadge(build) {
+  return build
+    ? createBadge("active", build.is_ready ? "staged" : "staging", `Build ${build.build_id}`)
+    : "";
 }
 
 /** @param {ZoneCoverage} coverage */

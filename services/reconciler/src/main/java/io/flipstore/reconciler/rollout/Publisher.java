@@ -19,7 +19,6 @@ import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class Publisher {
 
   private record WaitingRequest(
       PublishResult result,
-      Collection<BuildId> builds,
+      Map<String, BuildId> builds,
       long requestedAtMillis,
       long lastSeenMillis) {}
 
@@ -77,9 +76,7 @@ public final class Publisher {
     PublishResult result = decision.result();
     if (result.state() == State.WAITING) {
       queue.put(
-          key,
-          new WaitingRequest(
-              result, request.builds().values(), requestedAtMillis, cluster.nowMillis));
+          key, new WaitingRequest(result, request.builds(), requestedAtMillis, cluster.nowMillis));
       return result;
     }
     queue.remove(key);
@@ -171,12 +168,15 @@ public final class Publisher {
     return admission.decideAdmission(request, builds, getWaitingRequests()).result();
   }
 
-  List<BuildId> getWaitingBuilds() {
-    return queue.values().stream().flatMap(request -> request.builds().stream()).toList();
-  }
-
+  /** Returns one result for each table of each waiting request. */
   public List<PublishResult> getWaitingRequests() {
-    return queue.values().stream().map(WaitingRequest::result).toList();
+    List<PublishResult> results = new ArrayList<>();
+    for (WaitingRequest request : queue.values()) {
+      request
+          .builds()
+          .forEach((table, buildId) -> results.add(request.result().withBuild(table, buildId)));
+    }
+    return results;
   }
 
   public void expireRequests() {

@@ -31,7 +31,7 @@ public final class Retention {
 
   public Set<BuildId> getBuildsToKeep() {
     Set<BuildId> builds = new TreeSet<>(cluster.placements.keySet());
-    builds.addAll(publisher.getWaitingBuilds());
+    publisher.getWaitingRequests().forEach(request -> builds.add(request.buildId()));
     for (Dataset dataset : cluster.datasets.values()) {
       DatasetVersion target = Rollbacks.findDefaultTarget(dataset);
       if (target != null
@@ -98,7 +98,8 @@ public final class Retention {
                 .anyMatch(version ->
                     version.publication.build().builtAtMillis()
                         > staged.build().builtAtMillis()))) {
-      table.setStagedBuild(null);
+      table.replaceStagedBuild(null);
+cluster.events.addWarning("Purged staged build %s of table %s", staged.build().buildId(), table.name);
       purgedBuilds.add(staged.build().buildId());
     }
     cluster.updatePlacementRoles();
@@ -116,7 +117,8 @@ public final class Retention {
             .filter(version -> version.hasFlag(Flag.PURGED))
             .map(version -> version.buildId)
             .collect(Collectors.toSet());
-    Predicate<BuildReport> isObsolete =
+    boolean mayHaveObsoleteFiles = !purgedBuilds.isEmpty() || table.hasDiscardedStagedBuild();
+Predicate<BuildReport> isObsolete =
         report ->
             purgedBuilds.contains(report.buildId())
                 || (report.table().equals(table.name)
@@ -126,11 +128,11 @@ public final class Retention {
             .filter(server ->
                 server.isLive()
                     ? requireNonNull(server.heartbeat).builds().stream().anyMatch(isObsolete)
-                    : !purgedBuilds.isEmpty())
+                    : mayHaveObsoleteFiles)
             .map(server -> server.id);
     return Stream.concat(
             memberIds,
-            cluster.fleet.getUnerasedServerIds(table.name).filter(_ -> !purgedBuilds.isEmpty()))
+            cluster.fleet.getUnerasedServerIds(table.name).filter(_ -> mayHaveObsoleteFiles))
         .sorted()
         .toList();
   }

@@ -55,7 +55,7 @@ public final class StagedBuilds {
       capacity.applyPlan(requireNonNull(decision.plan()));
       cluster
           .getOrCreateTable(tableName)
-          .setStagedBuild(
+          .replaceStagedBuild(
               new StagedBuildRecord(
                   build.toSummary(), cluster.clock.getEpochMillis(), replacedBuildId));
       cluster.updatePlacementRoles();
@@ -72,7 +72,7 @@ public final class StagedBuilds {
   public void unstageBuild(Table table) {
     StagedBuildRecord staged = table.findStagedBuild();
     if (staged != null) {
-      table.setStagedBuild(null);
+      table.replaceStagedBuild(null);
       cluster.updatePlacementRoles();
       cluster.events.addInfo(
           "Removed staged build %s of table %s", staged.build().buildId(), table.name);

@@ -29,6 +29,7 @@ public final class Table {
   private long droppedVersion;
   private boolean isFrozen;
   private boolean isDropped;
+  private boolean hasDiscardedStagedBuild;
   private TablePolicy policy;
   private @Nullable StagedBuildRecord stagedBuild;
   private @Nullable PublishRejection lastRejection;
@@ -45,6 +46,7 @@ public final class Table {
     isDropped = record.isDropped();
     policy = record.policy();
     stagedBuild = record.stagedBuild();
+    hasDiscardedStagedBuild = record.hasDiscardedStagedBuild();
     lastRejection = record.lastRejection();
     activeVersions = new TreeMap<>(record.activeVersions());
   }
@@ -194,10 +196,21 @@ public final class Table {
     return stagedBuild != null && stagedBuild.build().buildId().equals(buildId);
   }
 
-  void setStagedBuild(@Nullable StagedBuildRecord build) {
+  /** Discards the staged build, if there is one, and stages {@code build} unless it is null. */
+  void replaceStagedBuild(@Nullable StagedBuildRecord build) {
+    hasDiscardedStagedBuild |= stagedBuild != null;
     stagedBuild = build;
     isDropped &= build == null;
     markChanged();
+  }
+
+  void markStagedBuildPublished() {
+    stagedBuild = null;
+    markChanged();
+  }
+
+  boolean hasDiscardedStagedBuild() {
+    return hasDiscardedStagedBuild;
   }
 
   public @Nullable PublishRejection findLastRejection() {
@@ -275,6 +288,7 @@ public final class Table {
               dataset.findExplicitName(),
               droppedVersion,
               stagedBuild,
+              hasDiscardedStagedBuild,
               lastRejection);
     }
     return cachedRecord;

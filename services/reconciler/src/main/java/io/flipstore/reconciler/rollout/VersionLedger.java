@@ -62,7 +62,7 @@ public final class VersionLedger {
         tableVersion.table.setLastRejection(null);
       }
       if (tableVersion.table.isStaged(tableVersion.buildId)) {
-        tableVersion.table.setStagedBuild(null);
+        tableVersion.table.markStagedBuildPublished();
       }
     }
     version.initialDeadlineMillis = expiryMillis;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions the recent history, in ascending order
  * @param dataset null for a lone table
  * @param droppedVersion the highest number at the table's last drop, or 0
+ * @param hasDiscardedStagedBuild whether servers may hold files of a build that no version names
  */
 public record TableRecord(
     String name,
@@ -26,6 +27,7 @@ public record TableRecord(
     @Nullable String dataset,
     long droppedVersion,
     @Nullable StagedBuildRecord stagedBuild,
+    boolean hasDiscardedStagedBuild,
     @Nullable PublishRejection lastRejection) {
   public TableRecord {
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
@@ -51,6 +53,7 @@ public record TableRecord(
         null,
         0,
         null,
+        false,
         null);
   }
 }

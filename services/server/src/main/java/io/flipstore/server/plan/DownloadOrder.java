@@ -14,8 +14,14 @@ final class DownloadOrder {
    * The incomplete share of one build.
    *
    * @param deadlineRemainingMillis {@link Long#MAX_VALUE} if no swap waits for the build
+   * @param isUnpublished whether the build is only staged
    */
-  record PendingBuild(BuildKey build, long pendingBytes, long deadlineRemainingMillis) {
+  record PendingBuild(
+      BuildKey build, long pendingBytes, long deadlineRemainingMillis, boolean isUnpublished) {
+    PendingBuild(BuildKey build, long pendingBytes, long deadlineRemainingMillis) {
+      this(build, pendingBytes, deadlineRemainingMillis, false);
+    }
+
     boolean isSmall() {
       return pendingBytes <= TransferTurnRules.SMALL_WORK_BYTES;
     }
@@ -32,10 +38,12 @@ final class DownloadOrder {
 
   private static final Comparator<PendingBuild> BY_DEADLINE =
       Comparator.comparing((PendingBuild build) -> !build.isSmall())
+          .thenComparing(PendingBuild::isUnpublished)
           .thenComparingLong(PendingBuild::deadlineRemainingMillis)
           .thenComparingLong(PendingBuild::pendingBytes);
   private static final Comparator<PendingBuild> BY_SIZE =
-      Comparator.comparingInt(PendingBuild::getSizeClass)
+      Comparator.comparing((PendingBuild build) -> build.isUnpublished() && !build.isSmall())
+          .thenComparingInt(PendingBuild::getSizeClass)
           .thenComparing(PendingBuild::hasDeadline)
           .thenComparing(BY_DEADLINE);
 
@@ -44,7 +52,7 @@ final class DownloadOrder {
   /**
    * Sorts by earliest deadline, with two exceptions if every deadline can still be met: much
    * smaller work goes first, and a missing copy of a served version precedes a swap of similar
-   * size.
+   * size. A large build that is only staged goes last.
    *
    * @param bytesPerSecond the average rate, including the waits for turns
    */

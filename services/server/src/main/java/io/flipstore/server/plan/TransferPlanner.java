@@ -90,6 +90,10 @@ public final class TransferPlanner {
       }
     }
     return new PendingBuild(
-        key, Math.max(0, missingBytes - build.getPartialBytes()), earliestMillis);
+        key,
+        Math.max(0, missingBytes - build.getPartialBytes()),
+        earliestMillis,
+        view.assignment().getVersions(key).stream()
+            .noneMatch(version -> version.routing().isPublished()));
   }
 }

@@ -28,6 +28,13 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
   @Test
   void concurrentAndRepeatedPublishesGetOneNumberPerRequest() throws Exception {
     List<PublishRequest> requests = List.of(createRequest(2), createRequest(3), createRequest(4));
+    // The builds arrive in any order, and an older build replaces a newer one only if it is forced.
+    requests =
+        requests.stream()
+            .map(request ->
+                new PublishRequest(
+                    request.table(), request.buildId(), true, request.idempotencyKey(), null))
+            .toList();
 
     Map<BuildId, Set<Long>> versionsByBuild =
         requests.stream()

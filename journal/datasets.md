@@ -35,10 +35,11 @@ answer selects a staging version equal to its floor, which is 0. The number is -
 
 ## What the simulation found
 
-The first runs with datasets failed for reasons in the model, not in the leader:
-
+- One seed in 30,000: a restore during a join, with two zones cut off, flipped a zone that covered only one table. The
+  restorer took a version's dataset from its table, which names none until the join ends, and so split one version in two.
+  Each version in the routing now names the dataset that issued it.
 - Three seeds of 1,000 sent a lookup to another zone in a healthy cluster. The first guess was the forced flip of a
   rollback, and an exemption for it changed nothing. The model gave each table of one client its own copy of the routing,
-  so one table raised the shared minimum while another had older readiness. The exemption was removed again.
+  so one table raised the shared minimum while another had older readiness.
 - Dropping a table whose build is corrupt lets the rest of the pending version go live. That was kept: the table is
   no longer part of any version.

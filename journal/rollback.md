@@ -10,7 +10,8 @@ for 29 minutes: the zone never covered the rollback, so the old version stayed a
 | Flip every zone that is still on an abandoned build, 3 heartbeat intervals after the last flip | Chosen. The abandoned version retires, so servers refuse it to every client. In `RollbackScenarioTest` that takes under 7 simulated seconds with a dead zone and with a stalled one. |
 
 The cost is an exception to P4: a zone that lacks the rollback's files reads them from other zones. The simulation's
-coverage check allows that flip and no other.
+coverage checks allow that flip. Without any fault it sent a lookup to another zone in 2 of 30,000 seeds, where zones
+finished downloading a rollback's files more than 3 s apart.
 
 **Target.** After good, bad, bad, the previous build id held the same bad data. Versions are now compared by the manifest's
 content digest, and servers retain the last version with different data, so that rollback still needs no download. Builds

@@ -1,6 +1,7 @@
 package io.flipstore.reconciler;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
@@ -63,6 +64,7 @@ final class RoutingBuilder {
                       .map(staged ->
                           createVersion(
                               VersionRouting.UNPUBLISHED,
+                              null,
                               staged.build(),
                               VersionPhase.STAGING,
                               isStagedReadinessDue)),
@@ -70,6 +72,7 @@ final class RoutingBuilder {
                       .map(version ->
                           createVersion(
                               version.number,
+                              version.publication.dataset(),
                               version.publication.build(),
                               getPhase(version),
                               isStagedReadinessDue)))
@@ -149,7 +152,11 @@ final class RoutingBuilder {
   }
 
   private VersionRouting createVersion(
-      long number, BuildSummary build, VersionPhase phase, boolean isStagedReadinessDue) {
+      long number,
+      @Nullable String dataset,
+      BuildSummary build,
+      VersionPhase phase,
+      boolean isStagedReadinessDue) {
     return new VersionRouting(
             number,
             build.buildId(),
@@ -158,7 +165,9 @@ final class RoutingBuilder {
             requireNonNull(cluster.placements.get(build.buildId()))
                 .getReplicaLists(phase == VersionPhase.STAGING && !isStagedReadinessDue))
         .withFields(
-            TaggedFields.EMPTY.withValue(VersionRouting.BUILT_AT_MILLIS, build.builtAtMillis()));
+            TaggedFields.EMPTY
+                .withValue(VersionRouting.BUILT_AT_MILLIS, build.builtAtMillis())
+                .withValue(VersionRouting.ISSUING_DATASET, requireNonNullElse(dataset, "")));
   }
 
   private static <T> T reuseIfEqual(@Nullable T previous, T next) {

@@ -131,7 +131,7 @@ public final class StateRestorer {
   private void readWitness(TableWitness witness) {
     TableRouting table = getRouting(witness);
     addMembership(table.name(), witness.settings().dataset());
-    addMembership(table.name(), findDataset(table));
+
     table.versions().stream()
         .filter(VersionRouting::isPublished)
         .forEach(version -> addVersion(table.name(), describeVersion(witness, version)));
@@ -164,6 +164,7 @@ public final class StateRestorer {
   }
 
   private void addVersion(String table, KnownVersion version) {
+    addMembership(table, version.dataset());
     newestVersions.merge(
         table,
         version,
@@ -259,15 +260,12 @@ public final class StateRestorer {
         : table;
   }
 
-  private static @Nullable String findDataset(TableRouting table) {
-    return table.fields().getValue(TableRouting.DATASET).isEmpty() ? null : table.getDataset();
-  }
-
   private KnownVersion describeVersion(TableWitness witness, VersionRouting version) {
     BuildDescription build = witness.builds().get(version.buildId());
+    String dataset = version.fields().getValue(VersionRouting.ISSUING_DATASET);
     return new KnownVersion(
         version.version(),
-        findDataset(getRouting(witness)),
+        dataset.isEmpty() ? null : dataset,
         build != null ? build : describeFromRouting(version));
   }
 
@@ -335,7 +333,7 @@ public final class StateRestorer {
         version.hashSeed(),
         0,
         0,
-        epochMillis,
+        version.fields().getValue(VersionRouting.BUILT_AT_MILLIS),
         "",
         List.of(),
         Collections.nCopies(version.partitionCount(), 1L));

@@ -127,6 +127,21 @@ class DatasetScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void restoreDuringAJoinKeepsTheTablesInOneVersion() {
+    swapTo(createSmallBuild());
+    cluster.waitForOutcome(OTHER, cluster.startSwap(OTHER, createSmallBuild()));
+    cluster.isolatedZones.add("c");
+    createDataset();
+    cluster.scheduler.runFor(15_000);
+    assertThat(createDataset().waitReason()).contains("zone c is unreachable");
+
+    cluster.restoreFromWitnesses();
+
+    assertThat(getReconciler().getVersionStatus(TABLE, 2).datasetBuilds())
+        .containsOnlyKeys(TABLE, OTHER);
+  }
+
+  @Test
   void droppedTableStaysDroppedWhenTheOthersRollBack() {
     BuildDescription first = createSmallBuild();
     startDataset(first, createSmallBuild());

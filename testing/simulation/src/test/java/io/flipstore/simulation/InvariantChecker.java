@@ -71,6 +71,12 @@ final class InvariantChecker {
                     + second.activeVersions());
           }
         });
+    if (second.name().equals(DatasetOperator.TABLES.get(1))) {
+      checkMatchingBuilds(first, second);
+    }
+  }
+
+  private void checkMatchingBuilds(TableRouting first, TableRouting second) {
     Map<BuildId, BuildId> matchingBuilds = cluster.blobStore.matchingBuilds;
     for (VersionRouting version : first.versions()) {
       VersionRouting other = second.findVersion(version.version());
@@ -99,9 +105,9 @@ final class InvariantChecker {
   }
 
   private void checkCommit(Routing next) {
-    checkDataset(
-        next.tables().get(DatasetOperator.TABLES.get(0)),
-        next.tables().get(DatasetOperator.TABLES.get(1)));
+    for (String other : DatasetOperator.TABLES.subList(1, 3)) {
+      checkDataset(next.tables().get(DatasetOperator.TABLES.getFirst()), next.tables().get(other));
+    }
     for (TableRouting table : next.tables().values()) {
       TableRouting previous = cluster.committedRouting.tables().get(table.name());
       if (table.equals(previous)) {

@@ -10,7 +10,12 @@ import io.flipstore.control.status.TablePolicy;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.StateRestorer;
+import io.flipstore.reconciler.TableWitness;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.TableSettings;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,5 +103,19 @@ class RollbackScenarioTest extends ScenarioFixture {
     assertThat(getTableStatus().isFrozen()).isTrue();
     assertThat(getReconciler().getTableStatus("unpublished").policy()).isEqualTo(policy);
     assertThatThrownBy(() -> rollBack(null)).hasMessageContaining("no earlier build");
+  }
+
+  @Test
+  void restoreKeepsTheIdentityOfABuildWhoseManifestIsGone() {
+    swapTo(createBuild(1, 1_234, "string", 0));
+    TableWitness witness = new TableWitness(TABLE, 1, 0, TableSettings.DEFAULTS, null, Map.of());
+
+    ClusterState state =
+        StateRestorer.restoreState(cluster.committedRouting, List.of(witness), 9_999);
+
+    // Servers discard files whose build time differs from the routing's.
+    assertThat(state.tables().getFirst().versions())
+        .extracting(version -> version.publication().build().builtAtMillis())
+        .containsExactly(1_234L, 1_234L);
   }
 }

@@ -3,6 +3,7 @@ package io.flipstore.simulation;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionKind;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
@@ -92,6 +93,17 @@ final class SimulatedClient {
                     && version.version() <= highestDeliveredVersion);
   }
 
+  /**
+   * A rollback moves a zone off the abandoned build even if only other zones have its files yet.
+   */
+  private boolean wasFlippedBeforeDownload(VersionRouting version) {
+    String warning = "Zone %s does not cover version %d ".formatted(zone, version.version());
+    return cluster.getReconciler().getVersionStatus(table, version.version()).kind()
+            == VersionKind.ROLLBACK
+        && cluster.getReconciler().getEventsSince(0).stream()
+            .anyMatch(event -> event.message().startsWith(warning));
+  }
+
   void updateRouting() {
     if (routingSource == null
         || !routingSource.isReachableFrom(zone)
@@ -134,7 +146,7 @@ final class SimulatedClient {
 
   private void receiveAnswer(SimulatedServer server, VersionRouting version, int partition) {
     checker.checkAnswer(server, table, version, partition);
-    if (expectsLocalAnswers && !server.zone.equals(zone)) {
+    if (expectsLocalAnswers && !server.zone.equals(zone) && !wasFlippedBeforeDownload(version)) {
       throw Invariant.P4_ZONE_COVERAGE.createViolation(
           "a lookup in version "
               + version.version()

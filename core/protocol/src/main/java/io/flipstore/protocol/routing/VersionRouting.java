@@ -22,6 +22,12 @@ public record VersionRouting(
    */
   public static final long UNPUBLISHED = -1;
 
+  /**
+   * The dataset that issued the version, for a restore; absent for a lone table's version. Clients
+   * use {@link TableRouting#getDataset()}, which changes only at the end of a join.
+   */
+  public static final TaggedField<String> ISSUING_DATASET = TaggedField.ofString(2);
+
   /** The creation time in the build's manifest. Coordinators of release 0.1.0 leave it at 0. */
   public static final TaggedField<Long> BUILT_AT_MILLIS =
       new TaggedField<>(7, 0L, ByteBuf::writeLong, ByteBuf::readLong);

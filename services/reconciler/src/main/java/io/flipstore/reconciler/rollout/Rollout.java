@@ -27,7 +27,11 @@ public final class Rollout {
   void flipZone(DatasetVersion version, Zone zone) {
     Dataset dataset = version.getDataset();
     version.markActivated(zone.name, cluster.clock.getEpochMillis());
-    dataset.getTables().forEach(table -> table.setActiveVersion(zone.name, version.number));
+    // A version from before a join names only its own table.
+    dataset.getTables().stream()
+        .filter(
+            table -> version.hasExplicitDataset() || version.getBuilds().containsKey(table.name))
+        .forEach(table -> table.setActiveVersion(zone.name, version.number));
     dataset.recordFlip(cluster.nowMillis, cluster.revision + 1);
     cluster.events.addInfo("Zone %s flipped to %s", zone.name, version);
   }

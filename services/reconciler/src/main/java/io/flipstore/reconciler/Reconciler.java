@@ -362,9 +362,9 @@ public final class Reconciler {
     if (reserved != null) {
       ledger.expireReservation(reserved);
     }
-    DatasetVersion staged = dataset.findNewest(VersionStage.STAGING);
-    if (staged != null) {
-      staging.advanceStaging(staged);
+    DatasetVersion next = dataset.findNewest(VersionStage.STAGING);
+    if (next != null) {
+      staging.advanceStaging(next);
     }
     DatasetVersion active = dataset.findNewest(VersionStage.ACTIVE);
     if (active != null) {

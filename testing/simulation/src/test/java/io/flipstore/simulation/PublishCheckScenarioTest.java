@@ -2,10 +2,15 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.service.Json;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +68,37 @@ class PublishCheckScenarioTest extends ScenarioFixture {
 
     swapTo(createBuild(3, 0, "unknown", 500));
     assertThat(getTableStatus().lastRejection()).isNull();
+  }
+
+  @Test
+  void stateFormatOneLoadsAndItsFutureDataTimeBlocksNothing() {
+    BuildDescription first = createSmallBuild();
+    swapTo(first);
+    JsonNode state = Json.MAPPER.valueToTree(cluster.committedState);
+    for (String field :
+        List.of(
+            "dataset",
+            "dropped_version",
+            "staged_build",
+            "has_discarded_staged_build",
+            "last_rejection",
+            "is_carried",
+            "staged_at_millis",
+            "earlier_data_time_millis",
+            "content_digest",
+            "value_statistics")) {
+      assertThat(state.findParents(field)).isNotEmpty();
+      while (state.findParent(field) instanceof ObjectNode parent) {
+        parent.remove(field);
+      }
+    }
+    ((ObjectNode) state.findParent("data_time_millis"))
+        .put("data_time_millis", 2 * cluster.leader.getEpochMillis());
+    cluster.committedState = Json.MAPPER.convertValue(state, ClusterState.class);
+    cluster.electLeader();
+
+    assertOutcome(publishBuild(createBuild(1, 0, "string", 0), 1_000L).version(), SwapOutcome.LIVE);
+    assertThat(rollBack(null).buildId()).isEqualTo(first.buildId());
   }
 
   private PublishResult publishBuild(BuildDescription build, Long dataTimeMillis) {

@@ -2,6 +2,8 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.control.admin.DatasetDefinition;
+import io.flipstore.control.admin.DatasetPublishRequest;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.heartbeat.CanaryReport;
 import io.flipstore.control.status.ClusterEvent;
@@ -19,6 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -187,6 +191,36 @@ class SwapScenarioTest extends ScenarioFixture {
     assertThat(assertOutcome(3, SwapOutcome.LIVE).kind()).isEqualTo(VersionKind.AUTOMATIC_ROLLBACK);
     assertThat(getReconciler().getVersionStatus(TABLE, 2).timings().activatedAtMillis())
         .containsOnlyKeys("a");
+  }
+
+  @Test
+  void badCanaryOfOneTableRollsBackItsDataset() {
+    getReconciler().createDataset(new DatasetDefinition("identity", List.of(TABLE, "segments")));
+    getReconciler().setPolicy(TABLE, new TablePolicy(0.5, 0, 200, 1, 0, false, 5, MINUTE_MILLIS));
+    List<DatasetPublishRequest> requests =
+        Stream.of("first", "second")
+            .map(key ->
+                new DatasetPublishRequest(
+                    "identity",
+                    new TreeMap<>(
+                        Map.of(
+                            TABLE,
+                            createSmallBuild().buildId(),
+                            "segments",
+                            createSmallBuild().buildId())),
+                    false,
+                    key,
+                    null))
+            .toList();
+    assertOutcome(cluster.publishBuilds(requests.getFirst()).version(), SwapOutcome.LIVE);
+    startTraffic(5, 0, 0);
+
+    cluster.publishBuilds(requests.getLast());
+
+    assertThat(assertOutcome(2, SwapOutcome.ROLLED_BACK).reason())
+        .contains("table segments: the hit rate fell");
+    assertThat(assertOutcome(3, SwapOutcome.LIVE).datasetBuilds())
+        .isEqualTo(requests.getFirst().builds());
   }
 
   @Test

@@ -99,7 +99,8 @@ public final class Retention {
                     version.publication.build().builtAtMillis()
                         > staged.build().builtAtMillis()))) {
       table.replaceStagedBuild(null);
-cluster.events.addWarning("Purged staged build %s of table %s", staged.build().buildId(), table.name);
+      cluster.events.addWarning(
+          "Purged the staged build %s of table %s", staged.build().buildId(), table.name);
       purgedBuilds.add(staged.build().buildId());
     }
     cluster.updatePlacementRoles();
@@ -118,7 +119,7 @@ cluster.events.addWarning("Purged staged build %s of table %s", staged.build().b
             .map(version -> version.buildId)
             .collect(Collectors.toSet());
     boolean mayHaveObsoleteFiles = !purgedBuilds.isEmpty() || table.hasDiscardedStagedBuild();
-Predicate<BuildReport> isObsolete =
+    Predicate<BuildReport> isObsolete =
         report ->
             purgedBuilds.contains(report.buildId())
                 || (report.table().equals(table.name)

@@ -1,6 +1,7 @@
 package io.flipstore.cli.admin;
 
 import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.status.TableStatus;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -12,10 +13,14 @@ final class DropCommand extends TableCommand {
 
   @Override
   void runCommand(CoordinatorClient client) throws IOException {
-    if (!client.getTableStatus(table).isDropped()) {
+    TableStatus status = client.getTableStatus(table);
+    if (!status.isDropped()) {
       confirmation.requireConfirmation(
           output, table, "Every lookup in table " + table + " will fail");
       client.dropTable(table);
+      if (status.stagedBuild() != null) {
+        output.printProgress("Removed staged build " + status.stagedBuild().buildId());
+      }
     }
     output.printResult(
         Map.of("table", table, "is_dropped", true),

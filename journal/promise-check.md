@@ -73,3 +73,55 @@ Another model added eleven scenarios, with 17 planted violations, all detected. 
 **Last run.** Commit `7e8bba0` passed all 39 scenarios, with 25 million answers, and one more run each of `overload`, of paused routing sources and of shedding at a higher rate.
 Since the slow-zone fix, `overload` has passed 12 times of 12. The scenario with a slow and a paused zone was not repeated; it failed 3 times of 3 on `6cffd25`.
 Not covered: power loss, clock drift, packet loss, certificate renewal, `restore --force`, shared gateways and latency limits.
+
+## The harness in the repository
+
+**Problem.** The harnesses above were not kept, so no later change could be checked with them. A model that wrote no product code wrote
+`testing/promise-check` from the requirements, the docs and this entry: 73 scenarios, counting each group count.
+
+| Decision | Alternative, not built | Reason |
+|---|---|---|
+| A network namespace for each node, in a process namespace for each scenario | `local start` and TCP proxies | Servers advertise their own addresses, so a proxy cannot tell who connects. Namespaces also remove port conflicts and leaked processes. The cost is that it needs Linux |
+| A gateway that reaches only its own zone shows P4 | The client's count of cross-zone answers | A busy machine also causes those |
+| "Fails fast" means an error other than a timeout | A latency limit | It does not depend on the machine |
+| Any error is a violation unless the scenario allows it | Checking only declared periods | A forgotten declaration then fails instead of passing |
+
+**On the release.** Commit `1a36fec` passes 41 scenarios and fails these 32, each at the step that tests its defect.
+
+| Scenario | Result on `1a36fec` |
+|---|---|
+| `reuse-build-id` | 31,309 answers from the dropped table |
+| `substitute-partition-in-bucket` | The version goes live; 763 wrong answers |
+| `pass-deadline-with-incomplete-successor` | Clients read the incomplete version |
+| `roll-back-with-dead-zone` (1 and 2 groups) | Zone c's callers still read the abandoned build after a minute |
+| `roll-back-repeated-data`, `roll-back-after-drop` | The rollback serves the same data, or succeeds with the dropped build |
+| `retry-push-after-rollback`, `retry-push-after-drop` | `live`, exit code 0 |
+| `kill-leader-during-canary` | A build without 95% of the queried keys goes live |
+| `damage-server-during-canary`, `request-absent-keys-during-canary` | A good build is rolled back |
+| `purge-during-swap`, `purge-interrupted-build`, `purge-decommissioned-server` | Exit code 0 with partition files left |
+| `publish-older-build`, `push-older-data-after-undated-push`, `push-future-data-time` | Accepted |
+| `restore-freeze-and-policy` | The policy is lost |
+| `check-file-permissions` | Other users can read partition files |
+| `restart-everything-without-bucket`, `start-gateway-without-quorum` (1 and 2 groups each) | No answer within a minute |
+| `damage-publish-record` | No quorum |
+| `recreate-cluster`, `expire-zone-certificates` | The gateway, or the server, stays ready |
+| `revoke-token` | `doctor` exits with 0 |
+| `send-unfinished-auth-commands` | The gateway exits |
+| `exceed-descriptor-limit` | Admitted, then stuck on `EMFILE` |
+| `decommission-last-server-of-group` | One copy and no warning |
+| `reject-manifest-uploads` | The build fails |
+
+**After the fixes.** Commit `59ecc20` passes 71 of the 73, with 6.8 million answers and the upgrades from `1a36fec`. It still counts the replicas of a
+server whose certificate has expired, and its `doctor` accepts a revoked token.
+
+**What went wrong in the harness.**
+
+- Two scenarios first passed on the defective release. The substituted partition had out-of-line values, and the old checksum did notice
+  it; with only inline values it does not. And at the default load the new leader counted enough lookups to roll back, though only after all
+  three zones had flipped. With single-key lookups the release fails 4 times of 4. A scenario for a defect proves nothing until it has failed.
+- `reuse-build-id` required that a used id is accepted. Refusing it is as correct, so the scenario now allows both, and still fails on the release.
+- On machines with `arp_ignore=1` and `arp_announce=2`, ARP requests went unanswered and links stalled for 30 s or more. An address on each link did
+  not help. Links without ARP did.
+
+**Not carried over.** The client's connection bound. The outages of 72 and 180 servers became one of 36, to fit beside other tests.
+Overload is a bandwidth limit on one zone, so it does not test the servers' load shedding.

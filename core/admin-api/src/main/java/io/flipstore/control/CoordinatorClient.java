@@ -18,6 +18,7 @@ import io.flipstore.control.heartbeat.HeartbeatDelta;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.DatasetStatus;
+import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.ServerStatus;
 import io.flipstore.control.status.TablePolicy;
@@ -235,10 +236,14 @@ public final class CoordinatorClient {
           client.getJson(coordinator.address(), path, CoordinatorStatus.class, PROBE_TIMEOUT);
       // The coordinator may know itself by an address that this process cannot reach.
       return new CoordinatorStatus(
-          status.id(), coordinator.address(), status.role(), status.reason());
+          status.id(), coordinator.address(), status.role(), status.reason(), status.process());
     } catch (IOException | HttpException e) {
       return new CoordinatorStatus(
-          coordinator.id(), coordinator.address(), CoordinatorRole.UNREACHABLE, Errors.describe(e));
+          coordinator.id(),
+          coordinator.address(),
+          CoordinatorRole.UNREACHABLE,
+          Errors.describe(e),
+          ProcessStatus.UNKNOWN);
     }
   }
 

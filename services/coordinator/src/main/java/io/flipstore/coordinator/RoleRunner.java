@@ -3,6 +3,7 @@ package io.flipstore.coordinator;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.coordinator.api.LeaderTerm;
 import io.flipstore.coordinator.api.RoleSource;
 import io.flipstore.coordinator.bucket.BucketCleaner;
@@ -44,6 +45,7 @@ final class RoleRunner implements RoleSource {
   private static final Duration EXCLUSION_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration FILE_CLEANUP_INTERVAL = Duration.ofMinutes(1);
 
+  private final NodeContext context;
   private final Configuration configuration;
   private final SwapSettings swapSettings;
   private final CoordinatorSettings settings;
@@ -59,6 +61,7 @@ final class RoleRunner implements RoleSource {
   RoleRunner(NodeContext context, Ensemble ensemble, BlobStore blobStore) {
     this.ensemble = ensemble;
     this.blobStore = blobStore;
+    this.context = context;
     configuration = context.getConfiguration();
     swapSettings = configuration.getSection("swap", SwapSettings.DEFAULTS);
     settings = configuration.getSection(CoordinatorSettings.SECTION, CoordinatorSettings.DEFAULTS);
@@ -88,7 +91,12 @@ final class RoleRunner implements RoleSource {
       role = CoordinatorRole.FOLLOWER;
     }
     String reason = role == CoordinatorRole.GATED ? gate.getWaitReason() : null;
-    return new CoordinatorStatus(ensemble.self().id(), ensemble.self().address(), role, reason);
+    return new CoordinatorStatus(
+        ensemble.self().id(),
+        ensemble.self().address(),
+        role,
+        reason,
+        ProcessStatus.describeProcess(context));
   }
 
   @Override

@@ -117,7 +117,8 @@ public final class Server implements AutoCloseable {
       heartbeats =
           new HeartbeatLoop(
               sender,
-              new HeartbeatFactory(identity, state, routingStore, lookupServer, resources, canary),
+              new HeartbeatFactory(
+                  node, identity, state, routingStore, lookupServer, resources, canary),
               state,
               reconciler::requestPass);
       closeActions.push(heartbeats::close);

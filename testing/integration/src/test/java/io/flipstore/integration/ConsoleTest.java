@@ -7,6 +7,7 @@ import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.heartbeat.ServerResources;
 import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.ServerStatus;
 import io.flipstore.control.status.SwapBlocker;
@@ -101,7 +102,8 @@ class ConsoleTest {
             null,
             new TokenStore(tokens));
     CoordinatorStatus leader =
-        new CoordinatorStatus("coordinator-0", "", CoordinatorRole.LEADER, null);
+        new CoordinatorStatus(
+            "coordinator-0", "", CoordinatorRole.LEADER, null, ProcessStatus.UNKNOWN);
     new ConsoleRoutes(this::createStatus, () -> List.of(leader), isTokenAlwaysRequired)
         .addTo(service);
     service.start();
@@ -176,6 +178,7 @@ class ConsoleTest {
         60_000L,
         isUnavailable ? null : new ServerResources(0, 0, 0, 0, 0, 0, 400),
         isUnavailable ? List.of(MARKUP) : List.of(),
-        List.of());
+        List.of(),
+        ProcessStatus.UNKNOWN);
   }
 }

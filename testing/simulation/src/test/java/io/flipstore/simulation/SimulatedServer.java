@@ -6,6 +6,7 @@ import io.flipstore.control.heartbeat.HeartbeatResponse;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.ServerResources;
 import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
@@ -258,7 +259,8 @@ final class SimulatedServer {
         resources,
         disk.createReports(),
         versions,
-        false);
+        false,
+        ProcessStatus.UNKNOWN);
   }
 
   private void applyReply(Reply reply, long sentNanos, long sentMillis) {

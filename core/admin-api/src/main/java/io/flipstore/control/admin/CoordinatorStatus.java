@@ -1,5 +1,7 @@
 package io.flipstore.control.admin;
 
+import io.flipstore.control.status.ProcessStatus;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,4 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param reason why it is gated or unreachable
  */
 public record CoordinatorStatus(
-    String id, String address, CoordinatorRole role, @Nullable String reason) {}
+    String id,
+    String address,
+    CoordinatorRole role,
+    @Nullable String reason,
+    ProcessStatus process) {
+  public CoordinatorStatus {
+    process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN);
+  }
+}

@@ -1,6 +1,8 @@
 package io.flipstore.control.heartbeat;
 
+import io.flipstore.control.status.ProcessStatus;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * so a new leader rebuilds its soft state from one round.
  *
  * @param sequence grows with each heartbeat of one incarnation, so that a delayed one is ignored
- * @param isStopping whether the process is shutting down and should leave rotation
+ * @param isStopping whether the process should leave rotation: it is shutting down, or its
+ *     certificate has expired
  * @param routingRevision the revision that the server holds now; the response has the updates since
  * @param routingDigests {@code RoutingLog.getDigests()} at that revision; null from older releases
  * @param highestRevision the highest revision that this data directory has ever seen
@@ -26,7 +29,13 @@ public record Heartbeat(
     long highestRevision,
     ServerResources resources,
     List<BuildReport> builds,
-List<VersionReport> versions, boolean isRoutingUnstored) {
+    List<VersionReport> versions,
+    boolean isRoutingUnstored,
+    ProcessStatus process) {
+  public Heartbeat {
+    process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN);
+  }
+
   Heartbeat withInventory(@Nullable List<Long> newDigests, List<BuildReport> newBuilds) {
     return new Heartbeat(
         identity,
@@ -37,7 +46,8 @@ List<VersionReport> versions, boolean isRoutingUnstored) {
         highestRevision,
         resources,
         newBuilds,
-        versions, isRoutingUnstored);
+        versions,
+        isRoutingUnstored,
+        process);
   }
 }
-

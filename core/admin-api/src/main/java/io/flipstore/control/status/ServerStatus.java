@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param assignedBytes the size of the partitions assigned to it, retained versions included
  * @param pendingBytes what it has still to download
  * @param leaseRemainingMillis the shortest of its leases
- * @param problems its unresolved download and integrity failures
+ * @param problems its unresolved download, integrity and certificate problems
  * @param fallbacks one message for each fast path that it cannot use
  */
 public record ServerStatus(
@@ -28,4 +28,5 @@ public record ServerStatus(
     @Nullable Long leaseRemainingMillis,
     @Nullable ServerResources resources,
     List<String> problems,
-    List<String> fallbacks) {}
+    List<String> fallbacks,
+    ProcessStatus process) {}

@@ -12,6 +12,7 @@ import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.ServerResources;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
@@ -139,7 +140,8 @@ class LeaderLoopTest {
         new ServerResources(1, 1, 1, 1, 1, 1, 1),
         builds,
         versions,
-        false);
+        false,
+        ProcessStatus.UNKNOWN);
   }
 
   private static void failCommit() throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.Replacement;
 import io.flipstore.control.status.ServerHealth;
@@ -137,7 +138,11 @@ public final class StatusReporter {
   public ServerStatus getServerStatus(Server server) {
     ServerRecord record = server.getRecord();
     Heartbeat heartbeat = server.heartbeat;
+    ProcessStatus process = heartbeat == null ? ProcessStatus.UNKNOWN : heartbeat.process();
     ServerHealth health = server.isDrained() ? ServerHealth.DRAINED : server.getHealth();
+    if (health == ServerHealth.STOPPING && process.isCertificateExpired()) {
+      health = ServerHealth.UNAVAILABLE;
+    }
     return new ServerStatus(
         record.id(),
         record.zone(),
@@ -165,11 +170,14 @@ public final class StatusReporter {
         heartbeat == null ? null : heartbeat.resources(),
         heartbeat == null
             ? List.of()
-            : heartbeat.builds().stream()
-                .filter(report -> report.problem() != null)
-                .map(report -> "table " + report.table() + ": " + report.problem())
+            : Stream.concat(
+                    Stream.ofNullable(process.certificateProblem()),
+                    heartbeat.builds().stream()
+                        .filter(report -> report.problem() != null)
+                        .map(report -> "table " + report.table() + ": " + report.problem()))
                 .toList(),
-        heartbeat == null ? List.of() : heartbeat.identity().fallbacks());
+        heartbeat == null ? List.of() : heartbeat.identity().fallbacks(),
+        process);
   }
 
   private ZoneStatus getZoneStatus(Zone zone) {
@@ -183,7 +191,13 @@ public final class StatusReporter {
         zone.name,
         zone.isReachable,
         zone.getServers().size(),
-        (int) zone.getServers().stream().filter(server -> server.isLive()).count(),
+        (int)
+            zone.getServers().stream()
+                .filter(server ->
+                    server.isLive()
+                        && (server.heartbeat == null
+                            || !server.heartbeat.process().isCertificateExpired()))
+                .count(),
         zone.transferGroup == null ? null : zone.transferGroup.index,
         Math.max(0, cluster.settings.groupsPerZone() - copyCount));
   }

@@ -4,6 +4,7 @@ import io.flipstore.control.heartbeat.BuildReport;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.ServerIdentity;
 import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.server.canary.CanarySampler;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.LeaseTable;
@@ -13,12 +14,14 @@ import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.VersionTraffic;
 import io.flipstore.server.storage.Inventory;
+import io.flipstore.service.NodeContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** Describes the server's present state as a {@link Heartbeat}. Not thread-safe. */
 public final class HeartbeatFactory {
+  private final NodeContext node;
   private final ServerIdentity identity;
   private final ServingState state;
   private final RoutingStore routingStore;
@@ -28,12 +31,14 @@ public final class HeartbeatFactory {
   private long sequence;
 
   public HeartbeatFactory(
+      NodeContext node,
       ServerIdentity identity,
       ServingState state,
       RoutingStore routingStore,
       LookupServer lookupServer,
       ResourceMonitor resources,
       CanarySampler canary) {
+    this.node = node;
     this.canary = canary;
     this.identity = identity;
     this.state = state;
@@ -46,17 +51,19 @@ public final class HeartbeatFactory {
     ClusterView view = state.getView();
     Inventory inventory = state.getInventory();
     RoutingStore.Position position = routingStore.getPosition();
+    ProcessStatus process = ProcessStatus.describeProcess(node);
     return new Heartbeat(
         identity,
         ++sequence,
-        isStopping,
+        isStopping || process.isCertificateExpired(),
         position.revision(),
         position.digests(),
         routingStore.getHighestRevision(),
         resources.getResources(inventory),
         reportBuilds(view, inventory),
         reportVersions(view, nowNanos),
-        position.isUnstored());
+        position.isUnstored(),
+        process);
   }
 
   private static List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,6 +42,7 @@ final class StatusFormatter {
             "Cluster " + status.clusterId() + repairNote,
             formatCoordinators(coordinators),
             formatZones(status.zones()),
+            formatSoftwareVersions(status.servers()),
             formatMissingCopies(status.zones()),
             status.tables().isEmpty() ? "No tables" : formatTables(status.tables()),
             formatSwaps(status),
@@ -50,10 +53,14 @@ final class StatusFormatter {
   }
 
   static String formatCoordinators(List<CoordinatorStatus> coordinators) {
-    TextTable text = new TextTable("COORDINATOR", "ADDRESS", "ROLE", "");
+    TextTable text = new TextTable("COORDINATOR", "ADDRESS", "ROLE", "SOFTWARE", "");
     for (CoordinatorStatus member : coordinators) {
       text.addRow(
-          member.id(), member.address(), EnumNames.formatName(member.role()), member.reason());
+          member.id(),
+          member.address(),
+          EnumNames.formatName(member.role()),
+          member.process().softwareVersion(),
+          member.reason() != null ? member.reason() : member.process().certificateProblem());
     }
     return text.toString();
   }
@@ -166,7 +173,16 @@ final class StatusFormatter {
         servers.stream().filter(server -> listsAll || hasProblem(server)).toList();
     int shownCount = listsAll ? selected.size() : Math.min(selected.size(), MAX_SERVER_COUNT);
     TextTable text =
-        new TextTable("SERVER", "ZONE", "GROUP", "HEALTH", "DATA", "PENDING", "LEASE", "PROBLEMS");
+        new TextTable(
+            "SERVER",
+            "ZONE",
+            "GROUP",
+            "HEALTH",
+            "DATA",
+            "PENDING",
+            "LEASE",
+            "SOFTWARE",
+            "PROBLEMS");
     for (ServerStatus server : selected.subList(0, shownCount)) {
       text.addRow(
           server.id(),
@@ -176,11 +192,22 @@ final class StatusFormatter {
           ByteSize.format(server.assignedBytes()),
           ByteSize.format(server.pendingBytes()),
           Formats.formatMillis(server.leaseRemainingMillis()),
+          server.process().softwareVersion(),
           String.join("; ", server.problems()));
     }
     int hiddenCount = selected.size() - shownCount;
     String note = hiddenCount == 0 ? "" : "\nand " + hiddenCount + " more; --servers lists all";
     return selected.isEmpty() ? "" : text + note;
+  }
+
+  private static String formatSoftwareVersions(List<ServerStatus> servers) {
+    StringJoiner text = new StringJoiner(", ", "Server software: ", "").setEmptyValue("");
+    servers.stream()
+        .collect(
+            Collectors.groupingBy(
+                server -> server.process().softwareVersion(), TreeMap::new, Collectors.counting()))
+        .forEach((version, count) -> text.add(version + " on " + count));
+    return text.toString();
   }
 
   private static boolean hasProblem(ServerStatus server) {

@@ -3,12 +3,14 @@ package io.flipstore.cli.doctor;
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.EnumNames;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.ServerStatus;
+import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.service.Configuration;
 import java.io.IOException;
@@ -64,6 +66,9 @@ final class ClusterChecks {
                   coordinator.id(),
                   coordinator.address(),
                   EnumNames.formatName(coordinator.role()));
+      if (coordinator.process().certificateProblem() != null) {
+        findings.addWarning(coordinator.id() + ": " + coordinator.process().certificateProblem());
+      }
       switch (coordinator.role()) {
         case LEADER, FOLLOWER -> findings.addOk(state);
         default ->
@@ -96,6 +101,16 @@ final class ClusterChecks {
     }
   }
 
+  /** Connects as an application does, which tests the servers' certificates and the token. */
+  static void checkLookupAccess(Configuration configuration, Findings findings) {
+    try (var _ =
+        EmbeddedClient.connect(
+            ClientConfigurations.createSettings(
+                configuration.withOverrides(List.of("client.warm_up=false")), null))) {
+      findings.addOk("A server accepted the connection and sent its routing");
+    }
+  }
+
   private static void checkServers(
       Configuration configuration, ClusterStatus status, Findings findings) {
     String expectedId =
@@ -116,6 +131,10 @@ final class ClusterChecks {
     }
     serversByProblem.forEach(
         (problem, ids) -> findings.addWarning(formatNames(ids) + ": " + problem));
+    if (status.servers().stream().anyMatch(server -> server.process().isCertificateExpired())) {
+      findings.addError(
+          "Clients refuse servers whose certificate has expired. Renew it with 'flipstore add-host'");
+    }
     if (status.servers().isEmpty()) {
       findings.addWarning("No server has joined");
     } else if (serversByProblem.isEmpty()) {

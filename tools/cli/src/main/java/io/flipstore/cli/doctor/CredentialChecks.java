@@ -1,6 +1,7 @@
 package io.flipstore.cli.doctor;
 
 import io.flipstore.service.Configuration;
+import io.flipstore.service.HostCertificate;
 import io.flipstore.service.TlsSettings;
 import io.flipstore.service.auth.TokenSet;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,6 @@ import java.util.stream.Collectors;
 
 /** Checks the token and certificate files of a configuration. */
 final class CredentialChecks {
-  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
   private CredentialChecks() {}
 
@@ -54,7 +53,7 @@ final class CredentialChecks {
       checkPrivate(tls.requireKeyFile(), findings);
       checkChain(tls.certificateFile(), tls.caFile());
     }
-    if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD))) {
+    if (expiry.isBefore(Instant.now().plus(HostCertificate.EXPIRY_WARNING_PERIOD))) {
       findings.addWarning("A certificate expires at " + expiry);
     } else {
       findings.addOk("Valid until " + expiry);

@@ -62,5 +62,8 @@ public final class DoctorCommand implements Callable<Integer> {
           "coordinators", _ -> ClusterChecks.checkCoordinators(configuration, findings));
     }
     findings.runCheck("bootstrap", _ -> ClusterChecks.checkBootstrap(configuration, findings));
+    if (configuration.findTls().isPresent()) {
+      findings.runCheck("lookups", _ -> ClusterChecks.checkLookupAccess(configuration, findings));
+    }
   }
 }

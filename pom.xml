@@ -42,7 +42,6 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <!-- 4.2.21 corrupts the native heap when an io_uring event loop shuts down. -->
     <netty.version>4.2.20.Final</netty.version>
     <flipstore.root>${project.basedir}/../..</flipstore.root>
     <test.jvm.options>-Xmx2g</test.jvm.options>

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>flipstore-storage-benchmarks</artifactId>
-  <description>Benchmarks of the builder and the file format; not part of the distribution</description>
+  <description>Benchmarks of the builder, the file format and the record cache; not part of the distribution</description>
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
@@ -41,6 +41,18 @@
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.4.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+      <version>3.3.1</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,13 +1,11 @@
 package io.flipstore.server;
 
-import io.flipstore.protocol.net.Transport;
 import io.flipstore.server.lookup.DirectFiles;
 import io.flipstore.server.lookup.LookupSettings;
 import io.flipstore.service.Configuration;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,15 +30,6 @@ record IoSupport(boolean supportsDirectIo, LookupSettings lookupSettings, List<S
       effective = configuration.withOverrides(List.of("lookup.direct_io=false"));
     }
     LookupSettings settings = effective.getSection("lookup", LookupSettings.DEFAULTS);
-    Transport available = settings.transport().selectAvailable();
-    if (available != settings.transport()) {
-      fallbacks.add(
-          (settings.transport()
-                  + " is unavailable; lookups use "
-                  + available
-                  + " and a thread pool for disk reads")
-              .toLowerCase(Locale.ROOT));
-    }
     fallbacks.forEach(LOG::warn);
     return new IoSupport(directIoFailure == null, settings, List.copyOf(fallbacks));
   }

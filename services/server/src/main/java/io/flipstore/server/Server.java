@@ -38,6 +38,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -163,7 +164,7 @@ public final class Server implements AutoCloseable {
       ResourceMonitor resources)
       throws IOException {
     ServerMetrics metrics = new ServerMetrics(node.getMetricsRegistry());
-    metrics.addLookupMetrics(lookupServer.getStatistics(), resources);
+    metrics.addLookupMetrics(lookupServer, resources);
     metrics.addTransferMetrics(transfers);
     metrics.addStateMetrics(state, transfers.volumes());
     HttpService service =
@@ -178,7 +179,7 @@ public final class Server implements AutoCloseable {
     service.start();
   }
 
-  private static ServerIdentity createIdentity(
+  private ServerIdentity createIdentity(
       NodeContext node, String zone, ServerAddresses addresses, long diskId, IoSupport ioSupport) {
     return new ServerIdentity(
         node.getConfiguration().getClusterId(),
@@ -189,7 +190,8 @@ public final class Server implements AutoCloseable {
         addresses.getAdvertisedLookupAddress(),
         Addresses.getNextPortAddress(addresses.getAdvertisedLookupAddress()),
         Manifest.FORMAT_VERSION,
-        ioSupport.fallbacks());
+        Stream.concat(ioSupport.fallbacks().stream(), lookupServer.getFallbacks().stream())
+            .toList());
   }
 
   private OpenPartition openPartition(Volume volume, FileKey file) throws IOException {

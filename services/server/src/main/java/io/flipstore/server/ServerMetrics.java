@@ -5,6 +5,7 @@ import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.heartbeat.ResourceMonitor;
 import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.LookupStatistics;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.source.TransferStatistics;
@@ -28,7 +29,18 @@ final class ServerMetrics {
     metrics = new CallbackMetrics(registry, PREFIX);
   }
 
-  void addLookupMetrics(LookupStatistics lookups, ResourceMonitor resources) {
+  void addLookupMetrics(LookupServer server, ResourceMonitor resources) {
+    LookupStatistics lookups = server.getStatistics();
+    metrics.addGauge(
+        "active_loops",
+        "Event loops over which connections are spread.",
+        server::getActiveLoopCount);
+    metrics.addCounter(
+        "loop_stalls_total",
+        "Times that other work held a lookup loop for 1 ms or more.",
+        lookups::getLoopStallCount);
+    metrics.addCounter(
+        "loop_stall_seconds_total", "Total length of those stalls.", lookups::getLoopStallSeconds);
     metrics.addCounter("lookups_total", "Lookups received.", lookups::getLookupCount);
     metrics.addCounter(
         "cache_hits_total", "Lookups answered from the record cache.", lookups::getCacheHitCount);

@@ -6,8 +6,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringSocketChannel;
 import jdk.net.ExtendedSocketOptions;
 
 /** TCP keep-alive that closes a connection two minutes after its peer has vanished. */
@@ -22,13 +20,7 @@ public final class KeepAlive {
   public static void enableProbes(Channel channel) {
     ChannelConfig config = channel.config();
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
-    if (channel instanceof IoUringSocketChannel) {
-      setTimers(
-          config,
-          IoUringChannelOption.TCP_KEEPIDLE,
-          IoUringChannelOption.TCP_KEEPINTVL,
-          IoUringChannelOption.TCP_KEEPCNT);
-    } else if (channel instanceof EpollSocketChannel) {
+    if (channel instanceof EpollSocketChannel) {
       setTimers(
           config,
           EpollChannelOption.TCP_KEEPIDLE,

@@ -19,7 +19,11 @@ final class BlockingConnection implements Closeable {
   private final ByteBuf received = Unpooled.buffer();
 
   BlockingConnection(InetSocketAddress address) throws IOException {
-    socket = new Socket(address.getAddress(), address.getPort());
+    this(new Socket(address.getAddress(), address.getPort()));
+  }
+
+  BlockingConnection(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
   }

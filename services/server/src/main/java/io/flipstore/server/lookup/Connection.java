@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
-  /** The time allowed for sending HELLO, and for reading replies once they have backed up. */
-  static final long CLIENT_TIMEOUT_SECONDS = 30;
+  /** The time allowed for reading replies once they have backed up. */
+  private static final long CLIENT_TIMEOUT_SECONDS = 30;
 
   /** The longest time for which a revoked token still works. */
   private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
@@ -49,7 +49,9 @@ final class Connection extends ByteToMessageDecoder {
 
   private final Channel channel;
   private final SharedState shared;
-  private final LookupWorker worker;
+  private LookupWorker worker;
+  private int pendingLookupCount;
+  private @Nullable Runnable idleListener;
   private @Nullable String token;
   private Predicate<String> readableTables = table -> false;
   private long authorizationExpiryNanos;
@@ -65,13 +67,13 @@ final class Connection extends ByteToMessageDecoder {
     this.shared = shared;
     this.worker = worker;
     replies =
-        new ReplyWriter(channel, shared.largeBufferBudget, () -> worker.resumeConnection(this));
+        new ReplyWriter(
+            channel, shared.largeBufferBudget, () -> this.worker.resumeConnection(this));
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     shared.statistics.connections.increment();
-    setClientTimeout(true);
   }
 
   @Override
@@ -167,6 +169,35 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
+  boolean isAuthenticated() {
+    return token != null && !isClosed;
+  }
+
+  /** Sets the worker of the event loop to which the channel is moving. */
+  void setWorker(LookupWorker nextWorker) {
+    worker = nextWorker;
+  }
+
+  /** Returns the count of lookups that are queued or wait for the disk. */
+  int getPendingLookupCount() {
+    return pendingLookupCount;
+  }
+
+  /** Sets what runs when the last pending lookup finishes. */
+  void setIdleListener(@Nullable Runnable listener) {
+    idleListener = listener;
+  }
+
+  void addPendingLookup() {
+    pendingLookupCount++;
+  }
+
+  void removePendingLookup() {
+    if (--pendingLookupCount == 0 && idleListener != null) {
+      idleListener.run();
+    }
+  }
+
   boolean canReadTable(String table) {
     return readableTables.test(table);
   }
@@ -177,8 +208,7 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Sends a GOAWAY frame from the event loop. Thread-safe. */
   void scheduleGoAway() {
-    channel
-        .eventLoop()
+    new ChannelExecutor(channel)
         .execute(() -> {
           writeGoAwayIfDraining();
           replies.flush();
@@ -208,7 +238,7 @@ final class Connection extends ByteToMessageDecoder {
                 ? Long.MAX_VALUE
                 : MILLISECONDS.toNanos(hello.timeoutMillis());
         if (authorizeToken(token, nowNanos)) {
-          setClientTimeout(false);
+          shared.unauthenticatedChannels.removeChannel(channel);
           shared.endpoint.identity().writeFrame(replies.getBuffer());
           writeGoAwayIfDraining();
         }

@@ -38,7 +38,6 @@ final class DiskRead {
   ByteBuffer data;
   long dataAddress;
   @Nullable ByteBuf largeBuffer;
-  int completedBytes;
 
   void selectExtent(Extent selected) {
     extent = selected;

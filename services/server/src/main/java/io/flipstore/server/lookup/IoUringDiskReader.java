@@ -1,92 +1,66 @@
 package io.flipstore.server.lookup;
 
-import io.netty.channel.IoEvent;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoRegistration;
-import io.netty.channel.unix.Errors;
-import io.netty.channel.uring.IoUringIoEvent;
-import io.netty.channel.uring.IoUringIoHandle;
-import io.netty.channel.uring.IoUringIoOps;
-import java.io.EOFException;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Reads through the ring of the event loop's sockets, so that one system call serves both. */
-final class IoUringDiskReader implements DiskReader, IoUringIoHandle {
-  private static final byte IORING_OP_READ = 22;
-  private static final int EINTR = 4;
-  private static final int EAGAIN = 11;
+/** Runs the reads of one event loop on its {@link IoUring}. Confined to that loop. */
+final class IoUringDiskReader implements IoUring.CompletionHandler {
+  private final IoUring ring;
+  private final List<SchedulerReads> schedulers = new ArrayList<>();
 
-  private final DiskRead[] readsBySlot = new DiskRead[ReadScheduler.SLOT_COUNT];
-  private final Listener listener;
-  private final DiskReader blockingReader;
-  private final IoRegistration registration;
+  IoUringDiskReader(IoUring ring) {
+    this.ring = ring;
+  }
 
   /**
-   * Registers with {@code eventLoop}, which must outlive every read.
+   * Returns the reader for one {@link ReadScheduler}.
    *
-   * @param blockingReader reads the files that must be opened first
+   * @param blockingReader reads the files that must be opened first, and what the ring refuses
    */
-  IoUringDiskReader(IoEventLoop eventLoop, Listener listener, DiskReader blockingReader) {
-    this.listener = listener;
-    this.blockingReader = blockingReader;
-    registration = eventLoop.register(this).syncUninterruptibly().getNow();
+  DiskReader createReader(DiskReader.Listener listener, DiskReader blockingReader) {
+    schedulers.add(new SchedulerReads(schedulers.size(), listener, blockingReader));
+    return schedulers.getLast();
   }
 
   @Override
-  public void submitRead(DiskRead read) {
-    readsBySlot[read.slot] = read;
-    read.completedBytes = 0;
-    submitRemainder(read);
+  public void handleCompletion(long userData, int result) {
+    schedulers.get((int) (userData >>> Integer.SIZE)).completeRead((int) userData, result);
   }
 
-  private void submitRemainder(DiskRead read) {
-    int descriptor = read.partition.getDescriptor();
-    if (descriptor == FileHandle.NO_DESCRIPTOR) {
-      blockingReader.submitRead(read);
-      return;
-    }
-    int done = read.completedBytes;
-    IoUringIoOps operation =
-        new IoUringIoOps(
-            IORING_OP_READ,
-            (byte) 0,
-            (short) 0,
-            descriptor,
-            read.fileOffset + done,
-            read.dataAddress + done,
-            read.length - done,
-            0,
-            (long) read.slot,
-            (short) 0,
-            (short) 0,
-            0,
-            0);
-    if (registration.submit(operation) == 0) {
-      throw new IllegalStateException("A read was submitted after the event loop shut down");
-    }
-  }
+  private final class SchedulerReads implements DiskReader {
+    private final DiskRead[] readsBySlot = new DiskRead[ReadScheduler.SLOT_COUNT];
+    private final long schedulerIndex;
+    private final Listener listener;
+    private final DiskReader blockingReader;
 
-  @Override
-  public void handle(IoRegistration source, IoEvent event) {
-    IoUringIoEvent completion = (IoUringIoEvent) event;
-    DiskRead read = readsBySlot[(int) completion.userData()];
-    int result = completion.res();
-    if (result == 0) {
-      listener.completeRead(
-          read, new EOFException("File ends at offset " + (read.fileOffset + read.completedBytes)));
-    } else if (result < 0 && result != -EINTR && result != -EAGAIN) {
-      listener.completeRead(read, Errors.newIOException("read", result));
-    } else {
-      read.completedBytes += Math.max(result, 0);
-      if (read.completedBytes == read.length) {
-        listener.completeRead(read, null);
-      } else {
-        submitRemainder(read);
+    SchedulerReads(long schedulerIndex, Listener listener, DiskReader blockingReader) {
+      this.schedulerIndex = schedulerIndex;
+      this.listener = listener;
+      this.blockingReader = blockingReader;
+    }
+
+    @Override
+    public void submitRead(DiskRead read) {
+      readsBySlot[read.slot] = read;
+      int descriptor = read.partition.getDescriptor();
+      long userData = (schedulerIndex << Integer.SIZE) | read.slot;
+      if (descriptor == FileHandle.NO_DESCRIPTOR
+          || !ring.queueRead(
+              descriptor, read.fileOffset, read.dataAddress, read.length, userData)) {
+        blockingReader.submitRead(read);
+      } else if (read.largeBuffer == null) {
+        ring.useRegisteredResources(descriptor, read.dataAddress - read.slot * 4096L);
       }
     }
-  }
 
-  @Override
-  public void close() {
-    registration.cancel();
+    void completeRead(int slot, int result) {
+      DiskRead read = readsBySlot[slot];
+      if (result == read.length) {
+        listener.completeRead(read, null);
+      } else {
+        // A short read, EAGAIN or ENOMEM is no sign of damage. A real fault recurs in this read.
+        blockingReader.submitRead(read);
+      }
+    }
   }
 }

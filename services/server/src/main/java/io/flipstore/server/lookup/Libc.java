@@ -28,6 +28,8 @@ public final class Libc {
   private static final int SYS_CLOSE = IS_ARM ? 57 : 3;
   private static final int SYS_PREAD = IS_ARM ? 67 : 17;
   private static final int SYS_FCNTL = IS_ARM ? 25 : 72;
+  private static final int SYS_MMAP = IS_ARM ? 222 : 9;
+  private static final int SYS_MUNMAP = IS_ARM ? 215 : 11;
   private static final int SYS_FALLOCATE = IS_ARM ? 47 : 285;
   private static final int SYS_FADVISE = IS_ARM ? 223 : 221;
   private static final int SYS_MADVISE = IS_ARM ? 233 : 28;
@@ -36,14 +38,17 @@ public final class Libc {
 
   private static final int AT_FDCWD = -100;
   private static final int O_WRONLY = 1;
+  private static final int F_SETFL = 4;
+  private static final int O_NOATIME = 0x40000;
   private static final int O_CLOEXEC = 0x80000;
   private static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
-  private static final int F_DUPFD_CLOEXEC = 1030;
-  private static final int F_SETFL = 4;
-  private static final int O_NONBLOCK = 0x800;
   private static final int POSIX_FADV_RANDOM = 1;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_COLLAPSE = 25;
+  private static final int PROT_READ_WRITE = 3;
+  private static final int MAP_SHARED = 1;
+  private static final long ERRNO_OFFSET =
+      Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   private static final int CLOCK_BOOTTIME = 7;
   private static final int ENOENT = 2;
 
@@ -59,7 +64,9 @@ public final class Libc {
     static final MethodHandle SYSCALL =
         findFunction(
             "syscall",
-            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+            FunctionDescriptor.of(
+                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG,
+                JAVA_LONG),
             Linker.Option.firstVariadicArg(1),
             Linker.Option.captureCallState("errno"));
     static final MethodHandle CLOCK_GETTIME =
@@ -81,7 +88,7 @@ public final class Libc {
   public static int preallocateFile(Path path, long sizeBytes) throws IOException {
     int descriptor = openFile(path, O_WRONLY);
     int result = callSystem(SYS_FALLOCATE, descriptor, 0, 0, sizeBytes);
-    callSystem(SYS_CLOSE, descriptor);
+    closeDescriptor(descriptor);
     return result;
   }
 
@@ -104,7 +111,10 @@ public final class Libc {
 
   /** Opens {@code path} for reading, with no read-ahead, and returns the file descriptor. */
   static int openForReading(Path path, boolean isDirect) throws IOException {
-    int descriptor = openFile(path, isDirect ? O_DIRECT : 0);
+    int flags = isDirect ? O_DIRECT : 0;
+    int descriptor = openFile(path, flags);
+    // Only the file's owner may set O_NOATIME. A refusal costs only speed.
+    callSystem(SYS_FCNTL, descriptor, F_SETFL, flags | O_NOATIME);
     callSystem(SYS_FADVISE, descriptor, 0, 0, POSIX_FADV_RANDOM);
     return descriptor;
   }
@@ -120,16 +130,6 @@ public final class Libc {
       position += result;
       destination.position(destination.position() + result);
     }
-  }
-
-  /** Returns a second descriptor of a socket, and makes the socket non-blocking. */
-  static int duplicateDescriptor(int descriptor) throws IOException {
-    int result = callSystem(SYS_FCNTL, descriptor, F_DUPFD_CLOEXEC, 0);
-    if (result < 0) {
-      throw new IOException("Cannot duplicate descriptor " + descriptor + ": errno " + -result);
-    }
-    callSystem(SYS_FCNTL, result, F_SETFL, O_NONBLOCK);
-    return result;
   }
 
   /** Asks for huge pages behind {@code memory}. A refusal costs only speed. */
@@ -169,21 +169,66 @@ public final class Libc {
     }
   }
 
+  static void closeDescriptor(int descriptor) {
+    callSystem(SYS_CLOSE, descriptor);
+  }
+
+  /** Maps {@code descriptor} for reading and writing, until {@link #unmapMemory}. */
+  static MemorySegment mapShared(int descriptor, long offset, long sizeBytes) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      long address =
+          callSystem(
+              allocateCallState(arena),
+              SYS_MMAP,
+              0,
+              sizeBytes,
+              PROT_READ_WRITE,
+              MAP_SHARED,
+              descriptor,
+              offset);
+      if (address < 0) {
+        throw new IOException("mmap failed with errno " + -address);
+      }
+      return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+    }
+  }
+
+  static void unmapMemory(MemorySegment memory) {
+    callSystem(SYS_MUNMAP, memory.address(), memory.byteSize());
+  }
+
   /** Makes a system call with up to four arguments, and returns its result or a negated errno. */
-  private static int callSystem(long number, long... arguments) {
+  static int callSystem(long number, long... arguments) {
     long[] padded = Arrays.copyOf(arguments, 4);
     try (Arena arena = Arena.ofConfined()) {
-      MemoryLayout layout = Linker.Option.captureStateLayout();
-      MemorySegment state = arena.allocate(layout);
+      return (int)
+          callSystem(
+              allocateCallState(arena), number, padded[0], padded[1], padded[2], padded[3], 0, 0);
+    }
+  }
+
+  /** Makes a system call without allocating, and returns its result or a negated errno. */
+  static long callSystem(
+      MemorySegment callState,
+      long number,
+      long first,
+      long second,
+      long third,
+      long fourth,
+      long fifth,
+      long sixth) {
+    try {
       long result =
           (long)
               Functions.SYSCALL.invokeExact(
-                  state, number, padded[0], padded[1], padded[2], padded[3]);
-      return result >= 0
-          ? (int) result
-          : -state.get(JAVA_INT, layout.byteOffset(MemoryLayout.PathElement.groupElement("errno")));
+                  callState, number, first, second, third, fourth, fifth, sixth);
+      return result >= 0 ? result : -callState.get(JAVA_INT, ERRNO_OFFSET);
     } catch (Throwable e) {
       throw new LinkageError("Cannot make system call " + number, e);
     }
+  }
+
+  static MemorySegment allocateCallState(Arena arena) {
+    return arena.allocate(Linker.Option.captureStateLayout());
   }
 }

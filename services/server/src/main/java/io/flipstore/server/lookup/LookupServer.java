@@ -1,7 +1,6 @@
 package io.flipstore.server.lookup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.ServerChannels;
@@ -11,25 +10,17 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,21 +34,12 @@ public final class LookupServer implements AutoCloseable {
       new WriteBufferWaterMark(128 * 1024, 256 * 1024);
   private static final long KEEP_ALIVE_MILLIS = 1000;
 
-  /** The shortest that Linux allows, so that a lookup preempts transfers and the JIT compiler. */
-  private static final long TIME_SLICE_NANOS = 100_000;
-
   private final LookupSettings settings;
-  private final Transport transport;
+
   private final SharedState shared;
   private final CacheWarmer cacheWarmer;
-  private final EventLoopGroup eventLoops;
-  private final EventLoopGroup largeValueLoop;
-  private final IdentityHashMap<EventExecutor, LookupWorker> workers = new IdentityHashMap<>();
+  private final LookupLoops loops;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
-
-  /** With io_uring it reads only large values. The read slots bound its size. */
-  private final ExecutorService readPool =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("disk-read", true));
 
   /**
    * Creates a server that accepts no connection until {@link #listen()}.
@@ -66,14 +48,22 @@ public final class LookupServer implements AutoCloseable {
    * @param damageListener called once for a partition whose read or checksum failed, on an event
    *     loop, so it must not block
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The keep-alives end with the event loops.
   public LookupServer(
       LookupSettings settings,
       LookupEndpoint endpoint,
       RoutingLog routingLog,
       BiConsumer<OpenPartition, IOException> damageListener) {
+    this(settings, endpoint, routingLog, damageListener, IoUring::open);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The keep-alives end with the event loops.
+  LookupServer(
+      LookupSettings settings,
+      LookupEndpoint endpoint,
+      RoutingLog routingLog,
+      BiConsumer<OpenPartition, IOException> damageListener,
+      Callable<IoUring> ringOpener) {
     this.settings = settings;
-    transport = settings.transport().selectAvailable();
     shared =
         new SharedState(
             BootClock::readNanos,
@@ -82,25 +72,9 @@ public final class LookupServer implements AutoCloseable {
             new RecordCache(settings.cacheSize().bytes()),
             damageListener);
     cacheWarmer = new CacheWarmer(shared);
-    int threadCount =
-        settings.threads() > 0 ? settings.threads() : Runtime.getRuntime().availableProcessors();
-    eventLoops = transport.createEventLoopGroup(threadCount, "lookup");
-    for (EventExecutor eventLoop : eventLoops) {
-      if (Libc.IS_AVAILABLE) {
-        eventLoop.execute(() -> Libc.setThreadScheduling(Libc.SCHED_OTHER, TIME_SLICE_NANOS));
-      }
-      workers.put(
-          eventLoop,
-          new LookupWorker(shared, completions -> createDiskReader(eventLoop, completions)));
-    }
-    largeValueLoop =
-        PrefaceHandler.selectLargeValueTransport(transport).createEventLoopGroup(1, "large-value");
-    workers.put(
-        largeValueLoop.next(),
-        new LookupWorker(
-            shared,
-            completions -> new ThreadPoolDiskReader(readPool, largeValueLoop, completions)));
-    eventLoops.scheduleWithFixedDelay(
+    loops = new LookupLoops(settings, shared, ringOpener);
+    getFallbacks().forEach(LOGGER::warn);
+    loops.acceptLoop.scheduleWithFixedDelay(
         shared.relay::sendKeepAlives, KEEP_ALIVE_MILLIS, KEEP_ALIVE_MILLIS, MILLISECONDS);
   }
 
@@ -114,21 +88,22 @@ public final class LookupServer implements AutoCloseable {
       }
     }
     ServerBootstrap bootstrap = new ServerBootstrap();
-    transport.configureServer(bootstrap);
+
     bootstrap
-        .group(eventLoops)
-        .channel(transport.getServerChannelClass())
+        .group(loops.acceptLoop)
+        .channel(loops.socketTransport.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
         .childHandler(
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
                 channels.add(channel);
+                shared.unauthenticatedChannels.addChannel(channel);
                 channel
                     .pipeline()
                     .addLast(
                         new PrefaceHandler(
-                            largeValueLoop.next(), LookupServer.this::acceptConnection));
+                            loops.largeValueLoop, LookupServer.this::acceptConnection));
               }
             });
     Channel listener = ServerChannels.bindChannel(bootstrap, shared.endpoint.address());
@@ -147,7 +122,7 @@ public final class LookupServer implements AutoCloseable {
         new OpenPartition.Access(
             disk,
             settings.directIo() && supportsDirectIo,
-            transport == Transport.IO_URING,
+            settings.transport() == LookupTransport.IO_URING && Libc.IS_AVAILABLE,
             DescriptorCache.PROCESS_CACHE));
   }
 
@@ -176,6 +151,28 @@ public final class LookupServer implements AutoCloseable {
     return entry != null && cacheWarmer.isWarming(entry);
   }
 
+  /** Returns one message for each configured fast path that is not in use. */
+  public List<String> getFallbacks() {
+    if (settings.transport() == LookupTransport.EPOLL && loops.socketTransport == Transport.NIO) {
+      return List.of("epoll is unavailable; lookups use nio");
+    }
+    return loops.findRingFailure().stream()
+        .map(failure ->
+            "io_uring is unavailable ("
+                + failure.getMessage()
+                + "); lookups use a thread pool for disk reads")
+        .toList();
+  }
+
+  /** Returns the count of event loops over which connections are spread now. */
+  public int getActiveLoopCount() {
+    return getScaler().getActiveCount();
+  }
+
+  LoopScaler getScaler() {
+    return loops.scaler;
+  }
+
   public KeyProber createProber() {
     return new KeyProber(shared);
   }
@@ -201,28 +198,13 @@ public final class LookupServer implements AutoCloseable {
   /** Closes all connections, waits for the running reads and stops the event loops. */
   @Override
   public synchronized void close() {
-    if (eventLoops.isShuttingDown()) {
+    if (loops.acceptLoop.isShuttingDown()) {
       return;
     }
     cacheWarmer.close();
     channels.close().awaitUninterruptibly();
-    // The kernel writes to a read's buffer until the read completes.
-    workers.forEach((eventLoop, worker) -> {
-      while (!eventLoop.submit(worker::isIdle).syncUninterruptibly().getNow()) {
-        LockSupport.parkNanos(MILLISECONDS.toNanos(1));
-      }
-    });
-    readPool.close();
-    eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-    largeValueLoop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    loops.close();
     shared.cache.close();
-  }
-
-  private DiskReader createDiskReader(EventExecutor eventLoop, DiskReader.Listener completions) {
-    DiskReader blockingReader = new ThreadPoolDiskReader(readPool, eventLoop, completions);
-    return transport == Transport.IO_URING
-        ? new IoUringDiskReader((IoEventLoop) eventLoop, completions, blockingReader)
-        : blockingReader;
   }
 
   private void acceptConnection(Channel channel) {
@@ -233,11 +215,14 @@ public final class LookupServer implements AutoCloseable {
       // A handshake takes milliseconds of CPU, which would delay every lookup of this event loop.
       channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), ForkJoinPool.commonPool()));
     }
-    channel
-        .pipeline()
-        .addLast(
-            new Connection(
-                channel, shared, Objects.requireNonNull(workers.get(channel.eventLoop()))));
-    channels.add(channel);
+    LookupLoop loop = (LookupLoop) channel.eventLoop();
+    if (Boolean.getBoolean("x.reuse")) {
+      channel.config().setAllocator(loop.allocator);
+    }
+    Connection connection = new Connection(channel, shared, loop.worker);
+    if (!loops.largeValueLoop.inEventLoop()) {
+      channel.pipeline().addLast(new ConnectionMover(connection, loops.assignChannel(channel)));
+    }
+    channel.pipeline().addLast(connection);
   }
 }

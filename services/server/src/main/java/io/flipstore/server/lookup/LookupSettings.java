@@ -1,23 +1,25 @@
 package io.flipstore.server.lookup;
 
-import io.flipstore.protocol.net.Transport;
 import io.flipstore.service.ByteSize;
 
 /**
  * The {@code lookup} section of the configuration.
  *
  * @param threads the number of event loops, or 0 for one per core
- * @param transport the preferred socket implementation; any but io_uring reads the disk from a
- *     thread pool
+ * @param transport the preferred I/O mechanism
  * @param directIo whether reads bypass the page cache
  * @param cacheSize the native memory of the record cache, or 0 for no cache
  * @param warmUpLookups the lookups that the server sends to itself at start, so that real ones run
  *     compiled code
  */
 public record LookupSettings(
-    int threads, Transport transport, boolean directIo, ByteSize cacheSize, int warmUpLookups) {
+    int threads,
+    LookupTransport transport,
+    boolean directIo,
+    ByteSize cacheSize,
+    int warmUpLookups) {
   public static final LookupSettings DEFAULTS =
-      new LookupSettings(0, Transport.IO_URING, true, new ByteSize(64L << 20), 20_000);
+      new LookupSettings(0, LookupTransport.IO_URING, true, new ByteSize(64L << 20), 20_000);
 
   public LookupSettings {
     if (threads < 0 || warmUpLookups < 0) {

@@ -10,6 +10,7 @@ import org.HdrHistogram.Recorder;
 
 /** Counts of a {@link LookupServer} since its start. Thread-safe. */
 public final class LookupStatistics {
+  private static final long MIN_STALL_NANOS = 1_000_000;
   private static final long MAX_LATENCY_MICROS = 60_000_000;
 
   /** The time from a lookup's arrival to the end of its block read, over one sampling interval. */
@@ -19,6 +20,8 @@ public final class LookupStatistics {
   final LongAdder cacheHits = new LongAdder();
   final LongAdder diskReads = new LongAdder();
   final LongAdder connections = new LongAdder();
+  private final LongAdder loopStalls = new LongAdder();
+  private final LongAdder loopStallNanos = new LongAdder();
   private final Map<ErrorCode, LongAdder> errors = new EnumMap<>(ErrorCode.class);
   private final Recorder readLatencies = new Recorder(MAX_LATENCY_MICROS, 2);
   private Histogram interval = readLatencies.getIntervalHistogram();
@@ -58,6 +61,24 @@ public final class LookupStatistics {
         interval.getValueAtPercentile(50),
         interval.getValueAtPercentile(90),
         interval.getValueAtPercentile(99));
+  }
+
+  /** Returns how often tasks kept a lookup loop from its sockets for 1 ms or more. */
+  public long getLoopStallCount() {
+    return loopStalls.sum();
+  }
+
+  /** Returns the total length of those stalls. */
+  public double getLoopStallSeconds() {
+    return loopStallNanos.sum() / 1e9;
+  }
+
+  void recordTaskTime(long nanos) {
+    // The tasks that start a loop run before any client can wait for it.
+    if (nanos >= MIN_STALL_NANOS && connections.sum() > 0) {
+      loopStalls.increment();
+      loopStallNanos.add(nanos);
+    }
   }
 
   void recordError(ErrorCode code) {

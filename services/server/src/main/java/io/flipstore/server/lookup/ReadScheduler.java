@@ -72,6 +72,7 @@ final class ReadScheduler implements DiskReader.Listener {
 
   /** Starts, queues or refuses the first read of a lookup. */
   void admitRead(DiskRead read, long nowNanos) {
+    read.connection.addPendingLookup();
     int aheadCount =
         Long.bitCount(~freeSlotBits)
             + (read.lane == Lane.BATCH
@@ -208,6 +209,7 @@ final class ReadScheduler implements DiskReader.Listener {
 
   @SuppressWarnings("NullAway") // A pooled object must not keep a closed partition's index alive.
   private void recycleRead(DiskRead read) {
+    read.connection.removePendingLookup();
     read.connection = null;
     read.entry = null;
     read.partition = null;

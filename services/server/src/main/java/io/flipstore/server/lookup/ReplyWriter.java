@@ -25,7 +25,8 @@ final class ReplyWriter {
   private final Channel channel;
   private final BufferBudget largeBufferBudget;
   private final Runnable capacityListener;
-  private final Runnable scheduledFlush = this::runScheduledFlush;
+  private final ChannelExecutor executor;
+  private final Runnable scheduledFlush;
   private @Nullable ByteBuf pending;
   private int expectedBytes = MIN_BUFFER_BYTES;
   private boolean isFlushScheduled;
@@ -44,6 +45,8 @@ final class ReplyWriter {
     this.channel = channel;
     this.largeBufferBudget = largeBufferBudget;
     this.capacityListener = capacityListener;
+    executor = new ChannelExecutor(channel);
+    scheduledFlush = executor.bindTask(this::runScheduledFlush);
   }
 
   /** Returns whether the client reads fast enough for more work to be done for it. */
@@ -93,15 +96,13 @@ final class ReplyWriter {
       return buffer;
     }
     isAwaitingBudget = true;
-    channel
-        .eventLoop()
-        .schedule(
-            () -> {
-              isAwaitingBudget = false;
-              capacityListener.run();
-            },
-            ALLOCATION_RETRY_MILLIS,
-            MILLISECONDS);
+    executor.schedule(
+        () -> {
+          isAwaitingBudget = false;
+          capacityListener.run();
+        },
+        ALLOCATION_RETRY_MILLIS,
+        MILLISECONDS);
     return null;
   }
 
@@ -132,21 +133,19 @@ final class ReplyWriter {
     isProgressCheckScheduled = true;
     long progress = getSendProgress();
     long refusalCount = largeBufferBudget.getRefusalCount();
-    channel
-        .eventLoop()
-        .schedule(
-            () -> {
-              isProgressCheckScheduled = false;
-              if (!channel.isWritable()
-                  && getSendProgress() == progress
-                  && largeBufferBudget.getRefusalCount() > refusalCount) {
-                channel.close();
-              } else {
-                scheduleProgressCheck();
-              }
-            },
-            PROGRESS_TIMEOUT_MILLIS,
-            MILLISECONDS);
+    executor.schedule(
+        () -> {
+          isProgressCheckScheduled = false;
+          if (!channel.isWritable()
+              && getSendProgress() == progress
+              && largeBufferBudget.getRefusalCount() > refusalCount) {
+            channel.close();
+          } else {
+            scheduleProgressCheck();
+          }
+        },
+        PROGRESS_TIMEOUT_MILLIS,
+        MILLISECONDS);
   }
 
   /** Returns a number that changes whenever the socket accepts bytes of a large buffer. */

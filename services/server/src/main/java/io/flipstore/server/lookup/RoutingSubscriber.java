@@ -17,6 +17,7 @@ final class RoutingSubscriber {
   private static final long BACKLOG_RETRY_MICROS = 1000;
 
   private final Channel channel;
+  private final ChannelExecutor executor;
   private final ReplyWriter replies;
   private final RoutingRelay relay;
   private LargeUpdateMode mode;
@@ -28,6 +29,7 @@ final class RoutingSubscriber {
   RoutingSubscriber(
       Channel channel, ReplyWriter replies, RoutingRelay relay, Subscription subscription) {
     this.channel = channel;
+    executor = new ChannelExecutor(channel);
     this.replies = replies;
     this.relay = relay;
     mode = subscription.mode();
@@ -51,7 +53,7 @@ final class RoutingSubscriber {
 
   /** Thread-safe. */
   void schedulePush() {
-    channel.eventLoop().execute(this::startPush);
+    executor.execute(this::startPush);
   }
 
   // A client whose replies have backed up catches up at the first keep-alive after they drain.
@@ -62,7 +64,7 @@ final class RoutingSubscriber {
       long startNanos = BootClock.readNanos();
       relay
           .createPushAsync(pushedRevision)
-          .thenAcceptAsync(push -> sendPush(push, startNanos), channel.eventLoop());
+          .thenAcceptAsync(push -> sendPush(push, startNanos), executor);
     }
   }
 
@@ -90,12 +92,10 @@ final class RoutingSubscriber {
       return;
     }
     if (!channel.isWritable()) {
-      channel
-          .eventLoop()
-          .schedule(
-              () -> sendFragment(push, updateIndex, offset, startNanos),
-              BACKLOG_RETRY_MICROS,
-              TimeUnit.MICROSECONDS);
+      executor.schedule(
+          () -> sendFragment(push, updateIndex, offset, startNanos),
+          BACKLOG_RETRY_MICROS,
+          TimeUnit.MICROSECONDS);
       return;
     }
     byte[] update = push.updates().get(updateIndex);
@@ -106,14 +106,12 @@ final class RoutingSubscriber {
     replies.flush();
     boolean isLast = end == update.length;
     // Unlike execute, schedule lets the loop read its sockets first.
-    channel
-        .eventLoop()
-        .schedule(
-            () ->
-                sendFragment(
-                    push, isLast ? updateIndex + 1 : updateIndex, isLast ? 0 : end, startNanos),
-            0,
-            TimeUnit.MICROSECONDS);
+    executor.schedule(
+        () ->
+            sendFragment(
+                push, isLast ? updateIndex + 1 : updateIndex, isLast ? 0 : end, startNanos),
+        0,
+        TimeUnit.MICROSECONDS);
   }
 
   private void finishPush(RoutingPush push, List<byte[]> updates, long startNanos) {

@@ -15,6 +15,7 @@ final class SharedState {
   final RoutingRelay relay;
   final RecordCache cache;
   final BiConsumer<OpenPartition, IOException> damageListener;
+  final UnauthenticatedChannels unauthenticatedChannels = new UnauthenticatedChannels();
   final LookupStatistics statistics = new LookupStatistics();
   final BufferBudget largeBufferBudget = new BufferBudget();
   final ExtentCache extents = new ExtentCache();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.protocol.BuildId;
-import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -43,7 +42,7 @@ class CacheWarmerTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new LookupServer(
-            new LookupSettings(1, Transport.IO_URING, true, new ByteSize(1 << 20), 0),
+            new LookupSettings(1, LookupTransport.IO_URING, true, new ByteSize(1 << 20), 0),
             new LookupEndpoint(address, new HelloReply("", ""), null, ReadAuthorizer.ALLOW_ALL),
             new RoutingLog(),
             (file, failure) -> {});

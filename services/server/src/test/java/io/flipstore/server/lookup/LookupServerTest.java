@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
-import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -49,13 +48,13 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @ParameterizedClass
-@EnumSource(Transport.class)
+@EnumSource(LookupTransport.class)
 class LookupServerTest {
   private static final BuildId BUILD_ID = new BuildId(42);
   private static final long QUALIFIED_BUILD_ID = BUILD_ID.getQualifiedId("table");
   private static final Map<String, byte[]> VALUES = createValues();
 
-  @Parameter Transport transport;
+  @Parameter LookupTransport transport;
   @TempDir Path directory;
 
   private final RoutingLog routingLog = new RoutingLog();

@@ -1,5 +1,6 @@
 package io.flipstore.integration.server;
 
+import io.flipstore.server.lookup.LookupTransport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -51,7 +52,7 @@ class LargeRoutingTest {
             new HelloReply("cluster", "server"),
             null,
             _ -> _ -> true);
-    LookupSettings settings = new LookupSettings(1, Transport.NIO, false, new ByteSize(1 << 20), 0);
+    LookupSettings settings = new LookupSettings(1, LookupTransport.NIO, false, new ByteSize(1 << 20), 0);
     try (LookupServer server = new LookupServer(settings, endpoint, log, (_, _) -> {})) {
       String address = "127.0.0.1:" + server.listen().getPort();
       publishTables(server, address, 600);

@@ -5,11 +5,14 @@ import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 
 /** Sends lookups of a table's first version to a loopback server that holds all its partitions. */
 public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implements PeerProtocol {
+  private static final long TIMEOUT_NANOS = 2_000_000_000;
+
   @Override
   public void writeHandshake(ByteBuf out) {
     new Hello("").writeFrame(out);
@@ -17,7 +20,15 @@ public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implem
 
   @Override
   public void writeRequest(ByteBuf out, int requestIndex, long keyIndex) {
-    Frames.writeLookup(out, requestIndex + 1, 1, qualifiedBuildId, table.getKey(keyIndex));
+    Frames.writeTimedLookup(
+        out,
+        requestIndex + 1,
+        1,
+        qualifiedBuildId,
+        table.getKey(keyIndex),
+        TIMEOUT_NANOS,
+        TIMEOUT_NANOS,
+        Lane.INTERACTIVE);
   }
 
   @Override
@@ -28,7 +39,7 @@ public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implem
     }
     ByteBuf frame = in.readSlice(frameSize);
     FrameType type = Frames.getType(frame, 0);
-    if (type == FrameType.HELLO_REPLY) {
+    if (type == FrameType.HELLO_REPLY || type == FrameType.LOAD) {
       return readReply(in, keyIndexes, replyIndex);
     }
     ByteBuf payload = Frames.slicePayload(frame, 0);

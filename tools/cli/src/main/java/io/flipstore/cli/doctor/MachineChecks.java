@@ -2,9 +2,9 @@ package io.flipstore.cli.doctor;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.flipstore.server.lookup.DirectFiles;
+import io.flipstore.server.lookup.LookupTransport;
 import io.flipstore.service.ByteSize;
 import io.flipstore.service.Errors;
-import io.netty.channel.uring.IoUring;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
@@ -20,12 +20,13 @@ final class MachineChecks {
   private MachineChecks() {}
 
   static void checkIoUring(Findings findings) {
-    if (IoUring.isAvailable()) {
+    try {
+      LookupTransport.checkIoUring();
       findings.addOk("Available");
-    } else {
+    } catch (IOException e) {
       findings.addWarning(
           "Unavailable, so servers read from a thread pool. Check kernel.io_uring_disabled and the seccomp profile: "
-              + Errors.describe(IoUring.unavailabilityCause()));
+              + Errors.describe(e));
     }
   }
 

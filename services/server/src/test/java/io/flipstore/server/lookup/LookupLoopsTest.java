@@ -1,0 +1,207 @@
+package io.flipstore.server.lookup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.Subscription;
+import io.flipstore.service.ByteSize;
+import io.flipstore.storage.PartitionFiles;
+import io.flipstore.storage.PartitionSpec;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import javax.net.SocketFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Checks answers while connections move between event loops. */
+class LookupLoopsTest {
+  private static final PartitionSpec SPEC = new PartitionSpec(new BuildId(1), 7, 0, 1);
+  private static final long QUALIFIED_BUILD_ID = SPEC.buildId().getQualifiedId("table");
+  private static final int LOOP_COUNT = 4;
+  private static final int KEY_COUNT = 6000;
+
+  @TempDir Path directory;
+
+  private final RoutingLog routingLog = new RoutingLog();
+  private final Set<String> answeringThreadNames = ConcurrentHashMap.newKeySet();
+  private SocketFactory socketFactory = SocketFactory.getDefault();
+  private SslContext sslContext;
+  private LookupServer server;
+  private OpenPartition partition;
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+    partition.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyLookupGetsOneRightAnswerWhileLoopsAreAddedAndRemoved(LookupTransport transport)
+      throws Exception {
+    assertAnswersDuringMoves(startServer(transport, IoUring::open));
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // Its replacement is in another artifact.
+  void tlsSessionsSurviveMoves() throws Exception {
+    var certificate = new io.netty.handler.ssl.util.SelfSignedCertificate();
+    sslContext = SslContextBuilder.forServer(certificate.key(), certificate.cert()).build();
+    SslContext clientContext =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(certificate.cert())
+            .build();
+    socketFactory = ((JdkSslContext) clientContext).context().getSocketFactory();
+    certificate.delete();
+
+    assertAnswersDuringMoves(startServer(LookupTransport.IO_URING, IoUring::open));
+  }
+
+  @Test
+  void loopsWithoutMemoryForARingUseTheThreadPool() throws Exception {
+    AtomicInteger ringCount = new AtomicInteger();
+    InetSocketAddress address =
+        startServer(
+            LookupTransport.IO_URING,
+            () -> {
+              if (ringCount.getAndIncrement() % 2 == 0) {
+                throw new IOException("io_uring_setup failed with errno 12");
+              }
+              return IoUring.open();
+            });
+
+    assertThat(server.getFallbacks()).singleElement().asString().contains("io_uring", "errno 12");
+    assertAnswersDuringMoves(address);
+  }
+
+  private InetSocketAddress startServer(LookupTransport transport, Callable<IoUring> ringOpener)
+      throws IOException {
+    ReadAuthorizer authorizer =
+        token ->
+            table -> {
+              answeringThreadNames.add(Thread.currentThread().getName());
+              return true;
+            };
+    server =
+        new LookupServer(
+            new LookupSettings(LOOP_COUNT, transport, true, new ByteSize(4096), 0),
+            new LookupEndpoint(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                new HelloReply("", ""),
+                sslContext,
+                authorizer),
+            routingLog,
+            (file, failure) -> {},
+            ringOpener);
+    Path file = directory.resolve("partition");
+    PartitionFiles.write(
+        file,
+        SPEC,
+        IntStream.rangeClosed(1, KEY_COUNT)
+            .mapToObj(id -> Map.entry(createKey(id), createValue(id).getBytes(UTF_8)))
+            .toList());
+    partition = server.openPartition(file, SPEC.buildId(), 0, new Disk(0), true);
+    server.setCatalog(
+        List.of(
+            new ServedVersion(
+                "table",
+                1,
+                SPEC.buildId(),
+                SPEC.hashSeed(),
+                1,
+                Map.of(0, partition),
+                Long.MAX_VALUE,
+                0,
+                false)));
+    return server.listen();
+  }
+
+  private void assertAnswersDuringMoves(InetSocketAddress address) throws Exception {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<BlockingConnection>> clients = new ArrayList<>();
+      for (int pipelineDepth : List.of(4, 8, 20, 50, 100, 200)) {
+        clients.add(executor.submit(() -> lookUpAllKeys(address, pipelineDepth)));
+      }
+      long nowNanos = System.nanoTime();
+      for (int step = 1; !clients.stream().allMatch(Future::isDone); step++) {
+        server.getScaler().recordSaturation(nowNanos + SECONDS.toNanos(2L * step));
+        server.getScaler().recordLoad(step % LOOP_COUNT, nowNanos + SECONDS.toNanos(2L * step + 1));
+        routingLog.publish(new Routing("cluster", step, Map.of(), Map.of(), Map.of()));
+        server.confirmRouting(BootClock.readNanos());
+        Thread.sleep(2);
+      }
+      for (Future<BlockingConnection> client : clients) {
+        client.get().close();
+      }
+    }
+    assertThat(answeringThreadNames)
+        .hasSize(LOOP_COUNT)
+        .allMatch(name -> name.startsWith("lookup"));
+  }
+
+  /** Returns the open connection, so that no later one takes over its loop. */
+  private BlockingConnection lookUpAllKeys(InetSocketAddress address, int pipelineDepth)
+      throws IOException {
+    BlockingConnection connection =
+        new BlockingConnection(socketFactory.createSocket(address.getAddress(), address.getPort()));
+    connection.sendFrames(new Hello("")::writeFrame);
+    connection.receiveFrame();
+    connection.sendFrames(new Subscription(0, Subscription.LargeUpdateMode.ONE_FRAME)::writeFrame);
+    BitSet answeredIds = new BitSet();
+    while (answeredIds.cardinality() < KEY_COUNT) {
+      int firstId = answeredIds.cardinality() + 1;
+      connection.sendFrames(out ->
+          IntStream.range(firstId, firstId + pipelineDepth)
+              .forEach(id -> Frames.writeLookup(out, id, 1, QUALIFIED_BUILD_ID, createKey(id))));
+      while (answeredIds.nextClearBit(firstId) < firstId + pipelineDepth) {
+        ByteBuf frame = connection.receiveFrame();
+        if (Frames.getType(frame, 0) != FrameType.ROUTING) {
+          int id = Frames.getRequestId(frame, 0);
+          assertThat(answeredIds.get(id)).isFalse();
+          assertThat(Frames.slicePayload(frame, 0).toString(UTF_8)).isEqualTo(createValue(id));
+          answeredIds.set(id);
+        }
+      }
+    }
+    return connection;
+  }
+
+  private static byte[] createKey(int id) {
+    return ("key-" + id).getBytes(UTF_8);
+  }
+
+  private static String createValue(int id) {
+    return ("value-" + id).repeat(id % 500 == 0 ? 50_000 : 1);
+  }
+}

@@ -23,7 +23,7 @@ import java.lang.invoke.VarHandle;
  * </pre>
  */
 final class IoUring implements AutoCloseable {
-  static final boolean PLUG = Boolean.getBoolean("x.plug");
+
   private static final int EINTR = 4;
   private static final int EAGAIN = 11;
   private static final int ENOMEM = 12;
@@ -119,10 +119,7 @@ final class IoUring implements AutoCloseable {
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment parameters = arena.allocate(PARAMETERS_BYTES, Long.BYTES);
-      parameters.set(
-          JAVA_INT,
-          FLAGS_FIELD,
-          Boolean.getBoolean("x.nodefer") ? 0 : SETUP_SINGLE_ISSUER | SETUP_DEFER_TASKRUN);
+      parameters.set(JAVA_INT, FLAGS_FIELD, SETUP_SINGLE_ISSUER | SETUP_DEFER_TASKRUN);
       int result = Libc.callSystem(SYS_SETUP, SUBMISSION_COUNT, parameters.address());
       if (result == -EINVAL) {
         // The flags need Linux 6.1.
@@ -157,48 +154,6 @@ final class IoUring implements AutoCloseable {
     return queuedCount;
   }
 
-  static final boolean FIXED_BUFFERS = Boolean.getBoolean("x.fb");
-  static final boolean FIXED_FILES = Boolean.getBoolean("x.ff");
-  private boolean hasBuffers;
-  private final java.util.BitSet files = new java.util.BitSet();
-
-  /**
-   * Experiment: makes the last queued read use registered resources. Valid for one disk and no file
-   * changes.
-   */
-  void useRegisteredResources(int file, long slotMemoryAddress) {
-    long entry = ((submissionTail - 1) & (SUBMISSION_COUNT - 1)) * SUBMISSION_BYTES;
-    if (FIXED_BUFFERS) {
-      if (!hasBuffers) {
-        hasBuffers = true;
-        register(0, Arena.global().allocateFrom(JAVA_LONG, slotMemoryAddress, 64 * 4096L), 1);
-      }
-      submissions.set(JAVA_BYTE, entry, (byte) 4);
-    }
-    if (FIXED_FILES) {
-      if (files.isEmpty()) {
-        register(2, Arena.global().allocate(JAVA_INT, 1024).fill((byte) -1), 1024);
-      }
-      if (!files.get(file)) {
-        files.set(file);
-        register(
-            6,
-            Arena.global()
-                .allocateFrom(
-                    JAVA_LONG, file, Arena.global().allocateFrom(JAVA_INT, file).address()),
-            1);
-      }
-      submissions.set(JAVA_BYTE, entry + 1, (byte) 1);
-    }
-  }
-
-  private void register(int operation, MemorySegment argument, int count) {
-    int result = Libc.callSystem(427, descriptor, operation, argument.address(), count);
-    if (result < 0) {
-      throw new IllegalStateException("io_uring_register failed with errno " + -result);
-    }
-  }
-
   /** Queues a read for {@link #submitReads}. Returns false if the kernel accepts no more now. */
   boolean queueRead(int file, long fileOffset, long address, int length, long userData) {
     if (queuedCount == SUBMISSION_COUNT) {
@@ -225,11 +180,6 @@ final class IoUring implements AutoCloseable {
    *     before Linux 5.11 there is no wait
    */
   void submitReads(int minCompletionCount, long timeoutNanos) {
-    if (PLUG && queuedCount == 2) {
-      queueRead(0, 0, 0, 0, -1);
-      submissions.set(
-          JAVA_BYTE, ((submissionTail - 1) & (SUBMISSION_COUNT - 1)) * SUBMISSION_BYTES, (byte) 0);
-    }
     RING_INDEX.setRelease(rings, submissionTailOffset, submissionTail);
     waitArgument.set(JAVA_LONG, TIMEOUT_NANOS_OFFSET, timeoutNanos);
     long result =
@@ -265,7 +215,7 @@ final class IoUring implements AutoCloseable {
       long userData = rings.get(JAVA_LONG, entry);
       int result = rings.get(JAVA_INT, entry + 8);
       RING_INDEX.setRelease(rings, completionHeadOffset, completionHead);
-      if (userData >= 0) handler.handleCompletion(userData, result);
+      handler.handleCompletion(userData, result);
     }
     return count;
   }

@@ -48,8 +48,6 @@ final class IoUringDiskReader implements IoUring.CompletionHandler {
           || !ring.queueRead(
               descriptor, read.fileOffset, read.dataAddress, read.length, userData)) {
         blockingReader.submitRead(read);
-      } else if (read.largeBuffer == null) {
-        ring.useRegisteredResources(descriptor, read.dataAddress - read.slot * 4096L);
       }
     }
 

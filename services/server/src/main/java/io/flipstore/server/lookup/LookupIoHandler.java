@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * reads and collects the finished ones in one system call. Confined to that loop.
  */
 final class LookupIoHandler implements IoHandler {
-  static final long DELAY = Integer.getInteger("x.d", 0) * 1000L;
   private final IoHandler sockets;
   private final SocketContext socketContext = new SocketContext();
   private @Nullable IoUring ring;
@@ -59,12 +58,7 @@ final class LookupIoHandler implements IoHandler {
     int eventCount = sockets.run(socketContext);
     waitNanos = System.nanoTime() - startNanos - socketContext.activeNanos;
     if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
-      if (DELAY > 0
-          && ring.getQueuedCount() > 0
-          && ring.getPendingCount() < 8
-          && context.canBlock()) {
-        ring.submitReads(Integer.getInteger("x.n", ring.getPendingCount()), DELAY);
-      } else ring.submitReads(0, 0);
+      ring.submitReads(0, 0);
       eventCount += ring.handleCompletions(ringReader);
     }
     return eventCount;

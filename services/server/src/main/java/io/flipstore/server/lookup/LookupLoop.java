@@ -58,34 +58,6 @@ final class LookupLoop extends SingleThreadIoEventLoop {
                 handler.createReader(listener, new ThreadPoolDiskReader(readPool, this, listener)));
   }
 
-  /** Experiment: reuses two buffers for all small allocations. Valid with one lookup loop. */
-  final io.netty.buffer.ByteBufAllocator allocator =
-      new io.netty.buffer.AbstractByteBufAllocator(true) {
-        final io.netty.buffer.ByteBuf[] buffers = {
-          io.netty.buffer.Unpooled.directBuffer(4096), io.netty.buffer.Unpooled.directBuffer(4096)
-        };
-
-        @Override
-        protected io.netty.buffer.ByteBuf newHeapBuffer(int size, int max) {
-          return DEFAULT.heapBuffer(size, max);
-        }
-
-        @Override
-        protected io.netty.buffer.ByteBuf newDirectBuffer(int size, int max) {
-          for (var buffer : buffers) {
-            if (size <= 4096 && !inEventLoop() && buffer.refCnt() == 1) {
-              return buffer.clear().retain();
-            }
-          }
-          return DEFAULT.directBuffer(size, max);
-        }
-
-        @Override
-        public boolean isDirectBufferPooled() {
-          return true;
-        }
-      };
-
   void shortenTimeSlice() {
     if (Libc.IS_AVAILABLE) {
       execute(() -> Libc.setThreadScheduling(Libc.SCHED_OTHER, TIME_SLICE_NANOS));

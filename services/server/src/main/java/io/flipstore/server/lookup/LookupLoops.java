@@ -109,9 +109,6 @@ final class LookupLoops implements AutoCloseable {
   private void sampleLoad() {
     long nowNanos = System.nanoTime();
     double busyNanos = lookupLoops.stream().mapToDouble(loop -> loop.load.takeBusyNanos()).sum();
-    if (Boolean.getBoolean("x.log") && busyNanos > 1e7)
-      System.out.printf(
-          "%d:%.2f ", scaler.getActiveCount(), busyNanos / (nowNanos - loadSampleNanos));
     scaler.recordLoad(busyNanos / (nowNanos - loadSampleNanos), nowNanos);
     loadSampleNanos = nowNanos;
   }

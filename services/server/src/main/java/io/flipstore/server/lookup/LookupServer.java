@@ -216,9 +216,6 @@ public final class LookupServer implements AutoCloseable {
       channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), ForkJoinPool.commonPool()));
     }
     LookupLoop loop = (LookupLoop) channel.eventLoop();
-    if (Boolean.getBoolean("x.reuse")) {
-      channel.config().setAllocator(loop.allocator);
-    }
     Connection connection = new Connection(channel, shared, loop.worker);
     if (!loops.largeValueLoop.inEventLoop()) {
       channel.pipeline().addLast(new ConnectionMover(connection, loops.assignChannel(channel)));

@@ -122,7 +122,8 @@ public final class LookupServer implements AutoCloseable {
         new OpenPartition.Access(
             disk,
             settings.directIo() && supportsDirectIo,
-            settings.transport() == LookupTransport.IO_URING && Libc.IS_AVAILABLE,
+            settings.transport() == LookupTransport.IO_URING
+                && loops.socketTransport == Transport.EPOLL,
             DescriptorCache.PROCESS_CACHE));
   }
 

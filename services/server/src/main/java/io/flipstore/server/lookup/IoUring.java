@@ -29,21 +29,18 @@ final class IoUring implements AutoCloseable {
   private static final int ENOMEM = 12;
   private static final int EBUSY = 16;
   private static final int EINVAL = 22;
-  private static final int ETIME = 62;
 
   private static final int SYS_SETUP = 425;
   private static final int SYS_ENTER = 426;
   private static final int SETUP_SINGLE_ISSUER = 1 << 12;
   private static final int SETUP_DEFER_TASKRUN = 1 << 13;
   private static final int ENTER_GETEVENTS = 1;
-  private static final int ENTER_EXT_ARG = 1 << 3;
+
   private static final byte OP_READ = 22;
   private static final long SUBMISSIONS_MAP_OFFSET = 0x1000_0000L;
 
   /** Added in Linux 5.7, after OP_READ, the single mapping and lossless completions. */
   private static final int FEATURE_FAST_POLL = 1 << 5;
-
-  private static final int FEATURE_EXT_ARG = 1 << 8;
 
   // struct io_uring_params. From byte 40 on, each field holds an offset into the mapped rings.
   private static final int PARAMETERS_BYTES = 120;
@@ -54,11 +51,6 @@ final class IoUring implements AutoCloseable {
   private static final int COMPLETION_HEAD_FIELD = 80;
   private static final int COMPLETION_TAIL_FIELD = 84;
   private static final int COMPLETIONS_FIELD = 100;
-
-  // struct io_uring_getevents_arg, followed by the timespec to which it points.
-  private static final int TIMEOUT_POINTER_OFFSET = 16;
-  private static final int WAIT_ARGUMENT_BYTES = 24;
-  private static final int TIMEOUT_NANOS_OFFSET = 32;
 
   private static final int SUBMISSION_COUNT = 256;
   private static final int COMPLETION_COUNT = 2 * SUBMISSION_COUNT;
@@ -78,9 +70,9 @@ final class IoUring implements AutoCloseable {
   private final long completionHeadOffset;
   private final long completionTailOffset;
   private final long completionsOffset;
-  private final boolean supportsTimeout;
+
   private final MemorySegment callState = Libc.allocateCallState(Arena.ofAuto());
-  private final MemorySegment waitArgument = Arena.ofAuto().allocate(JAVA_LONG, 5);
+
   private int submissionTail;
   private int completionHead;
   private int queuedCount;
@@ -91,7 +83,7 @@ final class IoUring implements AutoCloseable {
     if ((features & FEATURE_FAST_POLL) == 0) {
       throw new IOException("Linux 5.7 or later is required");
     }
-    supportsTimeout = (features & FEATURE_EXT_ARG) != 0;
+
     submissionTailOffset = parameters.get(JAVA_INT, SUBMISSION_TAIL_FIELD);
     completionHeadOffset = parameters.get(JAVA_INT, COMPLETION_HEAD_FIELD);
     completionTailOffset = parameters.get(JAVA_INT, COMPLETION_TAIL_FIELD);
@@ -108,8 +100,6 @@ final class IoUring implements AutoCloseable {
     for (int index = 0; index < SUBMISSION_COUNT; index++) {
       rings.set(JAVA_INT, arrayOffset + (long) index * Integer.BYTES, index);
     }
-    waitArgument.set(
-        JAVA_LONG, TIMEOUT_POINTER_OFFSET, waitArgument.address() + WAIT_ARGUMENT_BYTES);
   }
 
   /** Opens a ring. It fails if the kernel lacks or forbids io_uring, or has no memory for it. */
@@ -157,7 +147,7 @@ final class IoUring implements AutoCloseable {
   /** Queues a read for {@link #submitReads}. Returns false if the kernel accepts no more now. */
   boolean queueRead(int file, long fileOffset, long address, int length, long userData) {
     if (queuedCount == SUBMISSION_COUNT) {
-      submitReads(0, 0);
+      submitReads();
       if (queuedCount == SUBMISSION_COUNT) {
         return false;
       }
@@ -174,34 +164,15 @@ final class IoUring implements AutoCloseable {
   }
 
   /**
-   * Starts the queued reads and collects the finished ones, in one system call.
-   *
-   * @param timeoutNanos the longest wait for {@code minCompletionCount} reads, below one second;
-   *     before Linux 5.11 there is no wait
+   * Starts the queued reads and collects the finished ones, in one system call. It does not wait.
    */
-  void submitReads(int minCompletionCount, long timeoutNanos) {
+  void submitReads() {
     RING_INDEX.setRelease(rings, submissionTailOffset, submissionTail);
-    waitArgument.set(JAVA_LONG, TIMEOUT_NANOS_OFFSET, timeoutNanos);
     long result =
-        supportsTimeout && minCompletionCount > 0
-            ? Libc.callSystem(
-                callState,
-                SYS_ENTER,
-                descriptor,
-                queuedCount,
-                minCompletionCount,
-                ENTER_GETEVENTS | ENTER_EXT_ARG,
-                waitArgument.address(),
-                WAIT_ARGUMENT_BYTES)
-            : Libc.callSystem(
-                callState, SYS_ENTER, descriptor, queuedCount, 0, ENTER_GETEVENTS, 0, 0);
+        Libc.callSystem(callState, SYS_ENTER, descriptor, queuedCount, 0, ENTER_GETEVENTS, 0, 0);
     if (result >= 0) {
       queuedCount -= (int) result;
-    } else if (result != -ETIME
-        && result != -EINTR
-        && result != -EAGAIN
-        && result != -EBUSY
-        && result != -ENOMEM) {
+    } else if (result != -EINTR && result != -EAGAIN && result != -EBUSY && result != -ENOMEM) {
       throw new IllegalStateException("io_uring_enter failed with errno " + -result);
     }
   }

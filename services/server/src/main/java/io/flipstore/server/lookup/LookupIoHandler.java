@@ -58,7 +58,7 @@ final class LookupIoHandler implements IoHandler {
     int eventCount = sockets.run(socketContext);
     waitNanos = System.nanoTime() - startNanos - socketContext.activeNanos;
     if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
-      ring.submitReads(0, 0);
+      ring.submitReads();
       eventCount += ring.handleCompletions(ringReader);
     }
     return eventCount;

@@ -68,14 +68,17 @@ public final class RecordCacheBenchmark {
     int hitCount = runThreads(candidate, keyIndexes, LOOKUP_COUNT, threadCount);
     long cpuNanos = readCpuNanos() - startCpuNanos;
 
-    System.out.printf(
-        "%s: cpu_nanos %d, hit_share %.3f, heap_mib %d%n",
-        String.join(" ", arguments),
-        cpuNanos / LOOKUP_COUNT,
-        (double) hitCount / LOOKUP_COUNT,
-        (measureHeapBytes() - initialHeapBytes) / (1 << 20));
-    Reference.reachabilityFence(candidate);
-    Reference.reachabilityFence(keyIndexes);
+    try {
+      System.out.printf(
+          "%s: cpu_nanos %d, hit_share %.3f, heap_mib %d%n",
+          String.join(" ", arguments),
+          cpuNanos / LOOKUP_COUNT,
+          (double) hitCount / LOOKUP_COUNT,
+          (measureHeapBytes() - initialHeapBytes) / (1 << 20));
+    } finally {
+      Reference.reachabilityFence(candidate);
+      Reference.reachabilityFence(keyIndexes);
+    }
   }
 
   private static int runThreads(

@@ -16,6 +16,7 @@ import io.flipstore.control.admin.StageRequest;
 import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.HeartbeatDelta;
 import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.control.heartbeat.LookupReportBatch;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.DatasetStatus;
 import io.flipstore.control.status.ProcessStatus;
@@ -106,6 +107,29 @@ public final class CoordinatorClient {
           connection.sendRequest(path, body, Duration.ZERO));
     } catch (IOException e) {
       throw createInvalidResponseError(HeartbeatResponse.class, e);
+    }
+  }
+
+  /** Sends {@code batch} once to every coordinator, and returns whether any of them answered. */
+  public boolean sendLookupReports(LookupReportBatch batch) {
+    return coordinators.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                Math.max(1, coordinators.size()),
+                coordinator -> postLookupReports(coordinator, batch)))
+        .toList()
+        .contains(true);
+  }
+
+  private boolean postLookupReports(CoordinatorAddress coordinator, LookupReportBatch batch) {
+    String path = CoordinatorApi.addVersion(CoordinatorApi.LOOKUP_REPORTS_PATH);
+    try {
+      client.sendRequest("POST", coordinator.address(), path, batch, PROBE_TIMEOUT);
+      return true;
+    } catch (HttpException e) {
+      return true; // An older release lacks the route, and would refuse a retry too.
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -6,15 +6,19 @@ import io.flipstore.control.CoordinatorClient;
 import io.flipstore.coordinator.api.ApiRouter;
 import io.flipstore.coordinator.console.ConsoleRoutes;
 import io.flipstore.coordinator.ensemble.Ensemble;
+import io.flipstore.coordinator.latency.HistoryReplica;
+import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.ConfigurationException;
 import io.flipstore.service.Errors;
+import io.flipstore.service.LookupMetrics;
 import io.flipstore.service.NodeContext;
 import io.flipstore.service.http.HttpService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +30,7 @@ public final class Coordinator implements AutoCloseable {
 
   private final HttpService http;
   private final Thread roleThread;
+  private final HistoryReplica history;
 
   /**
    * Binds the API port and starts the start gate.
@@ -46,13 +51,27 @@ public final class Coordinator implements AutoCloseable {
     BlobStore blobStore =
         BlobStore.open(
             configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
-    RoleRunner roles = new RoleRunner(context, ensemble, blobStore);
+    history = new HistoryReplica(context, ensemble);
+    LatencyStore latency = history.getStore();
+    RoleRunner roles = new RoleRunner(context, ensemble, blobStore, history);
+    context
+        .getMetricsRegistry()
+        .register(
+            new LookupMetrics(
+                "flipstore_client_",
+                () -> roles.findTerm().isPresent() ? latency.getTotals() : Map.of()));
     context.getMetricsRegistry().register(new StatusMetrics(roles, context.getDataDirectory()));
     http = context.createHttpService(address, roles::isReady);
-    ApiRouter.addRoutes(http, context, roles, roles.getGate());
+    ApiRouter.addRoutes(http, context, roles, roles.getGate(), history);
     CoordinatorClient client = CoordinatorClient.create(configuration, Duration.ZERO);
-    new ConsoleRoutes(client::getStatus, client::getCoordinators, context.isLookupTokenRequired())
+    new ConsoleRoutes(
+            client::getStatus,
+            client::getCoordinators,
+            client::getTableStatus,
+            latency,
+            context.isLookupTokenRequired())
         .addTo(http);
+    history.start();
     http.start();
     LOG.info("Coordinator {} listens on {}", context.getId(), address);
     roleThread =
@@ -64,6 +83,7 @@ public final class Coordinator implements AutoCloseable {
     http.close();
     roleThread.interrupt();
     roleThread.join(SHUTDOWN_TIMEOUT);
+    history.close();
   }
 
   private static void runRoles(RoleRunner roles, boolean listensOnAllAddresses) {

@@ -7,6 +7,7 @@ import io.flipstore.control.status.ProcessStatus;
 import io.flipstore.coordinator.api.LeaderTerm;
 import io.flipstore.coordinator.api.RoleSource;
 import io.flipstore.coordinator.bucket.BucketCleaner;
+import io.flipstore.coordinator.bucket.BucketProbe;
 import io.flipstore.coordinator.bucket.BucketWitness;
 import io.flipstore.coordinator.bucket.PublishRecordWriter;
 import io.flipstore.coordinator.bucket.PublishService;
@@ -15,6 +16,8 @@ import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.Ensemble;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.coordinator.gate.StartGate;
+import io.flipstore.coordinator.latency.HistoryReplica;
+import io.flipstore.coordinator.latency.SwapLatencyRecorder;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.LoopMetrics;
 import io.flipstore.coordinator.zookeeper.EmbeddedZooKeeper;
@@ -55,10 +58,12 @@ final class RoleRunner implements RoleSource {
   private final ConsensusEngine engine;
   private final StartGate gate;
   private final LoopMetrics metrics;
+  private final HistoryReplica history;
   private volatile ConsensusEngine.@Nullable Member member;
   private volatile @Nullable LeaderTerm term;
 
-  RoleRunner(NodeContext context, Ensemble ensemble, BlobStore blobStore) {
+  RoleRunner(NodeContext context, Ensemble ensemble, BlobStore blobStore, HistoryReplica history) {
+    this.history = history;
     this.ensemble = ensemble;
     this.blobStore = blobStore;
     this.context = context;
@@ -182,7 +187,15 @@ final class RoleRunner implements RoleSource {
           .start(() ->
               cleaner.runUntilTermEnds(
                   recorder, settings.cleanupInterval(), settings.unpublishedBuildRetention()));
-      term = new LeaderTerm(loop, new PublishService(loop, blobStore, cleaner), cleaner, recorder);
+      SwapLatencyRecorder swapLatency = new SwapLatencyRecorder(loop, history.getStore());
+      Thread.ofVirtual().name("swap-latency").start(swapLatency::runUntilTermEnds);
+      Thread.ofVirtual().name("history-merge").start(history::mergePeerHistories);
+      Thread.ofVirtual()
+          .name("bucket-probe")
+          .start(new BucketProbe(loop, blobStore)::runUntilTermEnds);
+      term =
+          new LeaderTerm(
+              loop, new PublishService(loop, blobStore, cleaner), cleaner, recorder, swapLatency);
       LOG.info("Started the term of epoch {}", store.getEpoch());
       try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
         loop.runCycles(() -> running.isLeader() && !gate.isDiskDamaged(), records);

@@ -4,9 +4,7 @@ import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.heartbeat.ServerResources;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.ServerStatus;
-import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.TableStatus;
-import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.control.status.ZoneCoverage;
 import io.flipstore.reconciler.Reconciler;
@@ -159,17 +157,12 @@ final class StatusMetrics implements MultiCollector {
       Long remainingMillis = version.timings().deadlineRemainingMillis();
       if (remainingMillis != null) {
         long estimatedMillis =
-            Objects.requireNonNullElse(version.timings().estimatedRemainingMillis(), 0L);
+            Objects.requireNonNullElse(
+                version.timings().estimatedRemainingMillis(), remainingMillis);
         gauges.addSeconds(Metric.DEADLINE_SLACK_SECONDS, labels, remainingMillis - estimatedMillis);
       }
     }
-    boolean hasFailedVersion =
-        table.versions().reversed().stream()
-            .limit(1)
-            .anyMatch(newest ->
-                newest.kind() == VersionKind.AUTOMATIC_ROLLBACK
-                    || newest.outcome() == SwapOutcome.REJECTED);
-    gauges.addFlag(
-        Metric.LAST_SWAP_FAILED, labels, hasFailedVersion || table.lastRejection() != null);
+
+    gauges.addFlag(Metric.LAST_SWAP_FAILED, labels, table.swapFailure() != null);
   }
 }

@@ -52,6 +52,9 @@ public final class Cluster {
   /** Whether this leader has listened for long enough to act on missing heartbeats. */
   public boolean isSoftStateRebuilt;
 
+  /** Why the last probe of the bucket failed. For display only. */
+  public @Nullable String bucketProblem;
+
   private ClusterState state;
 
   Cluster(String id, long epoch, SwapSettings settings, ReconcilerClock clock, ClusterState state) {
@@ -60,7 +63,7 @@ public final class Cluster {
     this.clock = clock;
     this.state = state;
     timing = new Timing(settings);
-    events = new EventLog(clock);
+    events = new EventLog(clock, state.events());
     termStartMillis = clock.getMonotonicMillis();
     nowMillis = termStartMillis;
     revision = Routing.createRevision(epoch, 0);
@@ -175,7 +178,8 @@ public final class Cluster {
         new ClusterState(
             fleet.toRecords(),
             tables.values().stream().map(Table::toRecord).toList(),
-            placements.values().stream().map(Placement::toRecord).toList());
+            placements.values().stream().map(Placement::toRecord).toList(),
+            events.getDurableEvents());
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

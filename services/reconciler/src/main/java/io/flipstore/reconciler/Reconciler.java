@@ -10,6 +10,7 @@ import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.DatasetStatus;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.ServerStatus;
+import io.flipstore.control.status.SwapLatency;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.control.status.TableStatus;
 import io.flipstore.control.status.VersionStage;
@@ -344,6 +345,20 @@ public final class Reconciler {
   public ServerStatus getServerStatus(String id) {
     cluster.readClock();
     return status.getServerStatus(cluster.fleet.getServer(id));
+  }
+
+  /** Records why the bucket cannot be read, or null once it can again. */
+  public void setBucketProblem(@Nullable String problem) {
+    if (problem != null && cluster.bucketProblem == null) {
+      cluster.events.addWarning("The blob store is unavailable: %s", problem);
+    } else if (problem == null && cluster.bucketProblem != null) {
+      cluster.events.addInfo("The blob store is available again");
+    }
+    cluster.bucketProblem = problem;
+  }
+
+  public void setSwapLatency(String table, long version, SwapLatency latency) {
+    cluster.getTable(table).getVersion(version).setLatency(latency);
   }
 
   /** Adds a warning to the events that the status shows. */

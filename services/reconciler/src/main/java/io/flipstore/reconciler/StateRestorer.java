@@ -225,6 +225,7 @@ public final class StateRestorer {
               List.of(),
               epochMillis,
               Map.of(),
+              null,
               null));
     }
     return new TableRecord(
@@ -286,7 +287,8 @@ public final class StateRestorer {
           List.of(Flag.RECORDED),
           epochMillis,
           Map.of(),
-          epochMillis);
+          epochMillis,
+          null);
     }
     Map<String, Long> activatedAtMillis = new TreeMap<>();
     routing.servers().values().forEach(server -> activatedAtMillis.put(server.zone(), epochMillis));
@@ -300,7 +302,8 @@ public final class StateRestorer {
             : List.of(Flag.RECORDED),
         epochMillis,
         activatedAtMillis,
-        epochMillis);
+        epochMillis,
+        null);
   }
 
   private Publication createPublication(

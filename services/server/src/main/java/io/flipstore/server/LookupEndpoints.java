@@ -22,7 +22,8 @@ final class LookupEndpoints {
     node.checkListenAddress(address);
     return new LookupEndpoint(
         address,
-        new HelloReply(node.getConfiguration().getClusterId(), node.getId()),
+        new HelloReply(
+            node.getConfiguration().getClusterId(), node.getId(), /* acceptsReports= */ true),
         node.findCertificate().map(HostCertificate::createNettyContext).orElse(null),
         node.isLookupTokenRequired()
             ? token -> findReadableTables(node.getTokenStore(), token)

@@ -13,6 +13,7 @@ import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.heartbeat.HeartbeatFactory;
 import io.flipstore.server.heartbeat.HeartbeatLoop;
+import io.flipstore.server.heartbeat.ReportForwarder;
 import io.flipstore.server.heartbeat.ResourceMonitor;
 import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.lookup.LookupEndpoint;
@@ -66,7 +67,12 @@ public final class Server implements AutoCloseable {
     BlobStore blobStore =
         BlobStore.open(
             configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
-    return new Server(node, zone, addresses, blobStore, coordinators::sendHeartbeat);
+    Server server = new Server(node, zone, addresses, blobStore, coordinators::sendHeartbeat);
+    ReportForwarder forwarder =
+        new ReportForwarder(
+            server.lookupServer.getClientReports(), coordinators::sendLookupReports);
+    server.closeActions.push(forwarder::close);
+    return server;
   }
 
   /** Starts a server that owns {@code blobStore}. */

@@ -22,6 +22,7 @@ import io.flipstore.control.status.ZoneCoverage;
 import io.flipstore.control.status.ZoneProgress;
 import io.flipstore.control.status.ZoneStatus;
 import io.flipstore.coordinator.console.ConsoleRoutes;
+import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.auth.TokenSet;
@@ -104,7 +105,12 @@ class ConsoleTest {
     CoordinatorStatus leader =
         new CoordinatorStatus(
             "coordinator-0", "", CoordinatorRole.LEADER, null, ProcessStatus.UNKNOWN);
-    new ConsoleRoutes(this::createStatus, () -> List.of(leader), isTokenAlwaysRequired)
+    new ConsoleRoutes(
+            this::createStatus,
+            () -> List.of(leader),
+            _ -> createTable(),
+            new LatencyStore(System::currentTimeMillis),
+            isTokenAlwaysRequired)
         .addTo(service);
     service.start();
     return service;
@@ -118,11 +124,14 @@ class ConsoleTest {
         "test",
         1,
         false,
-        ZONES.stream().map(zone -> new ZoneStatus(zone, true, 333, 333, 0, 0)).toList(),
+        ZONES.stream()
+            .map(zone -> new ZoneStatus(zone, true, zone.equals("a") ? 334 : 333, 333, 0, 0))
+            .toList(),
         List.of(createTable()),
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
         List.of(),
-        List.of(new ClusterEvent(1, 0, true, MARKUP)));
+        List.of(new ClusterEvent(1, 0, true, MARKUP)),
+        null);
   }
 
   private static TableStatus createTable() {
@@ -146,7 +155,9 @@ class ConsoleTest {
             new VersionTimings(0, 0, 0L, 0L, Map.of(), null, 600_000L, 90_000L),
             null,
             ZONES.stream().map(zone -> new ZoneProgress(zone, zone.equals("a"), 1, 2, 8)).toList(),
-            List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP)));
+            List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP)),
+            null,
+            null);
     return new TableStatus(
         "cookies",
         null,
@@ -159,7 +170,8 @@ class ConsoleTest {
         List.of(pending),
         null,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 
   private static ServerStatus createServer(int index) {

@@ -3,7 +3,7 @@ package io.flipstore.control.status;
 /**
  * A decision or observation of the leader.
  *
- * @param sequence counts from 1 under each leader
+ * @param sequence counts from 1, across leaders
  */
 public record ClusterEvent(
     long sequence, long occurredAtMillis, boolean isWarning, String message) {}

@@ -1,6 +1,7 @@
 package io.flipstore.control.status;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of the cluster. In this package, components named {@code ...AtMillis} are epoch
@@ -9,7 +10,8 @@ import java.util.List;
  * @param isRepairSuspended whether the leader hears from too few servers to trust its own view
  * @param tables the tables that are not dropped, each with only the versions that servers hold and
  *     its newest version
- * @param events the most recent events under this leader, oldest first
+ * @param events the most recent events, oldest first
+ * @param bucketProblem why the leader cannot read the bucket
  */
 public record ClusterStatus(
     String clusterId,
@@ -19,4 +21,5 @@ public record ClusterStatus(
     List<TableStatus> tables,
     List<ServerStatus> servers,
     List<PublishResult> waitingPublishes,
-    List<ClusterEvent> events) {}
+    List<ClusterEvent> events,
+    @Nullable String bucketProblem) {}

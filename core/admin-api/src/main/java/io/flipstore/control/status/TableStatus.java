@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRejection the latest refused publish, unless a publish or a requested rollback
  *     followed it
  * @param purgePendingServerIds the servers that may still hold files of a purged build
+ * @param swapFailure null unless the last publish was rejected or rolled back automatically
  */
 public record TableStatus(
     String name,
@@ -30,4 +31,5 @@ public record TableStatus(
     List<VersionStatus> versions,
     @Nullable StagedBuildStatus stagedBuild,
     @Nullable PublishRejection lastRejection,
-    List<String> purgePendingServerIds) {}
+    List<String> purgePendingServerIds,
+    @Nullable String swapFailure) {}

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param leaseRemainingMillis the shortest lease that a live server holds on this version
  * @param zones the download progress, while the outcome is pending
  * @param blockers the servers that hold the swap back, worst first, at most ten
+ * @param stall null unless the swap is pending and makes no progress in some zone
+ * @param latency null if no client reported a lookup around the swap
  */
 public record VersionStatus(
     String table,
@@ -37,4 +39,6 @@ public record VersionStatus(
     VersionTimings timings,
     @Nullable Long leaseRemainingMillis,
     List<ZoneProgress> zones,
-    List<SwapBlocker> blockers) {}
+    List<SwapBlocker> blockers,
+    @Nullable SwapStall stall,
+    @Nullable SwapLatency latency) {}

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param finishedAtMillis when the outcome was decided; for a live version, when the older versions
  *     had been retired
  * @param deadlineRemainingMillis while pending, the time left on the leader's monotonic clock
- * @param estimatedRemainingMillis while pending, the estimated time until the swap finishes, and at
- *     most {@code deadlineRemainingMillis}; the deadline slack is {@code deadlineRemainingMillis}
- *     minus this
+ * @param estimatedRemainingMillis while pending and not stalled, the estimated time until the swap
+ *     finishes, and at most {@code deadlineRemainingMillis}; the deadline slack is {@code
+ *     deadlineRemainingMillis} minus this
  */
 public record VersionTimings(
     long builtAtMillis,

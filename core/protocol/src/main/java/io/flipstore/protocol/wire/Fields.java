@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 
 /** The variable-length field encodings of the wire protocol. */
 public final class Fields {
+  private static final int VARLONG_BITS = 49;
+
   private Fields() {}
 
   /** Writes a non-negative number, seven bits per byte, lowest bits first. */
@@ -27,6 +29,27 @@ public final class Fields {
       }
     }
     throw new ProtocolException("Varint is truncated or exceeds 31 bits");
+  }
+
+  /** Writes a non-negative number like {@link #writeVarint}. It saturates at 49 bits. */
+  static void writeVarlong(ByteBuf out, long value) {
+    long remaining = Math.min(value, (1L << VARLONG_BITS) - 1);
+    for (; remaining > 0x7F; remaining >>>= 7) {
+      out.writeByte((int) remaining | 0x80);
+    }
+    out.writeByte((int) remaining & 0x7F);
+  }
+
+  static long readVarlong(ByteBuf in) {
+    long value = 0;
+    for (int shift = 0; shift < VARLONG_BITS && in.isReadable(); shift += 7) {
+      byte next = in.readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new ProtocolException("Varint is truncated or exceeds " + VARLONG_BITS + " bits");
   }
 
   /** Reads the count of following elements of at least one byte each, so it is safe to allocate. */

@@ -46,7 +46,9 @@ public enum FrameType {
   /** {@link LoadSignal}, sent ahead of replies while the server is congested. */
   LOAD,
   /** The reply that asks to repeat the lookup in {@link Lane#LARGE_VALUE}. No payload. */
-  LARGE_VALUE;
+  LARGE_VALUE,
+  /** {@link LookupReport}, sent only if {@link HelloReply#acceptsReports}. It has no reply. */
+  REPORT;
 
   public boolean isLookup() {
     return this == TIMED_LOOKUP || this == LOOKUP;

@@ -4,6 +4,7 @@ import io.flipstore.control.CoordinatorApi;
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.coordinator.gate.StartGate;
+import io.flipstore.coordinator.latency.HistoryReplica;
 import io.flipstore.service.NodeContext;
 import io.flipstore.service.http.Exchange;
 import io.flipstore.service.http.HttpService;
@@ -19,11 +20,16 @@ public final class ApiRouter {
   }
 
   public static void addRoutes(
-      HttpService http, NodeContext context, RoleSource roles, StartGate gate) {
+      HttpService http,
+      NodeContext context,
+      RoleSource roles,
+      StartGate gate,
+      HistoryReplica history) {
     ApiRouter router = new ApiRouter(http);
     LeaderAccess leader = new LeaderAccess(roles, new ServiceClient(context.getConfiguration()));
     AuditLog audit = new AuditLog(context.getDataDirectory());
     new HeartbeatRoute(leader).addTo(router);
+    new LatencyRoutes(roles, history).addTo(router);
     new StatusRoutes(leader, roles, CoordinatorClient.create(context.getConfiguration()))
         .addTo(router);
     new PublishRoutes(leader, audit).addTo(router);

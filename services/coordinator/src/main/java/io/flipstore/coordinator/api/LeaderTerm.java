@@ -3,8 +3,13 @@ package io.flipstore.coordinator.api;
 import io.flipstore.coordinator.bucket.BucketCleaner;
 import io.flipstore.coordinator.bucket.PublishService;
 import io.flipstore.coordinator.bucket.TableRecorder;
+import io.flipstore.coordinator.latency.SwapLatencyRecorder;
 import io.flipstore.coordinator.leader.LeaderLoop;
 
 /** The services that exist only while this coordinator leads. */
 public record LeaderTerm(
-    LeaderLoop loop, PublishService publishes, BucketCleaner cleaner, TableRecorder recorder) {}
+    LeaderLoop loop,
+    PublishService publishes,
+    BucketCleaner cleaner,
+    TableRecorder recorder,
+    SwapLatencyRecorder swapLatency) {}

@@ -43,7 +43,7 @@ final class StatusRoutes {
     ClusterStatus status =
         queryLeader(
             exchange, CoordinatorApi.STATUS_PATH, ClusterStatus.class, Reconciler::getStatus);
-    return StatusVisibility.filterStatus(status, principal);
+    return StatusVisibility.filterStatus(status, StatusVisibility.getVisibleTables(principal));
   }
 
   private TableStatus getTableStatus(Exchange exchange) throws IOException {
@@ -91,7 +91,7 @@ final class StatusRoutes {
   }
 
   private static void requireAnyRight(Exchange exchange, String table) {
-    if (!StatusVisibility.hasAnyRight(exchange.authenticate(), table)) {
+    if (!StatusVisibility.getVisibleTables(exchange.authenticate()).test(table)) {
       exchange.requireRight(Right.READ, table);
     }
   }

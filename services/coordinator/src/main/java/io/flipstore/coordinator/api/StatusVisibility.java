@@ -5,14 +5,17 @@ import io.flipstore.service.auth.Principal;
 import io.flipstore.service.auth.Right;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Limits the status to the tables on which a token has a right. */
 public final class StatusVisibility {
   private StatusVisibility() {}
 
-  /** Returns the part of {@code status} that {@code principal} may read. */
-  public static ClusterStatus filterStatus(ClusterStatus status, Principal principal) {
-    if (hasAnyRight(principal, Principal.ALL_TABLES)) {
+  /**
+   * Returns the part of {@code status} that concerns the tables which {@code isVisible} accepts.
+   */
+  public static ClusterStatus filterStatus(ClusterStatus status, Predicate<String> isVisible) {
+    if (isVisible.test(Principal.ALL_TABLES)) {
       return status;
     }
     // Events and the servers' problems name other tables.
@@ -21,15 +24,17 @@ public final class StatusVisibility {
         status.revision(),
         status.isRepairSuspended(),
         status.zones(),
-        status.tables().stream().filter(table -> hasAnyRight(principal, table.name())).toList(),
+        status.tables().stream().filter(table -> isVisible.test(table.name())).toList(),
         List.of(),
         status.waitingPublishes().stream()
-            .filter(publish -> hasAnyRight(principal, publish.table()))
+            .filter(publish -> isVisible.test(publish.table()))
             .toList(),
-        List.of());
+        List.of(),
+        status.bucketProblem());
   }
 
-  static boolean hasAnyRight(Principal principal, String table) {
-    return Arrays.stream(Right.values()).anyMatch(right -> principal.hasRight(right, table));
+  public static Predicate<String> getVisibleTables(Principal principal) {
+    return table ->
+        Arrays.stream(Right.values()).anyMatch(right -> principal.hasRight(right, table));
   }
 }

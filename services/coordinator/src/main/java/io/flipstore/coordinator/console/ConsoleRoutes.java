@@ -3,22 +3,26 @@ package io.flipstore.coordinator.console;
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.CoordinatorStatus;
 import io.flipstore.control.status.ClusterStatus;
+import io.flipstore.control.status.TableStatus;
 import io.flipstore.coordinator.api.StatusVisibility;
-import io.flipstore.service.Errors;
-import io.flipstore.service.auth.Principal;
+import io.flipstore.coordinator.latency.LatencyStore;
+import io.flipstore.coordinator.latency.ZoneHistory;
+import io.flipstore.protocol.Limits;
+import io.flipstore.service.auth.Right;
 import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.HttpService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
- * The read-only web console: its static files and the two documents that it polls.
+ * The read-only web console: its static files and the documents that it polls.
  *
  * @param statusSource asks the leader, so that the console works on every coordinator
  * @param isTokenAlwaysRequired if false, a browser on the coordinator's own host needs no token
@@ -26,9 +30,24 @@ import java.util.regex.Pattern;
 public record ConsoleRoutes(
     Supplier<ClusterStatus> statusSource,
     Supplier<List<CoordinatorStatus>> coordinatorsSource,
+    Function<String, TableStatus> tableSource,
+    LatencyStore latency,
     boolean isTokenAlwaysRequired) {
+  private record TableHistory(long nowAtMillis, List<ZoneHistory> zones) {}
+
   private static final List<String> SCRIPTS =
-      List.of("main.js", "dom.js", "format.js", "overview.js", "servers.js", "tables.js");
+      List.of(
+          "main.js",
+          "api.js",
+          "details.js",
+          "plot.js",
+          "swaps.js",
+          "warnings.js",
+          "dom.js",
+          "format.js",
+          "overview.js",
+          "servers.js",
+          "tables.js");
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'";
@@ -44,23 +63,55 @@ public record ConsoleRoutes(
     for (String script : SCRIPTS) {
       addFile(service, "/console/" + script, script, "text/javascript");
     }
-    addDocument(service, "/console/status", statusSource, StatusVisibility::filterStatus);
-    addDocument(service, "/console/coordinators", coordinatorsSource, (roles, _) -> roles);
+    addDocument(
+        service,
+        "/console/status",
+        (_, isVisible) -> StatusVisibility.filterStatus(statusSource.get(), isVisible));
+    addDocument(service, "/console/coordinators", (_, _) -> coordinatorsSource.get());
+    addDocument(
+        service,
+        "/console/latency",
+        (_, isVisible) ->
+            latency.getSummaries().stream()
+                .filter(summary -> isVisible.test(summary.table()))
+                .toList());
+    addDocument(
+        service,
+        "/console/tables/{table}",
+        (exchange, isVisible) -> tableSource.apply(getVisibleTable(exchange, isVisible)));
+    addDocument(
+        service,
+        "/console/tables/{table}/latency",
+        (exchange, isVisible) ->
+            new TableHistory(
+                latency.getEpochMillis(),
+                latency.getHistory(getVisibleTable(exchange, isVisible))));
   }
 
-  private <T> void addDocument(
-      HttpService service, String path, Supplier<T> source, BiFunction<T, Principal, T> filter) {
+  private static String getVisibleTable(Exchange exchange, Predicate<String> isVisible) {
+    String table = Limits.checkTableName(exchange.getPathParameter("table"));
+    if (!isVisible.test(table)) {
+      exchange.requireRight(Right.READ, table);
+    }
+    return table;
+  }
+
+  /** The second argument of {@code source} tells whether the caller may see a table. */
+  private void addDocument(
+      HttpService service, String path, BiFunction<Exchange, Predicate<String>, Object> source) {
     service.addJsonRoute(
         "GET",
         path,
         exchange -> {
-          Principal principal =
-              isTokenAlwaysRequired || !isLocalRequest(exchange) ? exchange.authenticate() : null;
+          Predicate<String> isVisible =
+              isTokenAlwaysRequired || !isLocalRequest(exchange)
+                  ? StatusVisibility.getVisibleTables(exchange.authenticate())
+                  : _ -> true;
           exchange.setResponseHeader("Cache-Control", "no-store");
           try {
-            return principal == null ? source.get() : filter.apply(source.get(), principal);
+            return source.apply(exchange, isVisible);
           } catch (AdminException e) {
-            throw new HttpException(503, "unavailable", Errors.describe(e));
+            throw e.toHttpException();
           }
         });
   }

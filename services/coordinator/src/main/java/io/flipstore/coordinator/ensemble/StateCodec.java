@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.ensemble;
 
+import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.ServerRecord;
@@ -26,10 +27,13 @@ public final class StateCodec {
   public static final String ROOT_PATH = "/flipstore";
 
   public static final String SERVERS_NAME = "servers";
+  private static final String EVENTS_NAME = "events";
   private static final String TABLE_PREFIX = "table-";
   private static final String PLACEMENT_PREFIX = "placement-";
 
   private static final String COPY_PREFIX = "copy-";
+
+  private record EventsDocument(List<ClusterEvent> events) {}
 
   private StateCodec() {}
 
@@ -40,6 +44,9 @@ public final class StateCodec {
   public static Map<String, Object> splitState(ClusterState state) {
     Map<String, Object> documents = new HashMap<>();
     documents.put(SERVERS_NAME, state.servers());
+    if (!state.events().isEmpty()) {
+      documents.put(EVENTS_NAME, new EventsDocument(state.events()));
+    }
     state.tables().forEach(table -> documents.put(TABLE_PREFIX + table.name(), table));
     for (PlacementRecord placement : state.placements()) {
       documents.put(
@@ -66,6 +73,8 @@ public final class StateCodec {
   public static Object decodeDocument(String name, byte[] bytes) throws IOException {
     if (name.equals(SERVERS_NAME)) {
       return decodeServers(bytes);
+    } else if (name.equals(EVENTS_NAME)) {
+      return decodeJson(bytes, EventsDocument.class);
     } else if (name.startsWith(TABLE_PREFIX)) {
       return decodeJson(bytes, TableRecord.class);
     } else if (name.startsWith(PLACEMENT_PREFIX)) {
@@ -84,12 +93,15 @@ public final class StateCodec {
   public static ClusterState joinDocuments(Map<String, Object> documents) {
     List<ServerRecord> servers = new ArrayList<>();
     List<TableRecord> tables = new ArrayList<>();
+    List<ClusterEvent> events = List.of();
     List<PlacementRecord> placements = new ArrayList<>();
     for (Object document : new TreeMap<>(documents).values()) {
       if (document instanceof List<?> records) {
         records.forEach(record -> servers.add((ServerRecord) record));
       } else if (document instanceof TableRecord table) {
         tables.add(table);
+      } else if (document instanceof EventsDocument stored) {
+        events = List.copyOf(stored.events());
       } else if (document instanceof PlacementRecord placement) {
         // Format 1 has the copies inside the placement's document.
         List<PlacementRecord.Group> groups = new ArrayList<>(placement.groups());
@@ -100,7 +112,8 @@ public final class StateCodec {
         placements.add(placement.withGroups(List.copyOf(groups)));
       }
     }
-    return new ClusterState(List.copyOf(servers), List.copyOf(tables), List.copyOf(placements));
+    return new ClusterState(
+        List.copyOf(servers), List.copyOf(tables), List.copyOf(placements), events);
   }
 
   private static String getCopyName(PlacementRecord placement, int index) {

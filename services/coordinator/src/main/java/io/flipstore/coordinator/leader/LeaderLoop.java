@@ -82,6 +82,8 @@ public final class LeaderLoop {
     this.clusterId = clusterId;
     committedState = store.getInitialState();
     staleStateDetector.recordState(committedState);
+    loggedEventSequence =
+        committedState.events().isEmpty() ? 0 : committedState.events().getLast().sequence();
     reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
   }
 

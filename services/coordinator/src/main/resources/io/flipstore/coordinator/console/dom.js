@@ -6,9 +6,31 @@
  * @param {...(Node | string)} children
  */
 export function createElement(tag, attributes, ...children) {
-  const element = document.createElement(tag);
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {...(Node | string)} children
+ */
+export function createSvgElement(tag, attributes, ...children) {
+  return fillElement(
+    document.createElementNS("http://www.w3.org/2000/svg", tag),
+    attributes,
+    children,
+  );
+}
+
+/**
+ * @template {Element} T
+ * @param {T} element
+ * @param {Record<string, string | number>} attributes
+ * @param {(Node | string)[]} children
+ */
+function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    element.setAttribute(name, value);
+    element.setAttribute(name, String(value));
   }
   element.append(...children);
   return element;
@@ -34,6 +56,36 @@ export function getInput(selector) {
  */
 export function createBadge(className, text, title = "") {
   return createElement("span", { class: `badge ${className}`, title }, text);
+}
+
+/**
+ * @param {string} className
+ * @param {string} text
+ */
+export function createLegendItem(className, text) {
+  const swatch = createElement("span", { class: `swatch ${className}` });
+  return createElement("span", { class: "muted" }, swatch, text);
+}
+
+/**
+ * @param {string[]} columns
+ * @param {(Node | string)[][][]} rows the children of each cell of each row
+ */
+export function createTable(columns, rows) {
+  return createElement(
+    "table",
+    {},
+    createElement("tr", {}, ...columns.map((name) => createElement("th", {}, name))),
+    ...rows.map((cells) =>
+      createElement(
+        "tr",
+        {},
+        ...cells.map((children, index) =>
+          createElement("td", { "data-column": columns[index] ?? "" }, ...children),
+        ),
+      ),
+    ),
+  );
 }
 
 /** @param {Record<string, string>} descriptions keyed by term */

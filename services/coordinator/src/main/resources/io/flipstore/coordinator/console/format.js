@@ -1,5 +1,11 @@
-const UNKNOWN = "–";
+export const UNKNOWN = "–";
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
+const MAX_NAME_COUNT = 5;
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, {
+  dateStyle: "short",
+  timeStyle: "medium",
+  hourCycle: "h23",
+});
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** @param {number | undefined} count */
@@ -36,4 +42,22 @@ export function formatDuration(millis) {
 /** @param {number | undefined} micros 0 if there was no recent read */
 export function formatLatency(micros) {
   return micros ? `${(micros / 1000).toFixed(2)} ms` : UNKNOWN;
+}
+
+/** @param {number | null} epochMillis */
+export function formatTime(epochMillis) {
+  return epochMillis === null ? UNKNOWN : TIME_FORMAT.format(epochMillis);
+}
+
+/**
+ * Lists the first few distinct `names`.
+ * @param {string[]} names
+ */
+export function formatNames(names) {
+  const distinct = [...new Set(names)];
+  const hiddenCount = distinct.length - MAX_NAME_COUNT;
+  return (
+    distinct.slice(0, MAX_NAME_COUNT).join(", ") +
+    (hiddenCount > 0 ? ` and ${hiddenCount} more` : "")
+  );
 }

@@ -1,51 +1,87 @@
-import {
-  createBadge,
-  createDescriptions,
-  createElement,
-  getElement,
-  updateChildren,
-} from "./dom.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
-import { formatHighestLatency, isLive } from "./servers.js";
+import { createDescriptions, createElement, getElement, updateChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatTime, UNKNOWN } from "./format.js";
+import { formatHighestLatency } from "./servers.js";
+import { formatWorstP99 } from "./tables.js";
 
-const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "short", timeStyle: "medium" });
+/** A heartbeat that is older shows a pause or an outage, not the phase of the heartbeats. */
+const MAX_HEARTBEAT_AGE_MILLIS = 1500;
 
 /**
  * @param {Sample} sample
  * @param {Sample} earlierSample the start of the interval over which rates are computed
+ * @param {ZoneSummary[]} latencies
+ * @param {ConnectionState} connection
  */
-export function renderOverview(sample, earlierSample) {
+export function renderSummary(sample, earlierSample, latencies, connection) {
   const { status } = sample;
-  const liveServers = status.servers.filter(isLive);
-  const leases = liveServers.flatMap((server) => server.lease_remaining_millis ?? []);
+  /** @param {"server_count" | "live_server_count"} field */
+  const countServers = (field) => status.zones.reduce((sum, zone) => sum + zone[field], 0);
+  /** @param {string} text */
+  const hideIfStale = (text) => (connection === "connected" ? text : UNKNOWN);
+  const serverFigures = {
+    "Lookups per second": hideIfStale(
+      formatCount(computeRate("lookup_count", sample, earlierSample)),
+    ),
+    "Highest disk read p99": hideIfStale(formatHighestLatency(status.servers)),
+    "Downloaded per second": hideIfStale(
+      formatBytes(computeRate("downloaded_bytes", sample, earlierSample)),
+    ),
+  };
   getElement("#cluster-id").textContent = `cluster ${status.cluster_id}`;
   updateChildren(
     getElement("#summary"),
     createDescriptions({
-      "Live servers": `${liveServers.length} of ${status.servers.length}`,
-      "Lookups per second": formatCount(computeRate("lookup_count", sample, earlierSample)),
-      "Highest disk read p99": formatHighestLatency(status.servers),
-      "Downloaded per second": formatBytes(computeRate("downloaded_bytes", sample, earlierSample)),
-      "Shortest lease": formatDuration(leases.length > 0 ? Math.min(...leases) : null),
+      "Highest client p99": formatWorstP99(latencies),
+      "Live servers": hideIfStale(
+        `${countServers("live_server_count")} of ${countServers("server_count")}`,
+      ),
+      ...(status.servers.length > 0 ? serverFigures : {}),
+      "Shortest lease": formatShortestLease(sample, connection),
     }),
   );
-  updateChildren(
-    getElement("#warnings"),
-    listWarnings(status).map((text) => createElement("li", {}, text)),
-  );
-  updateChildren(getElement("#events"), status.events.map(createEventItem).reverse());
+}
+
+/** @param {ClusterEvent[]} events */
+export function renderEvents(events) {
+  getElement("#event-log").hidden = events.length === 0;
+  updateChildren(getElement("#events"), events.map(createEventItem).reverse());
 }
 
 /** @param {CoordinatorStatus[]} coordinators */
 export function renderCoordinators(coordinators) {
   /** @type {Record<string, string>} */
-  const classNames = { leader: "ok", follower: "inactive" };
+  const classNames = { leader: "ok", follower: "inactive", unknown: "inactive" };
   updateChildren(
     getElement("#coordinators"),
     coordinators.map(({ id, role, address }) =>
-      createBadge(classNames[role] ?? "error", `${id}: ${role}`, address),
+      createElement(
+        "a",
+        { class: `badge ${classNames[role] ?? "error"}`, href: `//${address}/` },
+        `${id}: ${role}`,
+      ),
     ),
   );
+}
+
+/**
+ * Counts down from the last status. While this coordinator is down, another may renew the leases.
+ * @param {Sample} sample
+ * @param {ConnectionState} connection
+ */
+function formatShortestLease({ status, timeMillis }, connection) {
+  const leases = status.tables.flatMap((table) =>
+    table.versions
+      .filter(({ version }) => Object.values(table.active_versions).includes(version))
+      .flatMap((version) => version.lease_remaining_millis ?? []),
+  );
+  if (leases.length === 0) {
+    return UNKNOWN;
+  }
+  const remainingMillis = Math.min(...leases) - (performance.now() - timeMillis);
+  if (connection === "disconnected") {
+    return remainingMillis > 0 ? `at least ${formatDuration(remainingMillis)}` : "may have expired";
+  }
+  return remainingMillis > 0 ? formatDuration(remainingMillis) : "expired";
 }
 
 /**
@@ -64,42 +100,24 @@ function computeRate(counter, sample, earlierSample) {
     const earlier = earlierServers.get(server.id);
     if (server.resources && earlier?.resources) {
       const growth = server.resources[counter] - earlier.resources[counter];
-      const endMillis = sample.timeMillis - (server.heartbeat_age_millis ?? 0);
-      const startMillis = earlierSample.timeMillis - (earlier.heartbeat_age_millis ?? 0);
+      const endAgeMillis = server.heartbeat_age_millis ?? 0;
+      const startAgeMillis = earlier.heartbeat_age_millis ?? 0;
+      // The others took a paused server's load for a part of the interval, and it had the rest.
+      const wasPaused = Math.max(startAgeMillis, endAgeMillis) > MAX_HEARTBEAT_AGE_MILLIS;
+      const intervalMillis =
+        sample.timeMillis -
+        earlierSample.timeMillis +
+        (wasPaused ? 0 : startAgeMillis - endAgeMillis);
       // A restart resets the counter.
-      rate +=
-        growth > 0 && endMillis > startMillis ? (1000 * growth) / (endMillis - startMillis) : 0;
+      const count = growth < 0 ? server.resources[counter] : growth;
+      rate += intervalMillis > 0 ? (1000 * count) / intervalMillis : 0;
     }
   }
   return rate;
 }
 
-/** @param {ClusterStatus} status */
-function listWarnings(status) {
-  const warnings = status.zones.flatMap(({ name, is_reachable }) => {
-    if (!is_reachable) {
-      return `Zone ${name} is unreachable.`;
-    }
-    const uncovered = status.tables
-      .filter((table) =>
-        table.coverage.some((zone) => zone.zone === name && zone.min_replica_count === 0),
-      )
-      .map((table) => table.name);
-    return uncovered.length > 0
-      ? `Zone ${name} has no replica of some partitions of ${uncovered.join(", ")}.`
-      : [];
-  });
-  for (const zone of status.zones.filter((each) => each.missing_copy_count > 0)) {
-    warnings.push(`Zone ${zone.name} lacks ${zone.missing_copy_count} of its configured copies.`);
-  }
-  if (status.is_repair_suspended) {
-    warnings.push("Repair is suspended: the leader receives heartbeats from too few servers.");
-  }
-  return warnings;
-}
-
 /** @param {ClusterEvent} event */
 function createEventItem(event) {
-  const time = createElement("time", {}, TIME_FORMAT.format(event.occurred_at_millis));
+  const time = createElement("time", {}, formatTime(event.occurred_at_millis));
   return createElement("li", { class: event.is_warning ? "warning" : "" }, time, event.message);
 }

@@ -1,4 +1,10 @@
-import { createDescriptions, createElement, getElement, updateChildren } from "./dom.js";
+import {
+  createDescriptions,
+  createElement,
+  createLegendItem,
+  getElement,
+  updateChildren,
+} from "./dom.js";
 import { formatBytes, formatDuration, formatLatency } from "./format.js";
 
 const STATE_CLASSES = {
@@ -29,10 +35,11 @@ export function formatHighestLatency(servers) {
  * @param {string | undefined} selectedId
  */
 export function renderServers(status, filter, selectedId) {
+  // A token for some tables sees no servers.
+  getElement("#servers").hidden = status.servers.length === 0;
   const legend = Object.entries(STATE_CLASSES).map(([state, className]) => {
     const count = status.servers.filter((server) => getState(server, status) === state).length;
-    const swatch = createElement("span", { class: `swatch ${className}` });
-    return createElement("span", { class: "muted" }, swatch, `${count} ${state}`);
+    return createLegendItem(className, `${count} ${state}`);
   });
   updateChildren(getElement("#legend"), legend);
 

@@ -5,7 +5,10 @@ interface Sample {
   timeMillis: number;
 }
 
+type ConnectionState = "connected" | "leaderless" | "disconnected";
+
 interface ClusterStatus {
+  bucket_problem: string | null;
   cluster_id: string;
   is_repair_suspended: boolean;
   zones: ZoneStatus[];
@@ -39,7 +42,9 @@ interface ZoneStatus {
 interface TableStatus {
   name: string;
   dataset: string | null;
-  staged_build: { build_id: string; is_ready: boolean } | null;
+  staged_build: StagedBuildStatus | null;
+  last_rejection: object | null;
+  swap_failure: string | null;
   is_frozen: boolean;
   active_versions: Record<string, number>;
   data_age_millis: number | null;
@@ -73,9 +78,40 @@ interface VersionStatus {
   record_count: number;
   size_bytes: number;
   partition_count: number;
-  timings: { deadline_remaining_millis: number | null; estimated_remaining_millis: number | null };
+  dataset: string | null;
+  replacement: { outcome: string; reason: string } | null;
+  stall: { reason: string; action: string; action_remaining_millis: number } | null;
+  latency: { before: WorstLatency | null; during: WorstLatency | null } | null;
+  timings: {
+    published_at_millis: number | null;
+    finished_at_millis: number | null;
+    deadline_remaining_millis: number | null;
+    estimated_remaining_millis: number | null;
+  };
   zones: ZoneProgress[];
-  blockers: { server_id: string; remaining_bytes: number; is_faulty: boolean; reason: string }[];
+  blockers: SwapBlocker[];
+}
+
+interface StagedBuildStatus {
+  table: string;
+  build_id: string;
+  is_ready: boolean;
+  zones: ZoneProgress[];
+  blockers: SwapBlocker[];
+}
+
+interface SwapBlocker {
+  server_id: string;
+  remaining_bytes: number;
+  is_faulty: boolean;
+  reason: string;
+}
+
+interface WorstLatency {
+  p90_micros: number;
+  p99_micros: number;
+  zone: string;
+  error_count: number;
 }
 
 interface ServerStatus {

@@ -1,56 +1,111 @@
-import { createBadge, createElement, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { createBadge, createElement, createTable, getElement, updateChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatLatency, UNKNOWN } from "./format.js";
 
-const COLUMNS = ["Table", "Active version", "Coverage", "Data age", "Records", "Size", "Versions"];
+export const P90_LIMIT_MICROS = 2000;
+export const P99_LIMIT_MICROS = 5000;
+const COLUMNS = [
+  "Table",
+  "Active version",
+  "Build",
+  "Coverage",
+  "Client p99",
+  "Hit rate",
+  "Data age",
+  "Records",
+  "Size",
+  "Versions",
+];
 
-/** @param {ClusterStatus} status */
-export function renderTables(status) {
-  const header = createElement("tr", {}, ...COLUMNS.map((name) => createElement("th", {}, name)));
+/**
+ * @param {ClusterStatus} status
+ * @param {ZoneSummary[]} latencies
+ * @param {string | undefined} selectedName
+ */
+export function renderTables(status, latencies, selectedName) {
+  const rows = [...status.tables]
+    .sort((a, b) => (a.dataset ?? a.name).localeCompare(b.dataset ?? b.name))
+    .map((table) =>
+      createTableCells(
+        table,
+        latencies.filter((summary) => summary.table === table.name),
+        table.name === selectedName,
+      ),
+    );
   updateChildren(getElement("#tables"), [
-    status.tables.length === 0
+    rows.length === 0
       ? createElement(
           "p",
           { class: "muted" },
           "No tables. Create one with: flipstore push TABLE FILE",
         )
-      : createElement("table", {}, header, ...status.tables.map(createTableRow)),
-  ]);
-  const versions = status.tables.flatMap((table) => table.versions);
-  updateChildren(getElement("#swaps"), [
-    ...versions.filter((version) => version.outcome === "pending").map(createSwapPanel),
-    ...status.waiting_publishes.map(({ table, reason }) =>
-      createElement("p", { class: "panel" }, `A publish of ${table} is waiting: ${reason}`),
-    ),
+      : createTable(COLUMNS, rows),
   ]);
 }
 
-/** @param {TableStatus} table */
-function createTableRow(table) {
+/** @param {ZoneSummary[]} latencies */
+export function formatWorstP99(latencies) {
+  const worst = findWorstZone(latencies);
+  return worst?.window ? `${formatLatency(worst.window.p99_micros)} (${worst.zone})` : UNKNOWN;
+}
+
+/** @param {ZoneSummary[]} latencies */
+function findWorstZone(latencies) {
+  return [...latencies].sort(
+    (a, b) => (b.window?.p99_micros ?? 0) - (a.window?.p99_micros ?? 0),
+  )[0];
+}
+
+/**
+ * @param {TableStatus} table
+ * @param {ZoneSummary[]} latencies
+ * @param {boolean} isSelected
+ */
+function createTableCells(table, latencies, isSelected) {
   const lowestActive = Math.min(...Object.values(table.active_versions));
   const served = table.versions.find(({ version }) => version === lowestActive);
-  const cells = [
+  const isRolledBack = table.versions.at(-1)?.kind === "rollback";
+  const activeClass = table.swap_failure || isRolledBack ? "warning" : "ok";
+  const isSlow = (findWorstZone(latencies)?.window?.p99_micros ?? 0) > P99_LIMIT_MICROS;
+  const staged = table.staged_build;
+  return [
     [
-      createElement("strong", {}, `${table.name} `),
-      table.is_frozen ? createBadge("warning", "frozen") : "",
+      createElement(
+        "button",
+        { class: "link", "data-table": table.name, "aria-pressed": String(isSelected) },
+        table.name,
+      ),
+      " ",
       table.dataset ? createBadge("inactive", `dataset ${table.dataset}`) : "",
+      table.is_frozen ? createBadge("warning", "frozen") : "",
+      isRolledBack ? createBadge("warning", "rolled back") : "",
+      table.swap_failure
+        ? createBadge("error", table.last_rejection ? "publish rejected" : "swap failed")
+        : "",
     ],
     Object.entries(table.active_versions).map(([zone, version]) =>
-      createBadge(version === lowestActive ? "ok" : "active", `${zone}: v${version}`),
+      createBadge(version === lowestActive ? activeClass : "active", `${zone}: v${version}`),
     ),
+    [createElement("code", {}, served?.build_id ?? UNKNOWN)],
     table.coverage.map(createCoverageBadge),
+    [isSlow ? createBadge("error", formatWorstP99(latencies)) : formatWorstP99(latencies)],
+    [formatHitRate(latencies.flatMap((summary) => summary.window ?? []))],
     [formatDuration(table.data_age_millis)],
     [formatCount(served?.record_count)],
     [formatBytes(served?.size_bytes)],
-    [...table.versions.map(createVersionBadge), createStagedBadge(table.staged_build)],
+    [
+      ...table.versions.map(createVersionBadge),
+      staged
+        ? createBadge("active", `${staged.is_ready ? "staged" : "staging"} ${staged.build_id}`)
+        : "",
+    ],
   ];
-  return createElement("tr", {}, ...cells.map((content) => createElement("td", {}, ...content)));
 }
 
-/** @param {TableStatus["staged_build"]} build */
-function createStagedBadge(build) {
-  return build
-    ? createBadge("active", build.is_ready ? "staged" : "staging", `Build ${build.build_id}`)
-    : "";
+/** @param {LatencyPoint[]} points */
+function formatHitRate(points) {
+  const hitCount = points.reduce((sum, point) => sum + point.hit_count, 0);
+  const answerCount = points.reduce((sum, point) => sum + point.absent_count, hitCount);
+  return answerCount > 0 ? `${((100 * hitCount) / answerCount).toFixed(1)}%` : UNKNOWN;
 }
 
 /** @param {ZoneCoverage} coverage */
@@ -66,66 +121,11 @@ function createCoverageBadge(coverage) {
 }
 
 /** @param {VersionStatus} version */
-function createVersionBadge({ version, outcome, stage, kind, build_id, reason }) {
-  const state = outcome === "live" && stage !== "active" ? stage : outcome;
+export function createVersionBadge({ version, outcome, stage, kind, replacement }) {
+  const state =
+    replacement?.outcome ?? (outcome === "live" && stage !== "active" ? "replaced" : outcome);
   /** @type {Record<string, string>} */
   const classNames = { live: "ok", pending: "active", rejected: "error", rolled_back: "error" };
-  const label = `v${version} ${state}${kind === "publish" ? "" : ` (${kind})`}`;
-  return createBadge(
-    classNames[state] ?? "inactive",
-    label.replaceAll("_", " "),
-    `Build ${build_id}. ${reason ?? ""}`,
-  );
-}
-
-/** @param {VersionStatus} version */
-function createSwapPanel(version) {
-  const estimatedMillis = version.timings.estimated_remaining_millis;
-  const facts = [
-    estimatedMillis !== null && estimatedMillis === version.timings.deadline_remaining_millis
-      ? "too slow to finish before the deadline"
-      : `estimated finish in ${formatDuration(estimatedMillis)}`,
-    `deadline in ${formatDuration(version.timings.deadline_remaining_millis)}`,
-    version.reason ?? version.stage,
-  ];
-  const blockers = version.blockers
-    .filter((blocker, index) => blocker.is_faulty || index === 0)
-    .map((blocker) =>
-      createElement(
-        "li",
-        { class: blocker.is_faulty ? "warning" : "inactive" },
-        `${blocker.server_id} has ${formatBytes(blocker.remaining_bytes)} left: ${blocker.reason}`,
-      ),
-    );
-  const zones = version.zones.map((zone) => createZoneProgress(zone, version.partition_count));
-  return createElement(
-    "section",
-    { class: "panel" },
-    createElement("h2", {}, `Swap of ${version.table} to v${version.version}`),
-    createElement("p", { class: "muted" }, facts.join(" · ")),
-    createElement("div", { class: "zones" }, ...zones),
-    createElement("ul", {}, ...blockers),
-  );
-}
-
-/**
- * @param {ZoneProgress} progress
- * @param {number} partitionCount
- */
-function createZoneProgress(progress, partitionCount) {
-  const bytes = `${formatBytes(progress.downloaded_bytes)} of ${formatBytes(progress.total_bytes)}`;
-  const partitions = `${progress.covered_partition_count}/${partitionCount} partitions ready`;
-  return createElement(
-    "div",
-    {},
-    createElement("strong", {}, `Zone ${progress.zone} `),
-    progress.is_active ? createBadge("ok", "flipped") : createBadge("active", "staging"),
-    createElement("progress", {
-      value: String(
-        progress.total_bytes > 0 ? progress.downloaded_bytes / progress.total_bytes : 0,
-      ),
-      "aria-label": `Download progress in zone ${progress.zone}`,
-    }),
-    createElement("p", { class: "muted" }, `${bytes} · ${partitions}`),
-  );
+  const label = `v${version} ${state}${stage === "retained" ? ", retained" : ""}${kind === "publish" ? "" : ` (${kind})`}`;
+  return createBadge(classNames[state] ?? "inactive", label.replaceAll("_", " "));
 }

@@ -2,11 +2,15 @@ package io.flipstore.coordinator.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.control.status.ClusterEvent;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.control.status.TableStatus;
+import io.flipstore.coordinator.latency.LatencyStore;
+import io.flipstore.protocol.wire.LookupHistogram;
+import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.service.Configuration;
 import io.flipstore.service.auth.Right;
 import io.flipstore.service.auth.TokenSet;
@@ -34,7 +38,12 @@ class ConsoleRoutesTest {
             List.of(createTable("visible"), createTable("hidden")),
             List.of(),
             List.of(),
-            List.of(new ClusterEvent(1, 0, false, "Dropped table hidden")));
+            List.of(new ClusterEvent(1, 0, false, "Dropped table hidden")),
+            null);
+    LookupHistogram histogram = new LookupHistogram();
+    histogram.recordCall(1, 1, 0, 0);
+    LatencyStore latency = new LatencyStore(System::currentTimeMillis);
+    latency.addReport(new LookupReport("a", Map.of("visible", histogram, "hidden", histogram)));
     TokenSet tokens =
         TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("visible"));
     try (HttpService service =
@@ -42,20 +51,34 @@ class ConsoleRoutesTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             null,
             new TokenStore(tokens))) {
-      new ConsoleRoutes(() -> status, List::of, /* isTokenAlwaysRequired= */ true).addTo(service);
+      new ConsoleRoutes(
+              () -> status,
+              List::of,
+              ConsoleRoutesTest::createTable,
+              latency,
+              /* isTokenAlwaysRequired= */ true)
+          .addTo(service);
       service.start();
 
-      try (InputStream body =
-          new ServiceClient(Configuration.createEmpty())
-              .openStream(
-                  "127.0.0.1:" + service.getAddress().getPort(),
-                  "/console/status",
-                  Map.of("Authorization", "Bearer secret"),
-                  Duration.ofSeconds(30))) {
-        assertThat(new String(body.readAllBytes(), UTF_8))
-            .contains("visible")
-            .doesNotContain("hidden");
+      for (String path : List.of("status", "latency", "tables/visible", "tables/visible/latency")) {
+        assertThat(fetchDocument(service, path)).contains("visible").doesNotContain("hidden");
       }
+      for (String path : List.of("tables/hidden", "tables/hidden/latency")) {
+        assertThatThrownBy(() -> fetchDocument(service, path))
+            .hasMessageContaining("does not have the read right");
+      }
+    }
+  }
+
+  private static String fetchDocument(HttpService service, String path) throws IOException {
+    try (InputStream body =
+        new ServiceClient(Configuration.createEmpty())
+            .openStream(
+                "127.0.0.1:" + service.getAddress().getPort(),
+                "/console/" + path,
+                Map.of("Authorization", "Bearer secret"),
+                Duration.ofSeconds(30))) {
+      return new String(body.readAllBytes(), UTF_8);
     }
   }
 
@@ -72,6 +95,7 @@ class ConsoleRoutesTest {
         List.of(),
         null,
         null,
-        List.of());
+        List.of(),
+        null);
   }
 }

@@ -130,6 +130,9 @@ public final class HeartbeatProcessor {
       completedBytes +=
           allocation.applyReport(reports.get(allocation.placement.buildId), isFirstOfTerm);
     }
+    if (completedBytes + partialBytes > server.progress.getPartialBytes()) {
+      server.zone.lastDownloadMillis = cluster.nowMillis;
+    }
     server.progress.recordReport(completedBytes, partialBytes);
     long keptBytes =
         server.allocations.getAssignedBytes()

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.membership;
 
+import io.flipstore.reconciler.Timing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** The servers of one zone. */
 public final class Zone {
   public final String name;
+
+  /** When a server of the zone last reported more downloaded bytes. */
+  public long lastDownloadMillis = Timing.DISTANT_PAST;
 
   /** Whether the leader hears from at least half of the servers that it expects. */
   public boolean isReachable;

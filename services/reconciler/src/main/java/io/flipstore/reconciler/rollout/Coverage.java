@@ -56,6 +56,11 @@ public final class Coverage {
     return missing.isEmpty();
   }
 
+  /** Omits drained servers, which clients avoid and operators may stop at any time. */
+  public Coverage excludeDrainedServers() {
+    return new Coverage(placement, zone, hasLease.and(server -> !server.isDrained()));
+  }
+
   /** Returns whether the version is assigned to any group of the zone. */
   public boolean isPlaced() {
     return !copies.isEmpty();

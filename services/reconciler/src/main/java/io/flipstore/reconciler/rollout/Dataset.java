@@ -206,6 +206,7 @@ public final class Dataset {
                     List.of(),
                     null,
                     Map.of(),
+                    null,
                     null))
             .toList();
     DatasetVersion version = new DatasetVersion(records.getFirst());

@@ -2,6 +2,7 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.control.status.SwapLatency;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStage;
@@ -198,7 +199,8 @@ public final class DatasetVersion {
     }
   }
 
-  VersionRecord toRecord(Publication publication, Set<Flag> tableFlags) {
+  VersionRecord toRecord(
+      Publication publication, Set<Flag> tableFlags, @Nullable SwapLatency latency) {
     return new VersionRecord(
         publication,
         stage,
@@ -207,7 +209,8 @@ public final class DatasetVersion {
         Stream.concat(tableFlags.stream(), flags.stream()).sorted().toList(),
         publishedAtMillis,
         Collections.unmodifiableMap(new TreeMap<>(activatedAtMillis)),
-        finishedAtMillis);
+        finishedAtMillis,
+        latency);
   }
 
   private void applyTransition(VersionTransition transition) {

@@ -61,7 +61,7 @@ public final class Rollout {
         flipZone(version, zone);
       } else if (!version.hasFlag(Flag.ABANDONED)
           && !isObserving(version)
-          && (!mayBeServing(current, zone) || isCovered(version, zone))
+          && (!mayBeServing(cluster, current, zone) || isCovered(version, zone))
           && !CacheWarmUp.delaysFlip(cluster, version, zone)) {
         flipZone(version, zone);
       }
@@ -83,7 +83,7 @@ public final class Rollout {
   }
 
   /** Returns whether servers of {@code zone} may be answering from one of {@code versions}. */
-  boolean mayBeServing(List<Version> versions, Zone zone) {
+  public static boolean mayBeServing(Cluster cluster, List<Version> versions, Zone zone) {
     return cluster.nowMillis - zone.lastHeartbeatMillis <= cluster.timing.leaseMillis
         && versions.stream().anyMatch(version -> new Coverage(cluster, version, zone).isPlaced());
   }
@@ -103,8 +103,7 @@ public final class Rollout {
 
   private boolean isSoaking(Version version) {
     long soakMillis = version.table.getPolicy().soakMillis();
-    return (version.soakStartMillis != null
-            && cluster.nowMillis - version.soakStartMillis < soakMillis)
+    return version.getSoakRemainingMillis(cluster.nowMillis) > 0
         || (version.isAwaitingCanaryResults
             && cluster.nowMillis - version.table.getDataset().lastFlipMillis
                 < soakMillis + MAX_RESULT_DELAY_MILLIS);

@@ -64,6 +64,15 @@ public final class Staging {
     }
   }
 
+  /**
+   * Returns whether the live builds are published again if {@code version} is not staged in time.
+   */
+  public static boolean isRolledBackAtDeadline(DatasetVersion version) {
+    return version.kind != VersionKind.AUTOMATIC_ROLLBACK
+        && getChangedVersions(version).findAny().isPresent()
+        && !prefersErrorsToStaleData(version);
+  }
+
   /** Returns whether the policy of every table that the publish named prefers errors. */
   static boolean prefersErrorsToStaleData(DatasetVersion version) {
     return version.getTableVersions().stream()
@@ -91,7 +100,8 @@ public final class Staging {
 
   private boolean isBlocking(Zone zone, DatasetVersion version) {
     List<Version> current = version.getDataset().getActiveVersions(zone);
-    return rollout.mayBeServing(current.isEmpty() ? version.getTableVersions() : current, zone)
+    return Rollout.mayBeServing(
+            cluster, current.isEmpty() ? version.getTableVersions() : current, zone)
         && !rollout.isCovered(version, zone);
   }
 
@@ -102,9 +112,7 @@ public final class Staging {
       String reason = describeFailure(version);
       version.abortSwap(SwapOutcome.REJECTED, reason, cluster.clock.getEpochMillis());
       cluster.events.addWarning("Rejected %s: %s", version, reason);
-    } else if (version.kind != VersionKind.AUTOMATIC_ROLLBACK
-        && getChangedVersions(version).findAny().isPresent()
-        && !prefersErrorsToStaleData(version)) {
+    } else if (isRolledBackAtDeadline(version)) {
       rollbacks.rollBackAutomatically(dataset.getLiveVersions(), describeFailure(version));
     } else if (remainingMillis <= cluster.timing.flipMarginMillis) {
       // Without leases on the live version, a partly covered successor is all that can be served.

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.rollout;
 
+import io.flipstore.control.status.SwapLatency;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.Publication;
@@ -24,11 +25,13 @@ public final class Version {
   boolean isAwaitingCanaryResults;
 
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
+  private @Nullable SwapLatency latency;
 
   Version(Table table, DatasetVersion datasetVersion, VersionRecord record) {
     this.table = table;
     this.datasetVersion = datasetVersion;
     publication = record.publication();
+    latency = record.latency();
     number = publication.version();
     buildId = publication.build().buildId();
     record.flags().stream().filter(flag -> !flag.isShared()).forEach(flags::add);
@@ -63,8 +66,20 @@ public final class Version {
     }
   }
 
+  public void setLatency(SwapLatency newLatency) {
+    latency = newLatency;
+    table.markChanged();
+  }
+
+  /** Returns what is left of the soak time, or 0 if it has not started. */
+  public long getSoakRemainingMillis(long nowMillis) {
+    return soakStartMillis == null
+        ? 0
+        : Math.max(0, table.getPolicy().soakMillis() - (nowMillis - soakStartMillis));
+  }
+
   public VersionRecord toRecord() {
-    return datasetVersion.toRecord(publication, flags);
+    return datasetVersion.toRecord(publication, flags, latency);
   }
 
   @Override

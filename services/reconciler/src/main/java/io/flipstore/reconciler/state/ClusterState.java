@@ -1,16 +1,26 @@
 package io.flipstore.reconciler.state;
 
+import io.flipstore.control.status.ClusterEvent;
 import java.util.List;
 
 /**
- * The durable state. Immutable. From one snapshot to the next, {@code servers} and each element of
- * {@code tables} and {@code placements} is the same object unless it changed.
+ * The durable state. Immutable. From one snapshot to the next, {@code servers}, {@code events} and
+ * each element of {@code tables} and {@code placements} is the same object unless it changed.
  *
  * <p>It holds no monotonic time, which would mean nothing to the next leader.
  */
 public record ClusterState(
-    List<ServerRecord> servers, List<TableRecord> tables, List<PlacementRecord> placements) {
+    List<ServerRecord> servers,
+    List<TableRecord> tables,
+    List<PlacementRecord> placements,
+    List<ClusterEvent> events) {
   public static final ClusterState EMPTY = new ClusterState(List.of(), List.of(), List.of());
+
+  /** Creates a state without events. */
+  public ClusterState(
+      List<ServerRecord> servers, List<TableRecord> tables, List<PlacementRecord> placements) {
+    this(servers, tables, placements, List.of());
+  }
 
   /**
    * Returns the tables of the dataset that has, or whose table has, {@code name}; else only {@code

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.state;
 
+import io.flipstore.control.status.SwapLatency;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStage;
 import java.util.List;
@@ -19,7 +20,8 @@ public record VersionRecord(
     List<Flag> flags,
     @Nullable Long publishedAtMillis,
     Map<String, Long> activatedAtMillis,
-    @Nullable Long finishedAtMillis) {
+    @Nullable Long finishedAtMillis,
+    @Nullable SwapLatency latency) {
   /** A fact that stays true once set. */
   public enum Flag {
     /** Its publish record is in the bucket, or is no longer needed. */

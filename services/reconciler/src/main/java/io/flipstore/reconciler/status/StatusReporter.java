@@ -6,13 +6,16 @@ import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.heartbeat.VersionReport;
 import io.flipstore.control.status.ClusterStatus;
 import io.flipstore.control.status.ProcessStatus;
+import io.flipstore.control.status.PublishRejection;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.Replacement;
 import io.flipstore.control.status.ServerHealth;
 import io.flipstore.control.status.ServerStatus;
 import io.flipstore.control.status.SwapBlocker;
 import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.control.status.SwapStall;
 import io.flipstore.control.status.TableStatus;
+import io.flipstore.control.status.VersionKind;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.control.status.VersionTimings;
@@ -39,16 +42,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the status records from the model. It changes nothing. */
 public final class StatusReporter {
-  private static final int EVENT_COUNT = 200;
 
   private final Cluster cluster;
   private final SwapProgress progress;
   private final Retention retention;
+  private final StallDetector stalls;
 
   public StatusReporter(Cluster cluster, SwapProgress progress, Retention retention) {
     this.cluster = cluster;
     this.progress = progress;
     this.retention = retention;
+    stalls = new StallDetector(cluster);
   }
 
   public ClusterStatus getClusterStatus(
@@ -67,7 +71,8 @@ public final class StatusReporter {
             .sorted(Comparator.comparing(ServerStatus::zone).thenComparing(ServerStatus::id))
             .toList(),
         waitingPublishes,
-        cluster.events.getNewestEvents(EVENT_COUNT));
+        cluster.events.getDurableEvents(),
+        cluster.bucketProblem);
   }
 
   public TableStatus getTableStatus(Table table, List<Version> versions) {
@@ -100,7 +105,8 @@ public final class StatusReporter {
         versions.stream().map(this::getVersionStatus).toList(),
         progress.findStagedBuildStatus(table),
         table.findLastRejection(),
-        retention.getPurgePendingServerIds(table));
+        retention.getPurgePendingServerIds(table),
+        findSwapFailure(table));
   }
 
   public VersionStatus getVersionStatus(Version version) {
@@ -109,6 +115,11 @@ public final class StatusReporter {
     boolean isPending = version.isPending();
     List<SwapBlocker> blockers =
         isPending && version.isServed() ? progress.getBlockers(version.datasetVersion) : List.of();
+    Long publishedAtMillis = record.publishedAtMillis();
+    SwapStall stall =
+        isPending && publishedAtMillis != null
+            ? stalls.findStall(version.datasetVersion, publishedAtMillis, blockers)
+            : null;
     return new VersionStatus(
         version.table.name,
         version.number,
@@ -125,14 +136,16 @@ public final class StatusReporter {
         build.savedBytes(),
         build.partitionCount(),
         version.hasFlag(VersionRecord.Flag.PURGED),
-        getTimings(version, record),
+        getTimings(version, record, stall != null),
         version.isServed() ? findShortestLease(version) : null,
         isPending
             ? cluster.fleet.getZones().stream()
                 .map(zone -> progress.getZoneProgress(version, zone))
                 .toList()
             : List.of(),
-        blockers);
+        blockers,
+        stall,
+        record.latency());
   }
 
   public ServerStatus getServerStatus(Server server) {
@@ -150,9 +163,7 @@ public final class StatusReporter {
         record.lookupAddress(),
         record.httpAddress(),
         // The routing keeps an unresponsive server in rotation while the leader suspects itself.
-        health == ServerHealth.SERVING
-                && cluster.nowMillis - server.lastAcknowledgementMillis
-                    > 3 * cluster.timing.serverTimeoutMillis
+        health != ServerHealth.DRAINED && health != ServerHealth.LOST && hasTimedOut(server)
             ? ServerHealth.UNAVAILABLE
             : health,
         heartbeat == null ? null : cluster.nowMillis - server.lastHeartbeatMillis,
@@ -178,6 +189,36 @@ public final class StatusReporter {
                 .toList(),
         heartbeat == null ? List.of() : heartbeat.identity().fallbacks(),
         process);
+  }
+
+  /** A server that this leader has never heard from may still be looking for it. */
+  private boolean hasTimedOut(Server server) {
+    return cluster.nowMillis - server.lastAcknowledgementMillis
+        > (server.heartbeat == null ? 3 : 1) * cluster.timing.serverTimeoutMillis;
+  }
+
+  private static @Nullable String findSwapFailure(Table table) {
+    PublishRejection rejection = table.findLastRejection();
+    if (rejection != null) {
+      return "build " + rejection.buildId() + " was rejected: " + rejection.reason();
+    }
+    Version newest = table.findVersion(table.getHighestVersion());
+    if (newest == null || newest.isDropped()) {
+      return null;
+    }
+    if (newest.publication.kind() == VersionKind.AUTOMATIC_ROLLBACK) {
+      return table.getVersions().reversed().stream()
+          .map(Version::toRecord)
+          .filter(record -> record.outcome() == SwapOutcome.ROLLED_BACK)
+          .map(record ->
+              "version " + record.publication().version() + " was rolled back: " + record.reason())
+          .findFirst()
+          .orElse("the last swap was rolled back");
+    }
+    VersionRecord record = newest.toRecord();
+    return record.outcome() == SwapOutcome.REJECTED
+        ? "version " + newest.number + " was rejected: " + record.reason()
+        : null;
   }
 
   private ZoneStatus getZoneStatus(Zone zone) {
@@ -241,7 +282,7 @@ public final class StatusReporter {
 
   private ZoneCoverage getZoneCoverage(Version version, Zone zone) {
     int partitionCount = version.publication.build().partitionCount();
-    Coverage coverage = new Coverage(cluster, version, zone);
+    Coverage coverage = new Coverage(cluster, version, zone).excludeDrainedServers();
     return new ZoneCoverage(
         zone.name,
         version.number,
@@ -250,7 +291,7 @@ public final class StatusReporter {
         coverage.computeMinReplicaCount());
   }
 
-  private VersionTimings getTimings(Version version, VersionRecord record) {
+  private VersionTimings getTimings(Version version, VersionRecord record, boolean isStalled) {
     Timing timing = cluster.timing;
     Long publishedAtMillis = record.publishedAtMillis();
     Long deadlineRemainingMillis = progress.findDeadlineRemainingMillis(version.datasetVersion);
@@ -264,7 +305,7 @@ public final class StatusReporter {
         record.activatedAtMillis(),
         record.finishedAtMillis(),
         deadlineRemainingMillis,
-        deadlineRemainingMillis == null
+        deadlineRemainingMillis == null || isStalled
             ? null
             : progress.estimateRemainingMillis(version.datasetVersion));
   }

@@ -105,9 +105,7 @@ public final class SwapProgress {
   private List<SwapBlocker> getBlockers(List<Placement> placements, Predicate<Zone> isFlipped) {
     return placements.stream()
         .flatMap(placement -> placement.getAllocations().stream())
-        .filter(allocation ->
-            (allocation.hasPendingPartitions() || !allocation.server.isLive())
-                && !isFlipped.test(allocation.server.zone))
+        .filter(allocation -> isUnfinished(allocation) && !isFlipped.test(allocation.server.zone))
         .sorted(
             Comparator.comparing(SwapProgress::isFaulty)
                 .thenComparingLong(Allocation::getRemainingBytes)
@@ -168,6 +166,10 @@ public final class SwapProgress {
     List<Placement> placements = getPlacements(version);
     return Math.min(
         capacity.estimateFlipMillis()
+            + version.getTableVersions().stream()
+                .mapToLong(table -> table.getSoakRemainingMillis(cluster.nowMillis))
+                .max()
+                .orElse(0)
             + capacity.estimateTransferMillis(server ->
                 placements.stream()
                     .mapToLong(placement -> estimateServerMillis(placement, server))
@@ -196,6 +198,10 @@ public final class SwapProgress {
         / (measuredRate != null && measuredRate > 0
             ? measuredRate
             : server.getMaxTransferBytesPerSecond());
+  }
+
+  static boolean isUnfinished(Allocation allocation) {
+    return allocation.hasPendingPartitions() || !allocation.server.isLive();
   }
 
   private static boolean isFaulty(Allocation allocation) {

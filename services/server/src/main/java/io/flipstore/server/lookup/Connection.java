@@ -10,6 +10,7 @@ import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LoadSignal;
+import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.protocol.wire.Subscription;
 import io.netty.buffer.ByteBuf;
@@ -252,6 +253,8 @@ final class Connection extends ByteToMessageDecoder {
         subscriber.start();
       }
       case UNSUBSCRIBE -> cancelSubscription();
+      case REPORT ->
+          shared.clientReports.addReport(LookupReport.readPayload(payload), readableTables);
       default -> throw new ProtocolException("Unexpected " + type + " frame from a client");
     }
   }

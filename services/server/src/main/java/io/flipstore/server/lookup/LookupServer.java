@@ -178,6 +178,10 @@ public final class LookupServer implements AutoCloseable {
     return new KeyProber(shared);
   }
 
+  public ClientReports getClientReports() {
+    return shared.clientReports;
+  }
+
   public LookupStatistics getStatistics() {
     return shared.statistics;
   }

@@ -14,6 +14,7 @@ final class SharedState {
   final LookupEndpoint endpoint;
   final RoutingRelay relay;
   final RecordCache cache;
+  final ClientReports clientReports;
   final BiConsumer<OpenPartition, IOException> damageListener;
   final UnauthenticatedChannels unauthenticatedChannels = new UnauthenticatedChannels();
   final LookupStatistics statistics = new LookupStatistics();
@@ -32,6 +33,7 @@ final class SharedState {
     this.endpoint = endpoint;
     this.relay = relay;
     this.cache = cache;
+    clientReports = new ClientReports(relay::getRouting);
     this.damageListener = damageListener;
   }
 }

@@ -39,7 +39,12 @@ final class StatusFormatter {
             ? "\nRepairs are suspended: the leader hears from too few servers"
             : "";
     return Stream.of(
-            "Cluster " + status.clusterId() + repairNote,
+            "Cluster "
+                + status.clusterId()
+                + repairNote
+                + (status.bucketProblem() == null
+                    ? ""
+                    : "\nWarning: the blob store is unavailable: " + status.bucketProblem()),
             formatCoordinators(coordinators),
             formatZones(status.zones()),
             formatSoftwareVersions(status.servers()),

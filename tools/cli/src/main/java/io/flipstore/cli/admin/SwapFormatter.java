@@ -1,7 +1,9 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.cli.EnumNames;
 import io.flipstore.control.status.StagedBuildStatus;
 import io.flipstore.control.status.SwapBlocker;
+import io.flipstore.control.status.SwapStall;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.control.status.VersionTimings;
 import io.flipstore.control.status.ZoneProgress;
@@ -21,6 +23,14 @@ final class SwapFormatter {
     List<String> parts = new ArrayList<>();
     if (!version.zones().isEmpty()) {
       parts.add(formatZones(version.zones()));
+    }
+    SwapStall stall = version.stall();
+    if (stall != null) {
+      parts.add("stalled: " + stall.reason());
+      parts.add(
+          EnumNames.formatName(stall.action())
+              + " in "
+              + Formats.formatMillis(stall.actionRemainingMillis()));
     }
     VersionTimings timings = version.timings();
     Long estimatedMillis = timings.estimatedRemainingMillis();

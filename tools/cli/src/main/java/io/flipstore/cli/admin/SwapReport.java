@@ -6,6 +6,7 @@ import io.flipstore.cli.OutputOptions;
 import io.flipstore.control.SwapWaiter;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.Replacement;
+import io.flipstore.control.status.SwapLatency;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
@@ -28,7 +29,8 @@ record SwapReport(
     @Nullable String reason,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dataset,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BuildId> builds,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long savedBytes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long savedBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SwapLatency latency) {
   static SwapReport fromResult(PublishResult result) {
     SwapOutcome outcome =
         result.state() == PublishResult.State.REJECTED ? SwapOutcome.REJECTED : SwapOutcome.PENDING;
@@ -40,6 +42,7 @@ record SwapReport(
         result.reason(),
         null,
         Map.of(),
+        null,
         null);
   }
 
@@ -53,7 +56,8 @@ record SwapReport(
         replacement == null ? status.reason() : replacement.reason(),
         status.dataset(),
         status.datasetBuilds(),
-        status.savedBytes());
+        status.savedBytes(),
+        status.latency());
   }
 
   /** Waits, with progress messages, until the version's outcome is decided or the timeout ends. */
@@ -74,7 +78,10 @@ record SwapReport(
               case PENDING ->
                   isPendingExpected ? " is published" : " is still pending at the timeout" + detail;
               default -> " was " + EnumNames.formatName(outcome) + detail;
-            };
+            }
+            + (latency == null || outcome == SwapOutcome.PENDING
+                ? ""
+                : "\n" + LatencyFormatter.formatSummary(latency));
     boolean isSuccess =
         outcome == SwapOutcome.LIVE
             || outcome == SwapOutcome.REPLACED

@@ -2,9 +2,11 @@ package io.flipstore.cli.admin;
 
 import io.flipstore.cli.EnumNames;
 import io.flipstore.control.CoordinatorClient;
+import io.flipstore.control.status.SwapLatency;
 import io.flipstore.control.status.TableStatus;
 import io.flipstore.control.status.VersionStatus;
 import io.flipstore.service.ByteSize;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 
 @Command(name = "versions", description = "List a table's versions and their outcomes.")
@@ -26,8 +28,12 @@ final class VersionsCommand extends TableCommand {
             "RECORDS",
             "SIZE",
             "PUBLISHED",
+            "P90/P99 BEFORE",
+            "P90/P99 DURING",
             "REASON");
     for (VersionStatus version : status.versions()) {
+      SwapLatency latency =
+          Objects.requireNonNullElse(version.latency(), new SwapLatency(null, null));
       text.addRow(
           version.version(),
           version.buildId(),
@@ -37,6 +43,8 @@ final class VersionsCommand extends TableCommand {
           Formats.formatCount(version.recordCount()),
           ByteSize.format(version.sizeBytes()),
           Formats.formatTime(version.timings().publishedAtMillis()),
+          LatencyFormatter.formatCell(latency.before()),
+          LatencyFormatter.formatCell(latency.during()),
           version.reason());
     }
     return text

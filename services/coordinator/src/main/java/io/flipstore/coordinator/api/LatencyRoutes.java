@@ -1,0 +1,44 @@
+package io.flipstore.coordinator.api;
+
+import io.flipstore.control.CoordinatorApi;
+import io.flipstore.control.heartbeat.LookupReportBatch;
+import io.flipstore.coordinator.latency.HistoryReplica;
+import io.flipstore.protocol.wire.LookupReport;
+import io.flipstore.protocol.wire.ProtocolException;
+import io.flipstore.service.auth.Right;
+import io.flipstore.service.http.Exchange;
+import io.flipstore.service.http.HttpException;
+import java.io.IOException;
+
+/** The routes that carry the clients' latency between nodes. They work without a leader. */
+record LatencyRoutes(RoleSource roles, HistoryReplica history) {
+  void addTo(ApiRouter router) {
+    router.addRawRoute("POST", CoordinatorApi.LOOKUP_REPORTS_PATH, this::addReports);
+    router.addRawRoute(
+        "GET",
+        HistoryReplica.HISTORY_PATH,
+        exchange -> {
+          exchange.requireRight(Right.NODE);
+          exchange.sendBytes(200, "application/octet-stream", history.encodeHistory());
+        });
+  }
+
+  private void addReports(Exchange exchange) throws IOException {
+    exchange.requireRight(Right.NODE);
+    for (LookupReport report :
+        exchange.readJson(LookupReportBatch.class).reports().stream()
+            .map(LatencyRoutes::decodeReport)
+            .toList()) {
+      history.getStore().addReport(report);
+      roles.findTerm().ifPresent(term -> term.swapLatency().addReport(report));
+    }
+  }
+
+  private static LookupReport decodeReport(byte[] payload) {
+    try {
+      return LookupReport.fromBytes(payload);
+    } catch (ProtocolException e) {
+      throw HttpException.createBadRequest("Invalid lookup report: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,174 @@
+import { fetchDocument } from "./api.js";
+import {
+  createElement,
+  createLegendItem,
+  createTable,
+  getElement,
+  getInput,
+  updateChildren,
+} from "./dom.js";
+import { formatBytes, formatCount, formatLatency, formatTime, UNKNOWN } from "./format.js";
+import { createPlot } from "./plot.js";
+import { createVersionBadge, P90_LIMIT_MICROS, P99_LIMIT_MICROS } from "./tables.js";
+
+const HOUR_MILLIS = 3_600_000;
+const MIN_SPAN_MILLIS = 120_000;
+const POINTS_PER_RANGE = 360;
+const ZONE_COLOR_COUNT = 6;
+const VERSION_COLUMNS = [
+  "Version",
+  "Build",
+  "Published",
+  "Records",
+  "Size",
+  "p90 / p99 before",
+  "p90 / p99 during",
+  "Reason",
+];
+
+/** @type {PlotMetric[]} */
+const METRICS = [
+  {
+    title: "Client p99",
+    getValue: (point) => point.p99_micros,
+    formatValue: formatPlotLatency,
+    limit: P99_LIMIT_MICROS,
+  },
+  {
+    title: "Client p90",
+    getValue: (point) => point.p90_micros,
+    formatValue: formatPlotLatency,
+    limit: P90_LIMIT_MICROS,
+  },
+  { title: "Failed lookups", getValue: (point) => point.error_count, formatValue: formatCount },
+];
+
+/** @type {{ name?: string, table?: TableStatus, history?: TableHistory }} */
+let selection = {};
+
+/**
+ * Loads and renders the plots and the versions of table `name`. A document that fails to load keeps
+ * its previous content, so the plots still advance without a leader.
+ * @param {string | undefined} name
+ * @param {TableStatus[]} tables
+ */
+export async function refreshDetails(name, tables) {
+  selection = selection.name === name ? selection : { name };
+  const requested = selection;
+  getElement("#details").hidden = !name;
+  if (name) {
+    const path = `console/tables/${encodeURIComponent(name)}`;
+    [requested.table, requested.history] = await Promise.all([
+      fetchDocument(path).catch(() => requested.table),
+      fetchDocument(`${path}/latency`).catch(() => requested.history),
+    ]);
+    const { table, history } = selection;
+    const versions = table?.versions ?? [];
+    const otherVersions = tables.flatMap((other) =>
+      other.name === selection.name ? [] : other.versions,
+    );
+    getElement("#details-title").textContent =
+      `Table ${selection.name}${table?.dataset ? ` in dataset ${table.dataset}` : ""}`;
+    renderPlots(history && createPlotData(history, [...otherVersions, ...versions]));
+    updateChildren(getElement("#versions"), [
+      createTable(VERSION_COLUMNS, versions.map(createVersionCells).reverse()),
+    ]);
+  }
+}
+
+/** @param {PlotData | undefined} data */
+function renderPlots(data) {
+  updateChildren(
+    getElement("#plots"),
+    data ? METRICS.map((metric) => createPlot(metric, data)) : [],
+  );
+  updateChildren(getElement("#plot-legend"), [
+    ...(data?.lines ?? []).map((line) => createLegendItem(line.className, `zone ${line.zone}`)),
+    createLegendItem("swap active", "swap"),
+    createLegendItem("swap error", "failed swap"),
+    createLegendItem("swap inactive", "swap of another table"),
+  ]);
+}
+
+/**
+ * Starts at the oldest point in the selected range, and uses the finer points if they reach back
+ * that far.
+ * @param {TableHistory} history
+ * @param {VersionStatus[]} versions
+ * @returns {PlotData}
+ */
+function createPlotData({ now_at_millis: endMillis, zones }, versions) {
+  const showsDay =
+    getInput("#plot-range").value === "day" &&
+    zones.some((zone) =>
+      zone.last_day.some((point) => point.start_at_millis < endMillis - HOUR_MILLIS),
+    );
+  const lines = zones.map((zone, index) => ({
+    zone: zone.zone,
+    className: `zone-${index % ZONE_COLOR_COUNT}`,
+    points: showsDay ? zone.last_day : zone.last_hour,
+  }));
+  const startMillis = Math.min(
+    endMillis - MIN_SPAN_MILLIS,
+    ...lines.flatMap((line) => line.points[0]?.start_at_millis ?? []),
+  );
+  return {
+    startMillis,
+    endMillis,
+    intervalMillis: ((showsDay ? 24 : 1) * HOUR_MILLIS) / POINTS_PER_RANGE,
+    lines,
+    swaps: versions
+      .flatMap((version) => createSwapMark(version, endMillis))
+      .filter((swap) => swap.endMillis >= startMillis),
+  };
+}
+
+/**
+ * @param {VersionStatus} version
+ * @param {number} nowMillis
+ * @returns {SwapMark | []}
+ */
+function createSwapMark({ table, version, outcome, timings }, nowMillis) {
+  const isSelected = table === selection.name;
+  const hasFailed = outcome === "rolled_back" || outcome === "rejected";
+  return timings.published_at_millis === null
+    ? []
+    : {
+        startMillis: timings.published_at_millis,
+        endMillis: timings.finished_at_millis ?? nowMillis,
+        className: isSelected ? (hasFailed ? "error" : "active") : "inactive",
+        label: isSelected ? `v${version}` : "",
+        title: `Swap of ${table} to v${version}`,
+      };
+}
+
+/** @param {VersionStatus} version */
+function createVersionCells(version) {
+  return [
+    [createVersionBadge(version)],
+    [createElement("code", {}, version.build_id)],
+    [formatTime(version.timings.published_at_millis)],
+    [formatCount(version.record_count)],
+    [formatBytes(version.size_bytes)],
+    [formatWorstLatency(version.latency?.before)],
+    [formatWorstLatency(version.latency?.during)],
+    [
+      version.reason ??
+        (version.replacement?.outcome === "rolled_back" ? version.replacement.reason : ""),
+    ],
+  ];
+}
+
+/** @param {WorstLatency | null | undefined} worst */
+function formatWorstLatency(worst) {
+  if (!worst) {
+    return UNKNOWN;
+  }
+  const errors = worst.error_count > 0 ? `, ${formatCount(worst.error_count)} failed` : "";
+  return `${formatLatency(worst.p90_micros)} / ${formatLatency(worst.p99_micros)} (${worst.zone})${errors}`;
+}
+
+/** @param {number} micros */
+function formatPlotLatency(micros) {
+  return `${Number((micros / 1000).toPrecision(3))} ms`;
+}

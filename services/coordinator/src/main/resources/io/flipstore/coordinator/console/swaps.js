@@ -1,0 +1,125 @@
+import { createBadge, createElement, getElement, updateChildren } from "./dom.js";
+import { formatBytes, formatDuration } from "./format.js";
+
+/**
+ * @param {ClusterStatus} status
+ * @param {number} ageMillis the time since `status` arrived
+ */
+export function renderSwaps(status, ageMillis) {
+  /** @type {Map<string, VersionStatus[]>} */
+  const versionsByTitle = new Map();
+  for (const version of status.tables.flatMap((table) => table.versions)) {
+    if (version.outcome === "pending") {
+      const title = `Swap of ${version.dataset ? `dataset ${version.dataset}` : version.table} to v${version.version}`;
+      versionsByTitle.set(title, [...(versionsByTitle.get(title) ?? []), version]);
+    }
+  }
+  updateChildren(getElement("#swaps"), [
+    ...[...versionsByTitle].map(([title, versions]) =>
+      createPanel(
+        title,
+        versions[0] ? describeSwap(versions[0], ageMillis) : "",
+        versions.flatMap(createBuildProgress),
+        versions[0]?.blockers ?? [],
+      ),
+    ),
+    ...status.tables.flatMap(({ staged_build: build }) =>
+      build && !build.is_ready
+        ? createPanel(`Staging of ${build.table}`, "", createBuildProgress(build), build.blockers)
+        : [],
+    ),
+    ...status.waiting_publishes.map(({ table, reason }) =>
+      createElement("p", { class: "panel" }, `A publish of ${table} is waiting: ${reason}`),
+    ),
+  ]);
+}
+
+/**
+ * @param {VersionStatus} version
+ * @param {number} ageMillis
+ */
+function describeSwap({ stall, timings, reason, stage }, ageMillis) {
+  const { estimated_remaining_millis: estimatedMillis, deadline_remaining_millis: deadlineMillis } =
+    timings;
+  if (deadlineMillis === null) {
+    return createElement("p", { class: "muted" }, reason ?? stage);
+  }
+  const deadline = `deadline in ${formatDuration(deadlineMillis - ageMillis)}`;
+  if (stall) {
+    const action = `${stall.action.replaceAll("_", " ")} in ${formatDuration(stall.action_remaining_millis - ageMillis)}`;
+    return createElement(
+      "p",
+      {},
+      createBadge("error", "stalled"),
+      ` ${[stall.reason, action, deadline].join(" · ")}`,
+    );
+  }
+  const estimate =
+    estimatedMillis === deadlineMillis
+      ? "too slow to finish before the deadline"
+      : `estimated finish in ${formatDuration(estimatedMillis)}`;
+  return createElement(
+    "p",
+    { class: "muted" },
+    createElement("span", { class: "estimate" }, `${estimate} · `),
+    `${deadline} · ${reason ?? stage}`,
+  );
+}
+
+/**
+ * @param {string} title
+ * @param {Node | string} description
+ * @param {Node[]} progress
+ * @param {SwapBlocker[]} blockers
+ */
+function createPanel(title, description, progress, blockers) {
+  const items = blockers
+    .filter((blocker, index) => blocker.is_faulty || index === 0)
+    .map((blocker) =>
+      createElement(
+        "li",
+        { class: blocker.is_faulty ? "warning" : "inactive" },
+        `${blocker.server_id} has ${formatBytes(blocker.remaining_bytes)} left: ${blocker.reason}`,
+      ),
+    );
+  return createElement(
+    "section",
+    { class: "panel" },
+    createElement("h2", {}, title),
+    description,
+    ...progress,
+    createElement("ul", {}, ...items),
+  );
+}
+
+/** @param {VersionStatus | StagedBuildStatus} build */
+function createBuildProgress(build) {
+  const total = "partition_count" in build ? `/${build.partition_count}` : "";
+  const zones = build.zones.map((progress) =>
+    createElement(
+      "div",
+      {},
+      createElement("strong", {}, `Zone ${progress.zone} `),
+      progress.is_active ? createBadge("ok", "flipped") : createBadge("active", "staging"),
+      createElement("progress", {
+        value: String(progress.downloaded_bytes / Math.max(1, progress.total_bytes)),
+        "aria-label": `Download progress in zone ${progress.zone}`,
+      }),
+      createElement(
+        "p",
+        { class: "muted" },
+        `${formatBytes(progress.downloaded_bytes)} of ${formatBytes(progress.total_bytes)} · `,
+        `${progress.covered_partition_count}${total} partitions ready`,
+      ),
+    ),
+  );
+  return [
+    createElement(
+      "p",
+      {},
+      `Table ${build.table}, build `,
+      createElement("code", {}, build.build_id),
+    ),
+    createElement("div", { class: "zones" }, ...zones),
+  ];
+}

@@ -23,8 +23,18 @@ tests:
       - {series: 'flipstore_coordinator_build_age_seconds{table="t"}', values: 86400x90 172800x90}
       - {series: flipstore_gateway_lookups_total, values: 0+1000x180}
       - {series: flipstore_gateway_lookup_errors_total, values: 0x90 0+1x90}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.002"}', values: 0+950x90 85500+800x90}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.005"}', values: 0+995x90 89550+900x90}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.04"}', values: 0+1000x180}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="+Inf"}', values: 0+1000x180}
+      - {series: 'flipstore_client_lookup_seconds_count{table="t", zone="b"}', values: 0+1000x180}
+      - {series: 'flipstore_client_keys_total{table="t", zone="b", result="hit"}', values: 0+1000x180}
+      - {series: 'flipstore_client_keys_total{table="t", zone="b", result="error"}', values: 0x90 0+1x90}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="idle", zone="b", le="0.04"}', values: 0+1x180}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="idle", zone="b", le="+Inf"}', values: 0+1x180}
+      - {series: 'flipstore_client_lookup_seconds_count{table="idle", zone="b"}', values: 0+1x180}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 89m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 170m
-        exp_samples: [{labels: "{}", value: 13}]
+        exp_samples: [{labels: "{}", value: 16}]

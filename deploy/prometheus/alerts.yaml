@@ -78,6 +78,33 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged partition files"
           runbook: docs/runbook.md#flipstoredamagedfiles
+      - alert: FlipstoreClientP99High
+        expr: histogram_quantile(0.99, sum by (table, zone, le) (rate(flipstore_client_lookup_seconds_bucket[1m]))) > 0.005
+          and sum by (table, zone) (rate(flipstore_client_lookup_seconds_count[1m])) >= 10
+        for: 1m
+        keep_firing_for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The p99 of {{ $labels.table }} in zone {{ $labels.zone }} is {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#flipstoreclientp99high
+      - alert: FlipstoreClientP90High
+        expr: histogram_quantile(0.9, sum by (table, zone, le) (rate(flipstore_client_lookup_seconds_bucket[1m]))) > 0.002
+          and sum by (table, zone) (rate(flipstore_client_lookup_seconds_count[1m])) >= 10
+        for: 1m
+        keep_firing_for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p90 of {{ $labels.table }} in zone {{ $labels.zone }} is {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#flipstoreclientp90high
+      - alert: FlipstoreClientErrors
+        expr: sum by (table, zone) (rate(flipstore_client_keys_total{result="error"}[5m]))
+          / sum by (table, zone) (rate(flipstore_client_keys_total[5m])) > 0.0001
+        for: 1m
+        keep_firing_for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the lookups of {{ $labels.table }} from zone {{ $labels.zone }} fail"
+          runbook: docs/runbook.md#flipstoreclienterrors
       - alert: FlipstoreLookupErrors
         expr: sum(rate(flipstore_gateway_lookup_errors_total[5m])) / sum(rate(flipstore_gateway_lookups_total[5m])) > 0.0001
         for: 5m

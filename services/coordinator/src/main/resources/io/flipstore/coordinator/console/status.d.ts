@@ -68,6 +68,7 @@ interface ZoneProgress {
 }
 
 interface VersionStatus {
+  lease_remaining_millis: number | null;
   table: string;
   version: number;
   build_id: string;

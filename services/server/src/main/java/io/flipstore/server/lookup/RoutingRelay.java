@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -29,6 +30,10 @@ final class RoutingRelay {
 
   RoutingRelay(RoutingLog log) {
     this.log = log;
+  }
+
+  Routing getRouting() {
+    return log.getRouting();
   }
 
   long getRevision() {

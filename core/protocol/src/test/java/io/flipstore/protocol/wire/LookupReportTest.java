@@ -1,0 +1,97 @@
+package io.flipstore.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LookupReportTest {
+  @Test
+  void everyLatencyFallsInTheBucketWhoseBoundsContainIt() {
+    for (int bucket = 0; bucket < LookupHistogram.BUCKET_COUNT - 1; bucket++) {
+      long boundNanos = Math.round(LookupHistogram.getUpperBoundSeconds(bucket) * 1e9);
+      LookupHistogram histogram = new LookupHistogram();
+      histogram.recordCall(boundNanos, 1, 0, 0);
+      histogram.recordCall(boundNanos + 1, 1, 0, 0);
+      assertThat(Arrays.copyOfRange(histogram.getCallCounts(), bucket, bucket + 2))
+          .containsExactly(1, 1);
+    }
+  }
+
+  @Test
+  void quantilesOfUniformLatenciesAreExact() {
+    LookupHistogram histogram = new LookupHistogram();
+    assertThat(histogram.computeQuantileMicros(0.99)).isZero();
+    for (long micros = 1; micros <= 40_000; micros++) {
+      histogram.recordCall(1000 * micros, 1, 0, 0);
+    }
+    assertThat(histogram.computeQuantileMicros(0.9)).isEqualTo(36_000);
+    assertThat(histogram.computeQuantileMicros(0.99)).isEqualTo(39_600);
+  }
+
+  @Test
+  void largestReportSplitsIntoFramesThatServersAccept() {
+    LookupHistogram histogram = new LookupHistogram();
+    for (long nanos = 1; nanos < 20_000_000_000L; nanos += 1 + nanos / 10) {
+      histogram.recordCall(nanos, 1, 2, 3);
+    }
+    for (int doubling = 0; doubling < 30; doubling++) {
+      histogram.addCounts(histogram);
+    }
+    Map<String, LookupHistogram> tables = new HashMap<>();
+    for (int index = 0; index < 200; index++) {
+      tables.put("t".repeat(125) + index, histogram);
+    }
+    ByteBuf frames = Unpooled.buffer();
+    new LookupReport("z".repeat(128), tables).writeFrames(frames);
+
+    Map<String, LookupHistogram> received = new HashMap<>();
+    while (frames.isReadable()) {
+      received.putAll(
+          LookupReport.readPayload(Frames.slicePayload(frames, frames.readerIndex())).tables());
+      frames.skipBytes(Frames.getCompleteFrameSize(frames, Frames.MAX_REQUEST_BYTES));
+    }
+    assertThat(received)
+        .containsOnlyKeys(tables.keySet())
+        .allSatisfy((table, counts) -> {
+          assertThat(counts)
+              .usingRecursiveComparison()
+              .ignoringFields("totalMicros")
+              .isEqualTo(histogram);
+          assertThat(counts.getTotalMicros()).as("saturated").isEqualTo((1L << 49) - 1);
+        });
+  }
+
+  @Test
+  void damagedReportsParseOrThrowProtocolException() {
+    LookupHistogram histogram = new LookupHistogram();
+    histogram.recordCall(3_000_000, 300, 2, 1);
+    byte[] intact = new LookupReport("a", Map.of("t", histogram, "u", histogram)).toBytes();
+    SplittableRandom random = new SplittableRandom(1);
+    int refusedCount = 0;
+    for (int run = 0; run < 20_000; run++) {
+      byte[] damaged = Arrays.copyOf(intact, random.nextInt(1, intact.length + 2));
+      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+      try {
+        assertThat(LookupReport.fromBytes(damaged).tables().values())
+            .allMatch(counts -> counts.getCallCount() >= 0 && counts.getErrorCount() >= 0);
+      } catch (ProtocolException e) {
+        refusedCount++;
+      }
+    }
+    assertThat(refusedCount).isPositive();
+  }
+
+  @Test
+  void helloReplyOfAnOlderServerAcceptsNoReports() {
+    ByteBuf payload = Unpooled.buffer();
+    Fields.writeString(payload, "cluster");
+    Fields.writeString(payload, "server");
+    assertThat(HelloReply.readPayload(payload).acceptsReports()).isFalse();
+  }
+}

@@ -1,6 +1,7 @@
 package io.flipstore.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -141,5 +142,10 @@ public final class LookupHistogram {
       histogram.callCounts[bucket] = Fields.readVarlong(in);
     }
     return histogram;
+  }
+
+  private static int searchBucket(long nanos) {
+    int index = Arrays.binarySearch(UPPER_BOUNDS_NANOS, nanos);
+    return index >= 0 ? index : -index - 1;
   }
 }

@@ -155,7 +155,7 @@ public final class Dataset {
   }
 
   /** Returns the version of each table that the clients of {@code zone} ask for. */
-  List<Version> getActiveVersions(Zone zone) {
+  public List<Version> getActiveVersions(Zone zone) {
     return tables.values().stream()
         .flatMap(table -> Stream.ofNullable(table.findActiveVersion(zone)))
         .toList();

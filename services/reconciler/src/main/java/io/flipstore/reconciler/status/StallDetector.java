@@ -50,15 +50,17 @@ final class StallDetector {
       return null;
     }
     SwapStall.Action action = predictAction(version, zones);
-    long marginMillis =
+    long expiryMillis = LeaseIssuer.estimateSwapExpiryMillis(version);
+    // A zone also flips once every lease that it can hold has ended.
+    long leaseEndMillis =
+        zones.stream().mapToLong(zone -> zone.lastHeartbeatMillis).max().orElseThrow()
+            + cluster.timing.leaseMillis;
+    long actionMillis =
         action == SwapStall.Action.FORCED_FLIP
-            ? cluster.timing.flipMarginMillis
-            : cluster.timing.rollbackMarginMillis;
+            ? Math.min(leaseEndMillis, expiryMillis - cluster.timing.flipMarginMillis)
+            : expiryMillis - cluster.timing.rollbackMarginMillis;
     return new SwapStall(
-        describeStall(zones, blockers),
-        action,
-        Math.max(
-            0, LeaseIssuer.estimateSwapExpiryMillis(version) - marginMillis - cluster.nowMillis));
+        describeStall(zones, blockers), action, Math.max(0, actionMillis - cluster.nowMillis));
   }
 
   /** Returns whether the swap cannot finish until {@code zone} has more partitions. */

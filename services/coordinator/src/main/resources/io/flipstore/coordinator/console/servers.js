@@ -119,6 +119,7 @@ function describeServer(server) {
   return createDescriptions({
     Server: server.id,
     Address: server.lookup_address,
+    Software: server.process.software_version,
     Health: server.health + (server.is_straggler ? ", straggler" : ""),
     "Heartbeat age": formatDuration(server.heartbeat_age_millis),
     "Lease remaining": formatDuration(server.lease_remaining_millis),

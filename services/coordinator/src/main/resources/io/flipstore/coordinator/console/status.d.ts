@@ -129,6 +129,7 @@ interface ServerStatus {
   resources: ServerResources | null;
   problems: string[];
   fallbacks: string[];
+  process: { software_version: string };
 }
 
 interface ServerResources {

@@ -71,8 +71,7 @@ public final class BasePartition {
   private boolean tryEncodePatch(
       Path targetFile, PartitionIndex targetIndex, Path baseCopy, Path patchFile)
       throws IOException {
-    // Without WRITE the files would be truncated, after which ext4 flushes them when they are
-    // closed.
+    // The default options truncate a file, after which ext4 flushes it when it is closed.
     try (InputStream download = file.openStream();
         OutputStream copy = Files.newOutputStream(baseCopy, StandardOpenOption.WRITE);
         InputStream target = Files.newInputStream(targetFile);

@@ -74,6 +74,7 @@ public final class PatchBuildBenchmark {
 
   private static Measurement measureBuild(BlobStore store, GeneratedTable table, String base)
       throws IOException {
+    System.gc(); // Otherwise a full collection can fall into every second build.
     Duration startCpuTime = BuildTimer.getCpuTime();
     long startNanos = System.nanoTime();
     Manifest manifest =

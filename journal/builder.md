@@ -121,3 +121,15 @@ Scaling was measured on another day, when one core was slower:
 On 32 cores, about a third of those 2.7 s is JIT warm-up. 500 million records also build within the 2 GiB heap.
 
 For ten rows, `time flipstore build` gives 1.1-2.3 s, and `time flipstore push --wait` on the default local cluster 2.7-4.4 s.
+
+## The radix sort against Arrays.sort
+
+`BuildBenchmark 150000000`, alternately, in million records/s:
+
+| Machine | Radix sort (last in `d2a2832`) | `Arrays.sort` (`250e4aa`) |
+|---|---|---|
+| 8 cores | 12.1, 15.7, 15.1 | 15.3, 15.1, 14.7 |
+| 16 cores | 19.9, 31.9, 29.3 | 29.2, 29.7, 25.9 |
+
+Each first radix run was the machine's first large build. In the other pairs the radix sort led by 3 to 13%, and the medians are
+equal. That is not clearly better, and it needed 16 bytes per record instead of 8, so the library replaced it.

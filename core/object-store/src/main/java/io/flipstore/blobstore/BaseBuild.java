@@ -48,17 +48,22 @@ public final class BaseBuild {
    * Finds the base of the new build {@code buildId}.
    *
    * @param requestedSeed the seed that the user asked for; a build with another one is no base
+   * @throws IOException if {@code selector} is the id of a build that cannot be read
    */
   public static BaseBuild findBase(
       BuildRepository repository,
       String table,
       BuildId buildId,
       String selector,
-      @Nullable Long requestedSeed) {
+      @Nullable Long requestedSeed)
+      throws IOException {
     Manifest manifest = null;
     try {
       manifest = readManifest(repository, table, selector).orElse(null);
     } catch (IOException e) {
+      if (!selector.equals(LIVE)) {
+        throw e;
+      }
       LOG.warn("Building table {} without patches: {}", table, e.getMessage());
     }
     return manifest != null && (requestedSeed == null || requestedSeed == manifest.hashSeed())
@@ -103,7 +108,9 @@ public final class BaseBuild {
       return Optional.of(
           repository
               .readManifest(table, BuildId.parse(selector))
-              .orElseThrow(() -> new IOException("the bucket has no finished build " + selector)));
+              .orElseThrow(() ->
+                  new IOException(
+                      "Invalid base: table " + table + " has no finished build " + selector)));
     }
     try {
       Optional<Manifest> published = repository.readPublishedManifest(table);

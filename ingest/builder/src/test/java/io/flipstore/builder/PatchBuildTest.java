@@ -1,6 +1,7 @@
 package io.flipstore.builder;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.blobstore.BaseBuild;
 import io.flipstore.blobstore.BlobInfo;
@@ -75,6 +76,12 @@ class PatchBuildTest {
     store.put(BucketLayout.getPublishRecordKey(TABLE, 1), new byte[1]);
 
     assertThat(buildTable(SETTINGS, 20_400).baseBuildId()).isEqualTo(live.buildId());
+  }
+
+  @Test
+  void unknownBaseIsRefused() {
+    assertThatThrownBy(() -> buildTable(SETTINGS.withBase("0123456789abcdef"), 1))
+        .hasMessageContaining("no finished build 0123456789abcdef");
   }
 
   @Test

@@ -24,7 +24,10 @@ public record FleetSizing(
     long worstLookupsPerSecondPerServer,
     long swapBytesPerServer,
     long swapSeconds,
-    long blobStoreBytesPerSecond) {
+    long blobStoreBytesPerSecond,
+    int groupsPerZone,
+    long downloadBytesPerServer,
+    DailyTraffic perDay) {
   /** What can limit a fleet. */
   public enum Resource {
     DISK,
@@ -73,8 +76,13 @@ public record FleetSizing(
             ? 0
             : (double) Timing.getTurnOverheadMillis(2 * defaults.heartbeatInterval().toMillis())
                 / timing.turnMillis;
+    double downloadFraction = DailyTraffic.computeDownloadFraction(input.changedFraction());
+    double stagingBytesPerSecond =
+        Math.min(
+            (double) input.stagingBytesPerSecond(),
+            input.transferBytesPerSecond() / downloadFraction);
     double swapServerSeconds =
-        swapBytes / input.transferBytesPerSecond() * input.groupsPerZone() * (1 + turnOverhead);
+        swapBytes / stagingBytesPerSecond * input.groupsPerZone() * (1 + turnOverhead);
 
     Map<Resource, Long> minCounts =
         new TreeMap<>(
@@ -97,6 +105,7 @@ public record FleetSizing(
     long effectiveCount = count < copyCount ? count : count - count % copyCount;
     double indexBytes =
         (2 * liveBytes + swapBytes) / FILE_BYTES_PER_RAW_BYTE * INDEX_BYTES_PER_RAW_BYTE;
+
     return new FleetSizing(
         count,
         minCounts,
@@ -108,7 +117,12 @@ public record FleetSizing(
         Math.round(worstLookupsPerSecond / effectiveCount),
         Math.round(swapBytes / effectiveCount),
         (long) Math.ceil(swapServerSeconds / effectiveCount),
-        Math.round((double) count / input.groupsPerZone() * input.transferBytesPerSecond()));
+        Math.round(
+            (double) count / input.groupsPerZone() * stagingBytesPerSecond * downloadFraction),
+        input.groupsPerZone(),
+        Math.round(swapBytes * downloadFraction / effectiveCount),
+        DailyTraffic.computeTraffic(
+            input, input.rawBytes() * FILE_BYTES_PER_RAW_BYTE, liveBytes / effectiveCount));
   }
 
   private static long roundUpToMultiple(double count, long multiple) {

@@ -1,15 +1,15 @@
 package io.flipstore.cli.plan;
 
-import io.flipstore.cli.EnumNames;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
 import io.flipstore.reconciler.FleetSizing;
 import io.flipstore.reconciler.SizingInput;
 import io.flipstore.service.ByteSize;
+import io.flipstore.service.Json;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +21,8 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 final class PlanCommand implements Callable<Integer> {
+  private static final String DEFAULT_STAGING_RATE = "500MB";
+
   @Option(
       names = "--keys",
       paramLabel = "COUNT",
@@ -89,6 +91,29 @@ final class PlanCommand implements Callable<Integer> {
   private ByteSize transferRate;
 
   @Option(
+      names = "--staging-rate",
+      paramLabel = "SIZE",
+      description =
+          "Rate at which one server writes new files, per second. By default "
+              + DEFAULT_STAGING_RATE
+              + ", or --transfer-rate if that is higher.")
+  private @Nullable ByteSize stagingRate;
+
+  @Option(
+      names = "--changed-percent",
+      paramLabel = "PERCENT",
+      defaultValue = "100",
+      description = "Rows that a rebuild changes, adds or removes.")
+  private double changedPercent;
+
+  @Option(
+      names = "--rebuilds-per-day",
+      paramLabel = "COUNT",
+      defaultValue = "2",
+      description = "Rebuilds of each table in a day.")
+  private double rebuildsPerDay;
+
+  @Option(
       names = "--swap-deadline",
       paramLabel = "DURATION",
       defaultValue = "30m",
@@ -106,12 +131,17 @@ final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     FleetSizing sizing;
+    FleetSizing alternative;
     try {
-      sizing = FleetSizing.computeSizing(createInput());
+      SizingInput input = createInput();
+      sizing = FleetSizing.computeSizing(input);
+      alternative = FleetSizing.computeSizing(input.withGroupsPerZone(groupsPerZone == 1 ? 2 : 1));
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }
-    output.printResult(sizing, () -> formatSizing(sizing));
+    ObjectNode json = Json.MAPPER.valueToTree(sizing);
+    json.set("alternative", Json.MAPPER.valueToTree(alternative));
+    output.printResult(json, () -> SizingFormatter.formatSizings(sizing, alternative));
     long minServerCount = Collections.max(sizing.minServerCounts().values());
     if (sizing.serverCount() < minServerCount) {
       output.printProgress(
@@ -140,6 +170,12 @@ final class PlanCommand implements Callable<Integer> {
     if (serverCount != null) {
       checkPositive("--servers", serverCount);
     }
+    if (!(changedPercent >= 0 && changedPercent <= 100)) {
+      throw new UsageException("--changed-percent must be 0 to 100, but is " + changedPercent);
+    }
+    if (!Double.isFinite(rebuildsPerDay) || rebuildsPerDay <= 0) {
+      throw new UsageException("--rebuilds-per-day must be positive, but is " + rebuildsPerDay);
+    }
     return new SizingInput(
         rawBytes,
         swapBytes,
@@ -149,8 +185,14 @@ final class PlanCommand implements Callable<Integer> {
         checkPositive("--server-disk", serverDisk.bytes()),
         checkPositive("--server-rate", serverRate),
         checkPositive("--transfer-rate", transferRate.bytes()),
+        stagingRate == null
+            ? Math.max(transferRate.bytes(), ByteSize.parse(DEFAULT_STAGING_RATE).bytes())
+            : checkPositive("--staging-rate", stagingRate.bytes()),
         deadline,
-        serverCount);
+        serverCount,
+        changedPercent / 100,
+        rebuildsPerDay,
+        recordSize.bytes());
   }
 
   private long getRawBytes() {
@@ -172,37 +214,5 @@ final class PlanCommand implements Callable<Integer> {
       throw new UsageException(option + " must be positive, but is " + value);
     }
     return value;
-  }
-
-  private static String formatSizing(FleetSizing sizing) {
-    String minimums =
-        sizing.minServerCounts().entrySet().stream()
-            .map(entry -> EnumNames.formatName(entry.getKey()) + " " + entry.getValue())
-            .collect(Collectors.joining(", "));
-    return """
-    Servers            %d (minimum for %s)
-    Per server
-      Live data        %s
-      Disk             %s recommended, %s without rollback files
-      Index memory     %s
-      Lookups/s        %d at peak, %d during a swap with one zone down
-      Swap download    %s
-    Swap time          %d min %d s
-    Blob store output  %s/s
-    All figures are extrapolated from the given sizes and rates.\
-    """
-        .formatted(
-            sizing.serverCount(),
-            minimums,
-            ByteSize.format(sizing.liveBytesPerServer()),
-            ByteSize.format(sizing.recommendedDiskBytesPerServer()),
-            ByteSize.format(sizing.minDiskBytesPerServer()),
-            ByteSize.format(sizing.indexMemoryBytesPerServer()),
-            sizing.lookupsPerSecondPerServer(),
-            sizing.worstLookupsPerSecondPerServer(),
-            ByteSize.format(sizing.swapBytesPerServer()),
-            sizing.swapSeconds() / 60,
-            sizing.swapSeconds() % 60,
-            ByteSize.format(sizing.blobStoreBytesPerSecond()));
   }
 }

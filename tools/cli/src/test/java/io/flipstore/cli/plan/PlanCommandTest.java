@@ -31,6 +31,28 @@ class PlanCommandTest {
   }
 
   @Test
+  void patchesReduceDownloadsButNotDiskWrites() throws IOException {
+    String fleet = WORKLOAD + " --json --servers 600 --staging-rate 400MB --transfer-rate 100MB";
+    assertThat(runPlan(fleet)).isZero();
+    JsonNode full = Json.MAPPER.readTree(output.toString());
+    output.getBuffer().setLength(0);
+    assertThat(runPlan(fleet + " --changed-percent 8")).isZero();
+    JsonNode patched = Json.MAPPER.readTree(output.toString());
+
+    // 20.5 TB of files, in six copies, twice a day.
+    assertThat(full.at("/per_day/bucket_download_bytes").asLong()).isEqualTo(246_000_000_000_000L);
+    assertThat(full.at("/alternative/per_day/bucket_download_bytes").asLong())
+        .isEqualTo(123_000_000_000_000L);
+    assertThat(patched.at("/per_day/bucket_download_bytes").asDouble() / 246e12)
+        .isBetween(0.05, 0.12);
+    assertThat(patched.at("/per_day/drive_writes").asDouble())
+        .isPositive()
+        .isEqualTo(full.at("/per_day/drive_writes").asDouble());
+    assertThat(full.get("swap_seconds").asDouble() / patched.get("swap_seconds").asDouble())
+        .isBetween(3.9, 4.1);
+  }
+
+  @Test
   void smallestGroupCarriesThePeakOfItsZone() throws IOException {
     String workload = "--keys 1B --rate 30k --zones 1 --server-rate 20k --json";
 
@@ -53,6 +75,9 @@ class PlanCommandTest {
   @ValueSource(
       strings = {
         "--rate 1",
+        "--keys 1k --rate 1 --changed-percent 101",
+        "--keys 1k --rate 1 --changed-percent NaN",
+        "--keys 1k --rate 1 --rebuilds-per-day 0",
         "--keys many --rate 1",
         "--keys 0 --rate 1",
         "--keys 1k --rate 1 --zones 0",

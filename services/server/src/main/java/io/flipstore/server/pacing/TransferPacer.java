@@ -37,7 +37,7 @@ public final class TransferPacer {
   private final RateLimiter limiter = new RateLimiter(RateLimiter.UNLIMITED);
   private final long[] sampledCounts = new long[LatencyHistogram.BUCKET_COUNT];
   private final long[] intervalCounts = new long[LatencyHistogram.BUCKET_COUNT];
-  private final Semaphore depth = new Semaphore(Integer.getInteger("x.depth", 100));
+  private final Semaphore depth = new Semaphore(Integer.getInteger("x.depth", 1));
   private final LatencyHistogram readLatencies;
   private final RateLimiter serverBudget;
   private final RateController controller;

@@ -7,6 +7,12 @@ server_port=$((base_port + 10))
 coordinator_port=$((base_port + 20))
 echo_port=$((base_port + 30))
 
+is_tls_enabled=false # A scenario may override it.
+
+get_scheme() {
+  $is_tls_enabled && echo https || echo http
+}
+
 exit_with_error() {
   echo "error: $1" >&2
   exit 2

@@ -18,7 +18,7 @@ invert_blob_bytes() {
 
 is_leader() {
   curl --silent --max-time 2 --header @<(echo "Authorization: Bearer $(<"$run_directory/config/admin.token")") \
-    "http://$host:$coordinator_port/v1/coordinator" | grep -q '"role":"leader"'
+    --cacert "$run_directory/config/ca.pem" "$(get_scheme)://$host:$coordinator_port/v1/coordinator" | grep -q '"role":"leader"'
 }
 
 # Usage: inject_signal NAME SIGNAL

@@ -47,7 +47,8 @@ zone=$(awk -v host="$host" '$1 == host { print $2 }' "$hosts_file")
 admin_options=(--config "$run_directory/config/admin.yaml" "${dataset_options[@]}")
 
 start_services() {
-  local options=(--config "$run_directory/config/node.yaml" --insecure "$@")
+  local options=(--config "$run_directory/config/nodes/$host/node.yaml" "$@")
+  $is_tls_enabled || options+=(--insecure)
   if has_role coordinator; then
     start_flipstore coordinator "" coordinator "${options[@]}" --data-dir "$data_directory/coordinator" \
       --id "coordinator-$(get_role_index coordinator)" --listen "$listen_host"

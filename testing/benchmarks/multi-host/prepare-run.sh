@@ -26,13 +26,17 @@ for required_role in coordinator blob server; do
   (($(count_hosts "$required_role") > 0)) || exit_with_error "$hosts_file has no host with role $required_role"
 done
 
-endpoints=$(list_hosts blob | sed "s|.*|\"http://&:$blob_port\"|" | paste -s -d ,)
+endpoints=$(list_hosts blob | sed "s|.*|\"$(get_scheme)://&:$blob_port\"|" | paste -s -d ,)
 settings+=("blob_store.endpoints=[$endpoints]" "$@")
-"$installation/bin/flipstore" init --insecure --dir "$run_directory/config" \
+init_options=()
+$is_tls_enabled || init_options+=(--insecure)
+"$installation/bin/flipstore" init "${init_options[@]}" --dir "$run_directory/config" \
   --coordinators "$(join_addresses "$coordinator_port" coordinator)" \
   --servers "$(join_addresses "$server_port" server | cut -d , -f 1-9)" \
   --blob-service "$(join_addresses "$blob_port" blob | cut -d , -f 1)" \
   "${settings[@]/#/--set=}" >/dev/null
+mapfile -t node_hosts < <(for role in coordinator blob server; do list_hosts "$role"; done)
+"$installation/bin/flipstore" add-host --dir "$run_directory/config" "${node_hosts[@]}" >/dev/null
 cp -RL "$installation" "$run_directory/flipstore"
 cp "$script_directory"/{host,common,processes,faults}.sh "$run_directory"
 cp "$scenario_file" "$run_directory/scenario.sh"

@@ -1,6 +1,5 @@
 package io.flipstore.integration.server;
 
-import io.flipstore.server.lookup.LookupTransport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -9,7 +8,6 @@ import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.UnavailableException;
 import io.flipstore.client.UnknownTableException;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.ReplicaLists;
 import io.flipstore.protocol.routing.Routing;
@@ -25,6 +23,7 @@ import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.lookup.LookupEndpoint;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.LookupSettings;
+import io.flipstore.server.lookup.LookupTransport;
 import io.flipstore.service.ByteSize;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,7 +51,8 @@ class LargeRoutingTest {
             new HelloReply("cluster", "server"),
             null,
             _ -> _ -> true);
-    LookupSettings settings = new LookupSettings(1, LookupTransport.NIO, false, new ByteSize(1 << 20), 0);
+    LookupSettings settings =
+        new LookupSettings(1, LookupTransport.NIO, false, new ByteSize(1 << 20), 0);
     try (LookupServer server = new LookupServer(settings, endpoint, log, (_, _) -> {})) {
       String address = "127.0.0.1:" + server.listen().getPort();
       publishTables(server, address, 600);

@@ -8,6 +8,7 @@ tests:
       - {series: 'flipstore_server_heartbeat_age_seconds{instance="s"}', values: 1x90 1300x90}
       - {series: 'flipstore_server_disk_free_bytes{instance="s"}', values: 500x90 50x90}
       - {series: 'flipstore_server_disk_used_bytes{instance="s"}', values: 500x90 950x90}
+      - {series: 'flipstore_server_disks_unavailable{instance="s"}', values: 0x90 1x90}
       - {series: 'flipstore_server_damaged_files_total{instance="s"}', values: 0x90 0+1x90}
       - {series: 'flipstore_server_lease_override_remaining_seconds{instance="s"}', values: 0x90 600x90}
       - {series: 'flipstore_certificate_expiry_timestamp_seconds{instance="s"}', values: 9000000x90 90000x90}

@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is running out of disk space"
           runbook: docs/runbook.md#flipstorediskspacelow
+      - alert: FlipstoreDiskUnavailable
+        expr: flipstore_server_disks_unavailable > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a failed or hung disk"
+          runbook: docs/runbook.md#flipstorediskunavailable
       - alert: FlipstoreDamagedFiles
         expr: increase(flipstore_server_damaged_files_total[1h]) > 0
         labels: {severity: warning}

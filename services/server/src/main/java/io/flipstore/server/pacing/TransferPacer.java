@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.LatencyHistogram;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 
@@ -103,8 +104,13 @@ public final class TransferPacer {
     }
     serverBudget.acquireBytes(costBytes);
     limiter.acquireBytes(costBytes);
+    try {
+      depth.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
     beginOperation(costBytes);
-    depth.acquireUninterruptibly();
     try {
       operation.run();
     } finally {

@@ -54,6 +54,7 @@ public final class FileReconciler implements AutoCloseable {
   private Set<BuildKey> pendingBuilds = Set.of();
   private long publishedAtNanos = BootClock.readNanos();
   private boolean isInventoryDelayed;
+  private @Nullable BuildKey lastCompletedBuild;
   private volatile boolean isClosed;
 
   public FileReconciler(
@@ -151,7 +152,11 @@ public final class FileReconciler implements AutoCloseable {
     files.discardUnassignedFiles(plan, view.assignment());
     for (BuildKey build : pendingBuilds) {
       if (!plan.pendingBuilds().contains(build)) {
-        LOG.info("No downloads remain for build {}", build);
+        // Repairs of single files complete the same build many times.
+        if (!build.equals(lastCompletedBuild)) {
+          LOG.info("No downloads remain for build {}", build);
+        }
+        lastCompletedBuild = build;
         files.requestReport();
       }
     }

@@ -20,6 +20,7 @@ import io.flipstore.server.lookup.LookupEndpoint;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.LookupStatistics;
 import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.recovery.RecoveryRoutes;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.PeerUploads;
@@ -39,6 +40,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 /** A running server: the read path, the local files, heartbeats and the HTTP endpoints. */
 public final class Server implements AutoCloseable {
   private static final Duration STOP_REPORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration DRAIN_IDLE_TIME = Duration.ofMillis(250);
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
@@ -96,7 +99,14 @@ public final class Server implements AutoCloseable {
       IoSupport ioSupport = IoSupport.probe(configuration, directory.getIdentityFile());
       Volumes volumes = new Volumes(directory, settings);
       closeActions.push(volumes::close);
-      TransferContext transfers = TransferContext.create(settings, volumes);
+      ServiceClient probeClient = new ServiceClient(configuration);
+      LinkPacer link =
+          new LinkPacer(
+              this::findNeighborAddresses,
+              address ->
+                  probeClient.sendRequest("GET", address, "/health/live", null, PROBE_TIMEOUT));
+      closeActions.push(link::close);
+      TransferContext transfers = TransferContext.create(settings, volumes, link);
 
       RoutingLog clientRouting = new RoutingLog();
       lookupServer =
@@ -110,6 +120,7 @@ public final class Server implements AutoCloseable {
               new ServiceClient(configuration),
               settings,
               transfers.statistics(),
+              link,
               state::getView,
               transfers.volumes(),
               state::getInventory);
@@ -135,6 +146,9 @@ public final class Server implements AutoCloseable {
       state.getInventory().builds().keySet().stream().findAny().ifPresent(sources::startWarmUp);
       lookupServer.listen();
       heartbeats.start();
+      if (settings.pacing() == ServerSettings.Pacing.ADAPTIVE) {
+        link.start();
+      }
       LOG.info(
           "Server {} in zone {} listens on {} and holds {}",
           identity.id(),
@@ -207,6 +221,10 @@ public final class Server implements AutoCloseable {
         file.partition(),
         volume.getDisk(),
         volume.supportsDirectIo());
+  }
+
+  private List<String> findNeighborAddresses() {
+    return state.getView().assignment().findNeighborAddresses();
   }
 
   private void reportDamage(OpenPartition file, IOException failure) {

@@ -98,7 +98,7 @@ final class ServerMetrics {
     metrics.addGauge(
         "transfer_limit_bytes_per_second",
         "Present rate of the transfer budget.",
-        context.volumes()::getBytesPerSecond);
+        () -> Math.min(context.volumes().getBytesPerSecond(), context.link().getBytesPerSecond()));
     metrics.addCounter(
         "staged_bytes_total", "Bytes written to new partition files.", statistics.stagedBytes::sum);
     metrics.addGauge(

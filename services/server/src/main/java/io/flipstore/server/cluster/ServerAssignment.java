@@ -161,6 +161,24 @@ public final class ServerAssignment {
         .orElse(0);
   }
 
+  /**
+   * Returns the HTTP addresses of the two servers that follow this one by number, its zone first.
+   */
+  public List<String> findNeighborAddresses() {
+    if (self == null) {
+      return List.of();
+    }
+    ServerInfo server = self;
+    return routing.servers().values().stream()
+        .filter(peer -> peer.number() != server.number() && peer.state() == ServerState.SERVING)
+        .sorted(
+            Comparator.comparing((ServerInfo peer) -> !peer.zone().equals(server.zone()))
+                .thenComparingLong(peer -> Integer.toUnsignedLong(peer.number() - server.number())))
+        .limit(2)
+        .map(ServerInfo::httpAddress)
+        .toList();
+  }
+
   /** Returns other servers that hold {@code file}: this zone's first, otherwise in random order. */
   public List<ServerInfo> findPeers(FileKey file) {
     if (self == null) {

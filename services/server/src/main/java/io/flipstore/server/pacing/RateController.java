@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RateController {
   static final long MIN_BYTES_PER_SECOND = 40_000_000;
-  static final long MAX_ADDED_NANOS = Long.getLong("x.added", 600_000);
+  static final long MAX_ADDED_NANOS = Long.getLong("x.added", 1_000_000);
 
   private static final double MAX_ADDED_FRACTION = 0.15;
   private static final double SLOW_FRACTION = 0.1;

@@ -18,7 +18,7 @@ public final class TransferPacer {
   public static final int MIN_OPERATION_BYTES = 128 << 10;
 
   /** A read may wait for a whole write, so the rate is set through the size of the writes. */
-  private static final long OPERATIONS_PER_SECOND = Long.getLong("x.ops", 1400);
+  private static final long OPERATIONS_PER_SECOND = Long.getLong("x.ops", 700);
 
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(2);
 

@@ -2,11 +2,13 @@ package io.flipstore.server.source;
 
 import io.flipstore.blobstore.BlobStore;
 import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.storage.FileKey;
 import java.io.IOException;
 
 /** Reads files from the blob store. Thread-safe. */
-record BucketSource(BlobStore blobStore, ServerSettings settings, TransferStatistics statistics)
+record BucketSource(
+    BlobStore blobStore, ServerSettings settings, TransferStatistics statistics, LinkPacer link)
     implements PartitionSource {
   @Override
   public String getName() {
@@ -23,6 +25,7 @@ record BucketSource(BlobStore blobStore, ServerSettings settings, TransferStatis
       return new SourceStream(
           blobStore.openRange(key, offset, Long.MAX_VALUE, settings.progressTimeout()),
           settings,
+          link,
           statistics.downloadedBytes::add);
     } catch (IOException e) {
       throw new SourceException(e);

@@ -7,6 +7,7 @@ import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
@@ -53,6 +54,7 @@ public final class FileSources {
   private final ServiceClient peerClient;
   private final ServerSettings settings;
   private final TransferStatistics statistics;
+  private final LinkPacer link;
   private final Supplier<ClusterView> view;
   private final Volumes volumes;
   private final Supplier<Inventory> inventory;
@@ -62,15 +64,17 @@ public final class FileSources {
       ServiceClient peerClient,
       ServerSettings settings,
       TransferStatistics statistics,
+      LinkPacer link,
       Supplier<ClusterView> view,
       Volumes volumes,
       Supplier<Inventory> inventory) {
     this.volumes = volumes;
     this.inventory = inventory;
-    bucket = new BucketSource(blobStore, settings, statistics);
+    bucket = new BucketSource(blobStore, settings, statistics, link);
     this.peerClient = peerClient;
     this.settings = settings;
     this.statistics = statistics;
+    this.link = link;
     this.view = view;
   }
 
@@ -160,7 +164,7 @@ public final class FileSources {
     private List<PartitionSource> rankSources() {
       List<PartitionSource> sources = new ArrayList<>();
       for (ServerInfo peer : view.get().assignment().findPeers(file)) {
-        sources.add(new PeerSource(peer, peerClient, settings, statistics));
+        sources.add(new PeerSource(peer, peerClient, settings, statistics, link));
       }
       sources.add(settings.preferPeers() ? sources.size() : 0, bucket);
       Set<String> penalized = findPenalizedSources();

@@ -2,6 +2,7 @@ package io.flipstore.server.source;
 
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.service.http.HttpException;
 import io.flipstore.service.http.ServiceClient;
@@ -11,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads files from the {@link PeerUploads} of another server. Thread-safe. */
 record PeerSource(
-    ServerInfo peer, ServiceClient client, ServerSettings settings, TransferStatistics statistics)
+    ServerInfo peer,
+    ServiceClient client,
+    ServerSettings settings,
+    TransferStatistics statistics,
+    LinkPacer link)
     implements PartitionSource {
   @Override
   public String getName() {
@@ -28,6 +33,7 @@ record PeerSource(
               Map.of(),
               settings.progressTimeout()),
           settings,
+          link,
           byteCount -> {
             statistics.downloadedBytes.add(byteCount);
             statistics.peerDownloadedBytes.add(byteCount);

@@ -1,6 +1,7 @@
 package io.flipstore.server.source;
 
 import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.service.ByteSize;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -15,6 +16,7 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   private static final int MAX_READ_BYTES = 128 << 10;
 
   private final ServerSettings settings;
+  private final LinkPacer link;
   private final LongConsumer byteCounter;
   private byte[] heapBuffer = new byte[0];
   private boolean isOpen = true;
@@ -23,9 +25,11 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   private long windowBlockedNanos;
   private long windowBytes;
 
-  public SourceStream(InputStream input, ServerSettings settings, LongConsumer byteCounter) {
+  public SourceStream(
+      InputStream input, ServerSettings settings, LinkPacer link, LongConsumer byteCounter) {
     super(input);
     this.settings = settings;
+    this.link = link;
     this.byteCounter = byteCounter;
   }
 
@@ -65,6 +69,7 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
     if (byteCount > 0) {
       windowBytes += byteCount;
       byteCounter.accept(byteCount);
+      link.acquireBytes(byteCount);
     }
     return byteCount;
   }

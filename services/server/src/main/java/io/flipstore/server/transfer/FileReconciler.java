@@ -186,6 +186,7 @@ public final class FileReconciler implements AutoCloseable {
   /** Out of its turn, a server with a limit uses half of it, or what the deadlines need. */
   private void updateRates(TransferPlan plan, int targetCount) {
     long requiredRate = plan.requiredBytesPerSecond();
+    context.link().setRequiredRate(requiredRate);
     long maxRate = context.settings().computeMaxBytesPerSecond();
     context
         .volumes()

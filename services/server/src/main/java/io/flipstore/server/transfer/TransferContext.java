@@ -1,6 +1,7 @@
 package io.flipstore.server.transfer;
 
 import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.Volumes;
 
@@ -8,12 +9,14 @@ import io.flipstore.server.storage.Volumes;
 public record TransferContext(
     ServerSettings settings,
     Volumes volumes,
+    LinkPacer link,
     TransferStatistics statistics,
     StagingRate stagingRate) {
-  public static TransferContext create(ServerSettings settings, Volumes volumes) {
+  public static TransferContext create(ServerSettings settings, Volumes volumes, LinkPacer link) {
     return new TransferContext(
         settings,
         volumes,
+        link,
         new TransferStatistics(),
         new StagingRate(volumes.getPrimary(), settings.computeMaxBytesPerSecond()));
   }

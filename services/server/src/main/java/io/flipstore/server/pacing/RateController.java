@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class RateController {
   static final long MIN_BYTES_PER_SECOND = 40_000_000;
-  static final long MAX_ADDED_NANOS = Long.getLong("x.added", 1_000_000);
+
+  /** Half of the p90 that lookups are to stay under. */
+  static final long MAX_ADDED_NANOS = 1_000_000;
 
   private static final double MAX_ADDED_FRACTION = 0.15;
   private static final double SLOW_FRACTION = 0.1;
 
   /** With no slow read the rate doubles in 140 ms. With only slow reads it halves in 15 ms. */
-  private static final double GROWTH_PER_SECOND = Integer.getInteger("x.growth", 5);
+  private static final double GROWTH_PER_SECOND = 5;
 
   /** Bounds the effect of one read where there are few. */
   private static final double MAX_STEP = 0.1;

@@ -18,7 +18,7 @@ public final class TransferPacer {
   public static final int MIN_OPERATION_BYTES = 128 << 10;
 
   /** A read may wait for a whole write, so the rate is set through the size of the writes. */
-  private static final long OPERATIONS_PER_SECOND = Long.getLong("x.ops", 700);
+  private static final long OPERATIONS_PER_SECOND = 700;
 
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(2);
 
@@ -38,7 +38,10 @@ public final class TransferPacer {
   private final RateLimiter limiter = new RateLimiter(RateLimiter.UNLIMITED);
   private final long[] sampledCounts = new long[LatencyHistogram.BUCKET_COUNT];
   private final long[] intervalCounts = new long[LatencyHistogram.BUCKET_COUNT];
-  private final Semaphore depth = new Semaphore(Integer.getInteger("x.depth", 1));
+
+  /** One operation runs at a time, so a read never waits behind several. */
+  private final Semaphore operationPermit = new Semaphore(1);
+
   private final LatencyHistogram readLatencies;
   private final RateLimiter serverBudget;
   private final RateController controller;
@@ -105,7 +108,7 @@ public final class TransferPacer {
     serverBudget.acquireBytes(costBytes);
     limiter.acquireBytes(costBytes);
     try {
-      depth.acquire();
+      operationPermit.acquire();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -114,7 +117,7 @@ public final class TransferPacer {
     try {
       operation.run();
     } finally {
-      depth.release();
+      operationPermit.release();
       endOperation();
     }
   }

@@ -6,6 +6,7 @@ import io.flipstore.storage.PartitionIndex;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
@@ -14,6 +15,9 @@ import java.nio.channels.FileChannel;
  * Offsets and lengths are multiples of {@link PartitionIndex#ALIGNMENT_BYTES}.
  */
 public final class PacedFile implements Closeable {
+  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  private static final long MIN_FILE_BYTES_FOR_HUGE_PAGE = 16 << 20;
+
   private final Arena arena = Arena.ofConfined();
   private final FileChannel channel;
   private final TransferPacer pacer;
@@ -21,14 +25,24 @@ public final class PacedFile implements Closeable {
   private final long maxUnsyncedBytes;
   private long unsyncedBytes;
 
-  PacedFile(FileChannel channel, TransferPacer pacer, int chunkBytes, long maxUnsyncedBytes) {
+  PacedFile(
+      FileChannel channel,
+      TransferPacer pacer,
+      long fileBytes,
+      long maxChunkBytes,
+      long maxUnsyncedBytes) {
     this.channel = channel;
     this.pacer = pacer;
     this.maxUnsyncedBytes = maxUnsyncedBytes;
-    if (Boolean.getBoolean("x.huge")) {
-      var m = arena.allocate(2 << 20, 2 << 20);
-      Libc.requestHugePages(m);
-      buffer = m.asSlice(0, chunkBytes).asByteBuffer();
+    // A damaged file may have any size.
+    long blockCount = Math.max(1, Math.ceilDiv(fileBytes, PartitionIndex.ALIGNMENT_BYTES));
+    long chunkBytes = Math.min(maxChunkBytes, blockCount * PartitionIndex.ALIGNMENT_BYTES);
+    if (Libc.IS_AVAILABLE && fileBytes >= MIN_FILE_BYTES_FOR_HUGE_PAGE) {
+      // A chunk in contiguous memory is one disk request. On small pages, 1 MiB may be split in
+      // two.
+      MemorySegment memory = arena.allocate(Math.max(chunkBytes, HUGE_PAGE_BYTES), HUGE_PAGE_BYTES);
+      Libc.requestHugePages(memory);
+      buffer = memory.asSlice(0, chunkBytes).asByteBuffer();
     } else {
       buffer = arena.allocate(chunkBytes, PartitionIndex.ALIGNMENT_BYTES).asByteBuffer();
     }

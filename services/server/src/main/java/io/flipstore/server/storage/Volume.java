@@ -121,7 +121,7 @@ public final class Volume implements AutoCloseable {
 
   /** Opens {@code file} for reads at the pace of {@code readPacer}. */
   public PacedFile openForReading(Path file, TransferPacer readPacer) throws IOException {
-    return openFile(file, readPacer, Long.MAX_VALUE, StandardOpenOption.READ);
+    return openFile(file, readPacer, Files.size(file), StandardOpenOption.READ);
   }
 
   /** Opens or creates {@code file}, which will have {@code sizeBytes} bytes. */
@@ -210,7 +210,8 @@ public final class Volume implements AutoCloseable {
     return new PacedFile(
         isDirect ? FileChannel.open(file, mode, DirectFiles.DIRECT) : FileChannel.open(file, mode),
         filePacer,
-        (int) Math.min(sizeBytes, settings.writeSize().bytes()),
+        sizeBytes,
+        settings.writeSize().bytes(),
         settings.directIo() && !isDirect ? FALLBACK_SYNC_BYTES : Long.MAX_VALUE);
   }
 

@@ -182,13 +182,8 @@ final class PartitionDownload extends Transfer {
     } finally {
       // A source that always fails within one chunk must still make progress.
       chunk.flip().limit(chunk.limit() - chunk.limit() % PartitionIndex.ALIGNMENT_BYTES);
-      if (Boolean.getBoolean("x.early")) {
-        verifier.addBytes(chunk);
-        output.writeChunk(offset, chunk);
-      } else {
-        output.writeChunk(offset, chunk);
-        verifier.addBytes(chunk.rewind());
-      }
+      output.writeChunk(offset, chunk);
+      verifier.addBytes(chunk.rewind());
       statistics.stagedBytes.add(chunk.limit());
       writtenBytes = offset + chunk.limit();
     }

@@ -120,7 +120,8 @@ class FileSourceTest {
         writeFile(
             "a.csv",
             "key,value\na," + "v".repeat(17 << 20) + ("\nb," + "v".repeat(1_000)).repeat(50_000));
-    assertThatThrownBy(() -> readRows(openSource(file, InputSettings.DEFAULTS, 1 << 19)))
+    // With more threads, the others can read the whole file while the first decodes its long row.
+    assertThatThrownBy(() -> readRows(openSource(file, InputSettings.DEFAULTS, 1 << 19), 1))
         .hasMessageContainingAll("at least 1 malformed row", ":2: the value has 17825792 bytes");
   }
 

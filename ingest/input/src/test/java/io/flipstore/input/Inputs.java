@@ -62,12 +62,16 @@ final class Inputs {
   }
 
   static List<Row> readRows(RecordSource source) throws Exception {
+    return readRows(source, THREAD_COUNT);
+  }
+
+  static List<Row> readRows(RecordSource source, int threadCount) throws Exception {
     List<Row> rows = new ArrayList<>();
-    ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     try (source;
         SplitReader reader = source.openReader()) {
       Callable<List<Row>> task = () -> readSplits(reader);
-      for (Future<List<Row>> result : executor.invokeAll(Collections.nCopies(THREAD_COUNT, task))) {
+      for (Future<List<Row>> result : executor.invokeAll(Collections.nCopies(threadCount, task))) {
         rows.addAll(result.get());
       }
       reader.checkComplete();

@@ -17,6 +17,10 @@ final class LinkController {
    */
   private static final double RECOVERY_SECONDS = 8;
 
+  /** A link that delivers this much of the limit is not saturated by the downloads. */
+  private static final double MAX_SATURATED_FRACTION_OF_LIMIT = 0.98;
+
+  private boolean wasSaturated;
   private double peakBytesPerSecond;
   private double reducedBytesPerSecond = Double.POSITIVE_INFINITY;
   private double secondsSinceQueue;
@@ -31,8 +35,13 @@ final class LinkController {
   void addInterval(double bytesPerSecond, double seconds, boolean hasQueue) {
     peakBytesPerSecond =
         Math.max(bytesPerSecond, peakBytesPerSecond * Math.exp(-seconds / PEAK_DECAY_SECONDS));
-    secondsSinceQueue = hasQueue ? 0 : secondsSinceQueue + seconds;
-    if (hasQueue) {
+    boolean isSaturated =
+        hasQueue && bytesPerSecond < MAX_SATURATED_FRACTION_OF_LIMIT * getBytesPerSecond();
+    // One interval may be a pause of this machine.
+    boolean isConfirmed = isSaturated && wasSaturated;
+    wasSaturated = isSaturated;
+    secondsSinceQueue = isConfirmed ? 0 : secondsSinceQueue + seconds;
+    if (isConfirmed) {
       reducedBytesPerSecond =
           Math.max(DECREASE_FACTOR * bytesPerSecond, MIN_FRACTION_OF_PEAK * peakBytesPerSecond);
     }

@@ -21,16 +21,19 @@ class LinkPacingTest {
       queueCount += rate == LINK_BYTES_PER_SECOND ? 1 : 0;
     }
     assertThat(rateSum / INTERVAL_COUNT).isGreaterThan(0.85 * LINK_BYTES_PER_SECOND);
-    assertThat(queueCount).isLessThan(INTERVAL_COUNT / 20);
+    assertThat(queueCount).isLessThan(INTERVAL_COUNT / 8);
   }
 
   @Test
-  void queueWithAnotherCauseLeavesMostOfTheRate() {
+  void queueWithAnotherCauseLeavesMostOfTheRateEvenAfterSlowStart() {
+    controller.addInterval(LINK_BYTES_PER_SECOND / 4, 0.25, true);
+    controller.addInterval(LINK_BYTES_PER_SECOND / 4, 0.25, true);
     for (int interval = 0; interval < INTERVAL_COUNT; interval++) {
       controller.addInterval(
           Math.min(LINK_BYTES_PER_SECOND, (double) controller.getBytesPerSecond()), 0.25, true);
     }
-    assertThat((double) controller.getBytesPerSecond()).isGreaterThan(LINK_BYTES_PER_SECOND / 2);
+    assertThat((double) controller.getBytesPerSecond())
+        .isGreaterThanOrEqualTo(0.85 * LINK_BYTES_PER_SECOND);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.flipstore.server.lookup;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.server.lookup.RecordCache.CachedKey;
@@ -9,7 +8,9 @@ import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * Loads the cached keys of a table's older versions from its newest one, so that a flip does not
@@ -32,14 +33,16 @@ final class CacheWarmer implements AutoCloseable {
   /** The lowest frequency that each scan of a pass loads: the hottest keys go first. */
   private static final int[] MIN_FREQUENCIES = {RecordCache.MAX_FREQUENCY, 0};
 
-  private static final double MIN_READS_PER_SECOND = 500;
-  private static final long SLOW_READ_NANOS = MILLISECONDS.toNanos(10);
+  /** The blocking reads that one thread can make. */
+  private static final double READS_PER_THREAD_SECOND = 5000;
+
+  private static final int MAX_THREAD_COUNT = 4;
 
   /** The version into which a file's keys of at least {@code minFrequency} are loaded. */
   private record Target(CatalogEntry version, int minFrequency) {}
 
   private final SharedState shared;
-  private final KeyProber prober;
+
   private final BackgroundLoop loop = new BackgroundLoop("cache-warmer", this::runStep);
 
   /** The served files at the start of the last finished pass, by file id. */
@@ -48,14 +51,10 @@ final class CacheWarmer implements AutoCloseable {
   // Confined to the loop's thread.
   private Catalog checkedCatalog;
   private long nextRefreshNanos = System.nanoTime();
-  private long nextReadNanos;
-  private long readNanos;
-  private double readsPerSecond;
-  private double maxReadsPerSecond;
 
   CacheWarmer(SharedState shared) {
     this.shared = shared;
-    prober = new KeyProber(shared);
+
     checkedCatalog = shared.catalog;
     loop.start();
   }
@@ -109,13 +108,12 @@ final class CacheWarmer implements AutoCloseable {
         }
       }
     }
-    readNanos = 0;
+    long readNanos = 0;
     boolean needsPass =
         !servedFiles.keySet().equals(warmedFiles.keySet()) || (isRefreshDue && !targets.isEmpty());
     if (needsPass) {
       // Without warming, the flip itself would cause hitsPerSecond extra reads.
-      maxReadsPerSecond = Math.max(MIN_READS_PER_SECOND, hitsPerSecond / 2);
-      runPass(servedFiles, targets);
+      readNanos = runPass(servedFiles, targets, hitsPerSecond / 2);
       warmedFiles = servedFiles;
     }
     long endNanos = System.nanoTime();
@@ -130,48 +128,45 @@ final class CacheWarmer implements AutoCloseable {
     return source.traffic.measureCacheHitShare() >= MIN_HIT_SHARE;
   }
 
-  private void runPass(LongObjectMap<CatalogEntry> servedFiles, LongObjectMap<Target> targets) {
-    RecordCache cache = shared.cache;
+  /** Returns the longest time that one thread spent on reads. */
+  private long runPass(
+      LongObjectMap<CatalogEntry> servedFiles,
+      LongObjectMap<Target> targets,
+      double readsPerSecond) {
     if (!servedFiles.keySet().containsAll(warmedFiles.keySet())) {
-      cache.demoteEntries(fileId -> !servedFiles.containsKey(fileId));
+      shared.cache.demoteEntries(fileId -> !servedFiles.containsKey(fileId));
     }
     if (targets.isEmpty()) {
-      return;
+      return 0;
     }
-    readsPerSecond = maxReadsPerSecond;
+    int threadCount =
+        Math.clamp((long) (readsPerSecond / READS_PER_THREAD_SECOND), 1, MAX_THREAD_COUNT);
+    Executor executor = task -> Thread.ofPlatform().name("cache-loader").daemon().start(task);
+    List<CompletableFuture<Long>> results =
+        IntStream.range(0, threadCount)
+            .mapToObj(index ->
+                CompletableFuture.supplyAsync(
+                    () -> scanBuckets(index, threadCount, targets, readsPerSecond / threadCount),
+                    executor))
+            .toList();
+    return results.stream().mapToLong(CompletableFuture::join).max().orElseThrow();
+  }
+
+  private long scanBuckets(
+      int firstIndex, int step, LongObjectMap<Target> targets, double readsPerSecond) {
+    KeyLoader loader = new KeyLoader(shared, readsPerSecond);
     for (int minFrequency : MIN_FREQUENCIES) {
-      for (long index = 0; index < cache.getBucketCount() && !loop.isClosed(); index++) {
-        for (CachedKey source : cache.readKeys(index, minFrequency, targets::containsKey)) {
-          warmKey(source, Objects.requireNonNull(targets.get(source.fileId())));
+      for (long index = firstIndex;
+          index < shared.cache.getBucketCount() && !loop.isClosed();
+          index += step) {
+        for (CachedKey source : shared.cache.readKeys(index, minFrequency, targets::containsKey)) {
+          Target target = Objects.requireNonNull(targets.get(source.fileId()));
+          if (source.frequency() >= target.minFrequency) {
+            loader.loadKey(source, target.version);
+          }
         }
       }
     }
-  }
-
-  private void warmKey(CachedKey source, Target target) {
-    long hash = target.version.hasher.hashKey(source.key());
-    OpenPartition file = target.version.findPartition(hash);
-    if (file != null
-        && source.frequency() >= target.minFrequency
-        && !shared.cache.copyFrequency(source, file.getFileId(), hash)
-        && shared.cache.canAdmit(source, hash)) {
-      long startNanos = System.nanoTime();
-      prober.loadRecord(file, hash, source.key());
-      shared.cache.copyFrequency(source, file.getFileId(), hash);
-      waitForNextRead(startNanos);
-      readNanos += System.nanoTime() - startNanos;
-    }
-  }
-
-  /** Halves the rate after a read that shows a saturated disk, and adds a tenth each second. */
-  private void waitForNextRead(long readStartNanos) {
-    long nowNanos = System.nanoTime();
-    double nextRate =
-        nowNanos - readStartNanos > SLOW_READ_NANOS ? readsPerSecond / 2 : readsPerSecond + 0.1;
-    readsPerSecond = Math.clamp(nextRate, MIN_READS_PER_SECOND, maxReadsPerSecond);
-    nextReadNanos = Math.max(nextReadNanos, readStartNanos) + (long) (1e9 / readsPerSecond);
-    if (nextReadNanos - nowNanos > MILLISECONDS.toNanos(1)) {
-      LockSupport.parkNanos(nextReadNanos - nowNanos);
-    }
+    return loader.getWaitNanos();
   }
 }

@@ -32,8 +32,10 @@ final class IoUring implements AutoCloseable {
 
   private static final int SYS_SETUP = 425;
   private static final int SYS_ENTER = 426;
-  private static final int SETUP_SINGLE_ISSUER = 1 << 12;
-  private static final int SETUP_DEFER_TASKRUN = 1 << 13;
+
+  /** Not DEFER_TASKRUN: with it, only a wait in io_uring_enter is sure to see a completion. */
+  private static final int SETUP_COOP_TASKRUN = 1 << 8;
+
   private static final int ENTER_GETEVENTS = 1;
 
   private static final byte OP_READ = 22;
@@ -109,10 +111,10 @@ final class IoUring implements AutoCloseable {
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment parameters = arena.allocate(PARAMETERS_BYTES, Long.BYTES);
-      parameters.set(JAVA_INT, FLAGS_FIELD, SETUP_SINGLE_ISSUER | SETUP_DEFER_TASKRUN);
+      parameters.set(JAVA_INT, FLAGS_FIELD, SETUP_COOP_TASKRUN);
       int result = Libc.callSystem(SYS_SETUP, SUBMISSION_COUNT, parameters.address());
       if (result == -EINVAL) {
-        // The flags need Linux 6.1.
+        // The flag needs Linux 5.19.
         result = Libc.callSystem(SYS_SETUP, SUBMISSION_COUNT, parameters.fill((byte) 0).address());
       }
       if (result < 0) {

@@ -7,8 +7,10 @@ import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.state.TableSettings;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,11 +20,18 @@ final class InvariantChecker {
   /** A leader can be unaware of a fault for a server timeout plus the longest message delay. */
   private static final long DETECTION_MILLIS = 12_000;
 
+  private record Flip(String zone, String table, long version) {}
+
   private record Publish(BuildId buildId, long deadlineMillis) {}
 
   private final SimulatedCluster cluster;
   private final Map<String, NavigableMap<Long, Publish>> publishes = new HashMap<>();
   private final Map<String, Long> uncertaintyEndMillisByZone = new HashMap<>();
+
+  /** By table and version, when a zone that covers the version first had it active. */
+  private final Map<String, Map<Long, Long>> coveredFlipMillis = new HashMap<>();
+
+  private final Set<Flip> forcedFlips = new HashSet<>();
 
   InvariantChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -94,14 +103,45 @@ final class InvariantChecker {
     }
   }
 
-  /** Reading the data that a rollback has left is worse than reading from another zone. */
-  private boolean isAbandoned(String table, VersionRouting version) {
+  /**
+   * Returns whether the zone left an abandoned build for {@code version} at least 3 heartbeat
+   * intervals after a zone that covers it did. Reading abandoned data is worse than reading from
+   * another zone.
+   */
+  boolean wasForcedByRollback(String zone, String table, VersionRouting version) {
+    return forcedFlips.contains(new Flip(zone, table, version.version()));
+  }
+
+  private void recordFlip(Flip flip, TableRouting before, Routing next) {
+    Map<Long, Long> flipMillis =
+        coveredFlipMillis.computeIfAbsent(flip.table(), _ -> new HashMap<>());
+    Long firstMillis = flipMillis.get(flip.version());
+    long previousVersion =
+        before == null
+            ? flip.version()
+            : before.activeVersions().getOrDefault(flip.zone(), flip.version());
+    if (firstMillis == null) {
+      if (cluster.getNowMillis() < uncertaintyEndMillisByZone.getOrDefault(flip.zone(), 0L)
+          || isCovered(
+              next,
+              flip.table(),
+              next.tables().get(flip.table()).findVersion(flip.version()),
+              flip.zone())) {
+        flipMillis.put(flip.version(), cluster.getNowMillis());
+      }
+    } else if (previousVersion != flip.version()
+        && cluster.getNowMillis() - firstMillis
+            >= 3 * cluster.settings.heartbeatInterval().toMillis()
+        && isAbandoned(flip.table(), previousVersion)) {
+      forcedFlips.add(flip);
+    }
+  }
+
+  private boolean isAbandoned(String table, long version) {
     return cluster.committedState.tables().stream()
         .anyMatch(record ->
             record.name().equals(table)
-                && TableSettings.fromRecord(record)
-                    .abandonedVersions()
-                    .contains(version.version()));
+                && TableSettings.fromRecord(record).abandonedVersions().contains(version));
   }
 
   private void checkCommit(Routing next) {
@@ -116,6 +156,10 @@ final class InvariantChecker {
       table.versions().stream()
           .filter(VersionRouting::isPublished)
           .forEach(version -> recordPublish(table.name(), version));
+      table
+          .activeVersions()
+          .forEach(
+              (zone, version) -> recordFlip(new Flip(zone, table.name(), version), previous, next));
       if (previous != null) {
         previous.activeVersions().keySet().stream()
             .filter(table.activeVersions()::containsKey)
@@ -177,7 +221,8 @@ final class InvariantChecker {
     VersionRouting current = after.findVersion(after.activeVersions().get(zone));
     if (!isCovered(next, after.name(), current, zone)
         && !(current.version() != previous.version()
-            && (isDeadlineNear(after.name(), previous) || isAbandoned(after.name(), previous)))) {
+            && (isDeadlineNear(after.name(), previous)
+                || wasForcedByRollback(zone, after.name(), current)))) {
       throw Invariant.P4_ZONE_COVERAGE.createViolation(
           "zone "
               + zone

@@ -3,7 +3,6 @@ package io.flipstore.simulation;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.TableStatus;
-import io.flipstore.control.status.VersionKind;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
@@ -93,15 +92,19 @@ final class SimulatedClient {
                     && version.version() <= highestDeliveredVersion);
   }
 
-  /**
-   * A rollback moves a zone off the abandoned build even if only other zones have its files yet.
-   */
-  private boolean wasFlippedBeforeDownload(VersionRouting version) {
-    String warning = "Zone %s does not cover version %d ".formatted(zone, version.version());
-    return cluster.getReconciler().getVersionStatus(table, version.version()).kind()
-            == VersionKind.ROLLBACK
-        && cluster.getReconciler().getEventsSince(0).stream()
-            .anyMatch(event -> event.message().startsWith(warning));
+  /** Returns whether a rollback flipped the zone, which has not yet reported the partition. */
+  private boolean isAwaitingRollbackFile(VersionRouting version, int partition) {
+    return checker.wasForcedByRollback(zone, table, version)
+        && routing
+            .tables()
+            .get(table)
+            .findVersion(version.version())
+            .partitions()
+            .get(partition)
+            .stream()
+            .noneMatch(replica ->
+                replica.isReady()
+                    && routing.servers().get(replica.serverNumber()).zone().equals(zone));
   }
 
   void updateRouting() {
@@ -146,7 +149,9 @@ final class SimulatedClient {
 
   private void receiveAnswer(SimulatedServer server, VersionRouting version, int partition) {
     checker.checkAnswer(server, table, version, partition);
-    if (expectsLocalAnswers && !server.zone.equals(zone) && !wasFlippedBeforeDownload(version)) {
+    if (expectsLocalAnswers
+        && !server.zone.equals(zone)
+        && !isAwaitingRollbackFile(version, partition)) {
       throw Invariant.P4_ZONE_COVERAGE.createViolation(
           "a lookup in version "
               + version.version()

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * Routes all traffic to the coordinators and the blob service through loopback proxies that can
@@ -39,10 +40,13 @@ final class ProxyNetwork implements AutoCloseable {
     }
   }
 
+  private static final Pattern PUBLISH_RECORD_WRITE =
+      Pattern.compile("PUT \\S*/versions/\\d+\\.json");
+
   private final List<TcpProxy> proxies = new ArrayList<>();
   private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
   private final Map<String, String> proxyHostsBySender = new HashMap<>();
-  private volatile boolean blocksPutRequests;
+  private volatile boolean blocksPublishRecords;
 
   /** A process customizer for {@link LocalClusterOptions}. */
   synchronized void connectNode(LocalNode node, ProcessBuilder process) {
@@ -107,8 +111,8 @@ final class ProxyNetwork implements AutoCloseable {
     blockedLinks.clear();
   }
 
-  void setBlocksPutRequests(boolean blocksPutRequests) {
-    this.blocksPutRequests = blocksPutRequests;
+  void setBlocksPublishRecords(boolean blocksPublishRecords) {
+    this.blocksPublishRecords = blocksPublishRecords;
   }
 
   @Override
@@ -126,8 +130,11 @@ final class ProxyNetwork implements AutoCloseable {
 
   private TcpProxy.Filter createFilter(Link link) {
     return (buffer, byteCount) -> {
-      boolean isPut = byteCount > 4 && new String(buffer, 0, 4, UTF_8).equals("PUT ");
-      while (blockedLinks.contains(link) || (isPut && blocksPutRequests)) {
+      boolean isPublishRecord =
+          PUBLISH_RECORD_WRITE
+              .matcher(new String(buffer, 0, Math.min(byteCount, 512), UTF_8))
+              .lookingAt();
+      while (blockedLinks.contains(link) || (isPublishRecord && blocksPublishRecords)) {
         Thread.sleep(20);
       }
     };

@@ -48,7 +48,7 @@ abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
 
   private void setStepBlocked(Step step, boolean isBlocked) {
     switch (step) {
-      case RESERVED -> cluster.network.setBlocksPutRequests(isBlocked);
+      case RESERVED -> cluster.network.setBlocksPublishRecords(isBlocked);
       case STAGING -> {
         if (isBlocked) {
           cluster.network.blockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);

@@ -132,7 +132,7 @@ final class ProxyNetwork implements AutoCloseable {
     return (buffer, byteCount) -> {
       boolean isPublishRecord =
           PUBLISH_RECORD_WRITE
-              .matcher(new String(buffer, 0, Math.min(byteCount, 512), UTF_8))
+              .matcher(new String(buffer, 0, Math.clamp(byteCount, 0, 512), UTF_8))
               .lookingAt();
       while (blockedLinks.contains(link) || (isPublishRecord && blocksPublishRecords)) {
         Thread.sleep(20);

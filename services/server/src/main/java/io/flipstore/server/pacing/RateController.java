@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class RateController {
   static final long MIN_BYTES_PER_SECOND = 40_000_000;
 
-  /** Half of the p90 that lookups are to stay under. */
-  static final long MAX_ADDED_NANOS = 1_000_000;
+  /** Clients see about 1.5 times this much, and their p90 is to stay under 2 ms. */
+  static final long MAX_ADDED_NANOS = 700_000;
 
   private static final double MAX_ADDED_FRACTION = 0.15;
   private static final double SLOW_FRACTION = 0.1;

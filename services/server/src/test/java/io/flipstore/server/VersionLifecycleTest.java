@@ -177,4 +177,15 @@ class VersionLifecycleTest extends ServerFixture {
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
         .isEqualTo("rwx------");
   }
+
+  @Test
+  void fixedRateHalvesOutOfTurn() throws IOException {
+    TestServer server = startServer("server.pacing=fixed");
+    coordinator.setTransferGroup(1);
+    waitUntil(() ->
+        assertThat(server.readMetric("transfer_limit_bytes_per_second")).isEqualTo(80_000_000));
+    coordinator.setTransferGroup(0);
+    waitUntil(() ->
+        assertThat(server.readMetric("transfer_limit_bytes_per_second")).isEqualTo(160_000_000));
+  }
 }

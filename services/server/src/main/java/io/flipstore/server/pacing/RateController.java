@@ -26,6 +26,9 @@ final class RateController {
   /** With no slow read the rate doubles in 140 ms. With only slow reads it halves in 15 ms. */
   private static final double GROWTH_PER_SECOND = 5;
 
+  /** A percentile of fewer reads is decided by one or two outliers. */
+  private static final double MIN_READS_PER_SECOND = 60;
+
   /** Bounds the effect of one read where there are few. */
   private static final double MAX_STEP = 0.1;
 
@@ -87,7 +90,7 @@ final class RateController {
 
     double step = Math.min(MAX_STEP, GROWTH_PER_SECOND / (SLOW_FRACTION * readsPerSecond));
     double change =
-        readsPerSecond < 1
+        readsPerSecond < MIN_READS_PER_SECOND
             ? GROWTH_PER_SECOND * seconds
             : step * (SLOW_FRACTION * readCount - slowCount);
     bytesPerSecond =

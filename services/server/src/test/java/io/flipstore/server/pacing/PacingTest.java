@@ -3,10 +3,14 @@ package io.flipstore.server.pacing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.LatencyHistogram;
+import io.flipstore.service.Configuration;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,5 +96,38 @@ class PacingTest {
     pacer.setRequiredRate(9_000_000_000L);
     assertThat(pacer.getBytesPerSecond()).isEqualTo(2_000_000_000);
     assertThat(pacer.getOperationBytes()).isGreaterThan(TransferPacer.MIN_OPERATION_BYTES);
+  }
+
+  @Test
+  void adaptiveRateIgnoresSmallSamples() {
+    long[] readCounts = new long[LatencyHistogram.BUCKET_COUNT];
+    readCounts[readCounts.length - 1] = 5;
+    controller.addTransferInterval(readCounts, 0, INTERVAL_NANOS);
+    assertThat(controller.getBytesPerSecond()).isEqualTo(160_000_000);
+  }
+
+  @Test
+  void onlyAdaptivePacingReactsToSlowReads() throws IOException {
+    assertThat(measureRateAfterSlowReads("fixed")).isEqualTo(160_000_000);
+    assertThat(measureRateAfterSlowReads("adaptive")).isEqualTo(40_000_000);
+  }
+
+  private static long measureRateAfterSlowReads(String pacing) throws IOException {
+    ServerSettings settings =
+        Configuration.createEmpty()
+            .withOverrides(List.of("server.pacing=" + pacing))
+            .getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
+    LatencyHistogram reads = new LatencyHistogram();
+    TransferPacer pacer =
+        new TransferPacer(settings, reads, new RateLimiter(settings.computeMaxBytesPerSecond()));
+    pacer.runOperation(
+        0,
+        () -> {
+          IntStream.range(0, 1000).forEach(_ -> reads.recordLatency(MILLISECONDS.toNanos(9)));
+          long sampleDueNanos = System.nanoTime() + INTERVAL_NANOS;
+          await().until(() -> System.nanoTime() > sampleDueNanos);
+          pacer.setRequiredRate(0);
+        });
+    return pacer.getBytesPerSecond();
   }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BadDownloadTest extends MaskedFaultFixture {
   @ParameterizedTest
-  @CsvSource({"STALL,no progress", "TRICKLE,expected at least", "CORRUPT,checksum is"})
+  @CsvSource({"STALL,no progress", "TRICKLE,expected at least", "CORRUPT,checksum of the file is"})
   void badDownloadShowsInStatusAndIsRetried(Fault fault, String expectedProblem)
       throws IOException {
     cluster.setBlobFault(fault);

@@ -99,3 +99,16 @@ as that handler on unquoted fields. It is 8% slower where quotes are dense, prob
 eight-byte search. Our times include the scan for split boundaries, which FastCSV would need in addition to share a file
 between threads; that combination was not built. Ours stays for the speed, and because FastCSV has no backslash escapes,
 so Spark's default CSV would still need a tokenizer of our own.
+
+## Parquet dictionaries that repeat a large value
+
+The batch size came from the footer's bytes per row, which count a dictionary value once. Hardwood copies the value for
+every row of a batch, so a 382-byte file of 3,000 rows of 400 KB ran out of a 1 GB heap, as did 3,000 rows of 17 MB.
+
+The size of the dictionary page bounds its longest value, but ordinary dictionaries reach 1 MB, so that bound would give
+ordinary files batches of a few rows. Statistics are optional and truncated. `ParquetDictionaries` therefore decodes each
+selected dictionary once more, and its longest value limits both the rows of a batch and the batches in progress. With 32
+threads and 1 GB, the first file and 40 rows of 16 MB now build, and the second names the value limit.
+
+It costs two more ranged reads per dictionary of a remote file; the time was not measured. `DELTA_BYTE_ARRAY` pages can
+repeat a large prefix in the same way, and are not covered.

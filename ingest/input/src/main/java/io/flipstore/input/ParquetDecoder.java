@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -34,6 +36,13 @@ final class ParquetDecoder implements FileDecoder {
   private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
   private static final int COLUMNS_PER_SPLIT = 128;
   private static final int MAX_BATCH_SIZE_FACTOR = 16;
+  private static final int MIN_CONCURRENT_BATCH_COUNT = 8;
+
+  /**
+   * The limit for the batches that threads process at once, if all rows have the longest values.
+   */
+  private static final long MAX_EXPANDED_BYTES =
+      Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
 
   private final InputFile file;
   private final ParquetFileReader reader;
@@ -41,6 +50,8 @@ final class ParquetDecoder implements FileDecoder {
   private final List<SchemaNode> columnSchemas;
   private final Header header;
   private final int splitBytes;
+  private final ParquetDictionaries dictionaries;
+  private final Semaphore batchPermits = new Semaphore(1);
   private final AtomicLong readRowCount = new AtomicLong();
   private @Nullable ParquetBatchReader batchReader;
 
@@ -51,7 +62,9 @@ final class ParquetDecoder implements FileDecoder {
     }
     this.splitBytes = splitBytes;
     file = content.getFile();
-    reader = ParquetFileReader.open(ParquetInput.adaptFile(file), context);
+    dev.hardwood.InputFile input = ParquetInput.adaptFile(file);
+    reader = ParquetFileReader.open(input, context);
+    dictionaries = new ParquetDictionaries(input, reader.getFileSchema(), context);
     metadata = reader.getFileMetaData();
     checkCodecs(metadata);
     columnSchemas = reader.getFileSchema().getRootNode().children();
@@ -98,13 +111,21 @@ final class ParquetDecoder implements FileDecoder {
         mapping.getSelectedIndexes(header).stream().map(columnSchemas::get).toList();
     if (metadata.numRows() > 0) {
       // If directory names supply all selected columns, one column is read for the row count.
+      List<String> names =
+          (selected.isEmpty() ? columnSchemas.subList(0, 1) : selected)
+              .stream().map(SchemaNode::name).toList();
+      ColumnProjection projection = createProjection(names);
+      long maxRowBytes =
+          dictionaries.measureMaxRowBytes(
+              metadata.rowGroups(),
+              projection.projectsAll() ? name -> true : Set.copyOf(names)::contains);
+      long maxRowCount = MAX_EXPANDED_BYTES / (1 + maxRowBytes);
+      int batchRowCount =
+          (int) Math.min(chooseBatchRowCount(), 1 + maxRowCount / MIN_CONCURRENT_BATCH_COUNT);
+      batchPermits.release((int) (maxRowCount / batchRowCount));
       batchReader =
           new ParquetBatchReader(
-              reader
-                  .buildColumnReaders(
-                      createProjection(selected.isEmpty() ? columnSchemas.subList(0, 1) : selected))
-                  .batchSize(chooseBatchRowCount())
-                  .build(),
+              reader.buildColumnReaders(projection).batchSize(batchRowCount).build(),
               selected,
               FileCalendar.fromMetadata(this::findMetadata));
     }
@@ -131,12 +152,10 @@ final class ParquetDecoder implements FileDecoder {
    * map's "key". A trailing dot makes the name a path from the root. No path can express a name
    * that is empty or has a dot of its own.
    */
-  private static ColumnProjection createProjection(List<SchemaNode> columns) {
-    return columns.stream()
-            .anyMatch(column -> column.name().isEmpty() || column.name().contains("."))
+  private static ColumnProjection createProjection(List<String> names) {
+    return names.stream().anyMatch(name -> name.isEmpty() || name.contains("."))
         ? ColumnProjection.all()
-        : ColumnProjection.columns(
-            columns.stream().map(column -> column.name() + ".").toArray(String[]::new));
+        : ColumnProjection.columns(names.stream().map(name -> name + ".").toArray(String[]::new));
   }
 
   /** Each column of a batch costs a handoff between threads, so wide files get larger batches. */
@@ -153,6 +172,15 @@ final class ParquetDecoder implements FileDecoder {
 
   @Override
   public boolean readNextSplit(RowOutput output) throws IOException {
+    batchPermits.acquireUninterruptibly();
+    try {
+      return readNextBatch(output);
+    } finally {
+      batchPermits.release();
+    }
+  }
+
+  private boolean readNextBatch(RowOutput output) throws IOException {
     ParquetBatchReader.Batch batch;
     long firstRow;
     synchronized (this) {

@@ -2,9 +2,11 @@ package io.flipstore.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
+import io.flipstore.integration.support.TestPaths;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,10 +29,27 @@ class LargeValueBuildTest {
         writer.append("key" + index + ",").append(value).append('\n');
       }
     }
+
+    assertThat(getRecordCount(buildInSmallHeap("large", input))).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void readsParquetDictionaryThatRepeatsLargeValueInSmallHeap() throws Exception {
+    Path resources = TestPaths.PROJECT_DIRECTORY.resolve("ingest/input/src/test/resources");
+    // 1,000 rows of 300,000 bytes, and 3,000 rows of 17,000,000 bytes.
+    Path valid = resources.resolve("repeated-value.parquet");
+    Path oversized = resources.resolve("repeated-oversized-value.parquet");
+
+    assertThat(getRecordCount(buildInSmallHeap("valid", valid))).isEqualTo(1_000);
+    assertThat(buildInSmallHeap("oversized", oversized).assertExitCode(1).stderr())
+        .contains("row 1: the value has 17000000 bytes");
+  }
+
+  private static CommandResult buildInSmallHeap(String table, Path input) throws Exception {
     ProcessBuilder build =
         Commands.prepareFlipstore(
             "build",
-            "large",
+            table,
             input,
             "--threads=32",
             "--hash-seed=1",
@@ -38,14 +57,10 @@ class LargeValueBuildTest {
             "--config",
             CLUSTER.getLocalCluster().getConfigFile());
     build.environment().put("FLIPSTORE_JAVA_OPTIONS", "-Xmx320m");
+    return new RunningCommand(build).waitForResult();
+  }
 
-    assertThat(
-            new RunningCommand(build)
-                .waitForResult()
-                .assertSuccess()
-                .parseJson()
-                .required("record_count")
-                .asInt())
-        .isEqualTo(RECORD_COUNT);
+  private static int getRecordCount(CommandResult build) {
+    return build.assertSuccess().parseJson().required("record_count").asInt();
   }
 }

@@ -103,3 +103,13 @@ Wrong guess: that the retries were the whole cause. With the bucket alone, looku
 
 With both changed, failures ended 91 s after all servers served. The bucket's gain was not measured by itself, since the old client did not run
 under the corrected script.
+
+## Start-up cost in release 0.1.0
+
+Measured with `flipstore local start --servers-per-zone N` on 32 AMD EPYC cores, with one small table:
+
+| Servers | Time until ready | Memory used on the machine | Threads on the machine |
+|---|---|---|---|
+| 12 | 7 s | | |
+| 150 | 14 and 17 s | 11 GiB | 4,200 |
+| 999 | 121 s | 63 GiB | 23,700 |

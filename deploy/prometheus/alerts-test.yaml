@@ -1,7 +1,7 @@
 # Run with: promtool test rules deploy/prometheus/alerts-test.yaml
 rule_files: [alerts.yaml]
 tests:
-  - name: every alert is silent on a healthy cluster and fires after a fault at minute 90
+  - name: every alert is inactive on a healthy cluster and fires after a fault at minute 90
     interval: 1m
     input_series:
       - {series: 'flipstore_server_lease_remaining_seconds{instance="s"}', values: 1790x90 500x90}

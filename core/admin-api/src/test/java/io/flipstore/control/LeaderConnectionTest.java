@@ -49,15 +49,17 @@ class LeaderConnectionTest {
   }
 
   @Test
-  void silentCoordinatorIsTriedOnce() throws IOException {
-    CoordinatorAddress silent = startCoordinator("silent", _ -> Thread.sleep(Duration.ofHours(1)));
+  void unresponsiveCoordinatorIsTriedOnce() throws IOException {
+    CoordinatorAddress unresponsive =
+        startCoordinator("unresponsive", _ -> Thread.sleep(Duration.ofHours(1)));
     LeaderConnection connection =
-        createConnection(silent, startFollower("stale", "silent"), startLeader("leader"));
+        createConnection(
+            unresponsive, startFollower("stale", "unresponsive"), startLeader("leader"));
 
     sendRequest(connection);
     sendRequest(connection);
 
-    assertThat(calledIds).containsExactly("silent", "stale", "leader", "leader");
+    assertThat(calledIds).containsExactly("unresponsive", "stale", "leader", "leader");
   }
 
   @Test

@@ -33,7 +33,7 @@ final class S3ClientFactory {
 
   private static final int MAX_CONNECTIONS = 256;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  // A server may be silent while it syncs a large upload. Other requests set shorter timeouts.
+  // A server may send nothing while it syncs a large upload. Other requests set shorter timeouts.
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(5);
 
   private S3ClientFactory() {}

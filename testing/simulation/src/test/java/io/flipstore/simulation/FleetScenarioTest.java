@@ -219,11 +219,11 @@ class FleetScenarioTest extends ScenarioFixture {
   @Test
   void leaderThatHearsFromFewServersDeclaresNoneDead() {
     Routing before = cluster.committedRouting;
-    cluster.servers.stream().skip(3).forEach(silent -> silent.dropsRequests = true);
+    cluster.servers.stream().skip(3).forEach(server -> server.dropsRequests = true);
 
     cluster.scheduler.runFor(5 * MINUTE_MILLIS);
     assertThat(getReconciler().getStatus().isRepairSuspended()).isTrue();
-    cluster.servers.forEach(silent -> silent.dropsRequests = false);
+    cluster.servers.forEach(server -> server.dropsRequests = false);
     cluster.scheduler.runFor(MINUTE_MILLIS);
 
     assertThat(cluster.committedRouting).isEqualTo(before);
@@ -245,7 +245,7 @@ class FleetScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void secondProcessGetsAnIdentityOnlyAfterTheFirstFallsSilent() {
+  void secondProcessGetsAnIdentityOnlyAfterTheFirstBecomesUnresponsive() {
     SimulatedServer duplicate = cluster.addServer(server.id, server.zone);
     cluster.scheduler.runFor(20_000);
     assertThat(duplicate.rejection).contains("is in use by the process at " + server.address);

@@ -8,7 +8,9 @@ import io.flipstore.coordinator.api.LeaderTerm;
 import io.flipstore.coordinator.api.RoleSource;
 import io.flipstore.coordinator.bucket.BucketCleaner;
 import io.flipstore.coordinator.bucket.BucketProbe;
+import io.flipstore.coordinator.bucket.BucketPurger;
 import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.coordinator.bucket.BuildDeleter;
 import io.flipstore.coordinator.bucket.PublishRecordWriter;
 import io.flipstore.coordinator.bucket.PublishService;
 import io.flipstore.coordinator.bucket.TableRecorder;
@@ -181,7 +183,8 @@ final class RoleRunner implements RoleSource {
     try (StateStore store = running.startTerm()) {
       LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, store, metrics);
       TableRecorder recorder = new TableRecorder(loop, bucket);
-      BucketCleaner cleaner = new BucketCleaner(loop, blobStore, bucket);
+      BuildDeleter deleter = new BuildDeleter(loop, blobStore);
+      BucketCleaner cleaner = new BucketCleaner(loop, blobStore, bucket, deleter);
       Thread.ofVirtual()
           .name("bucket-cleaner")
           .start(() ->
@@ -195,7 +198,11 @@ final class RoleRunner implements RoleSource {
           .start(new BucketProbe(loop, blobStore)::runUntilTermEnds);
       term =
           new LeaderTerm(
-              loop, new PublishService(loop, blobStore, cleaner), cleaner, recorder, swapLatency);
+              loop,
+              new PublishService(loop, blobStore, deleter),
+              new BucketPurger(loop, blobStore, bucket, deleter),
+              recorder,
+              swapLatency);
       LOG.info("Started the term of epoch {}", store.getEpoch());
       try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
         loop.runCycles(() -> running.isLeader() && !gate.isDiskDamaged(), records);

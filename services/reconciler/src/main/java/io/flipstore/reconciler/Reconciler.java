@@ -316,6 +316,11 @@ public final class Reconciler {
     return retention.getBuildsToKeep();
   }
 
+  /** Returns the builds whose unpublished predecessors a purge of {@code table} deletes. */
+  public Set<BuildId> getPurgeCutoffBuilds(String table) {
+    return retention.getPurgeCutoffBuilds(table);
+  }
+
   /** Returns, by table, the published builds that are purged or past retention. */
   public Map<String, Set<BuildId>> getExpiredBuilds() {
     return retention.getExpiredBuilds();

@@ -62,6 +62,19 @@ class SeveralDisksTest extends ServerFixture {
   }
 
   @Test
+  void reportsDiskThatHasBeenUnavailableSinceTheStart() throws IOException {
+    assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isFalse();
+    server.stop();
+    Path unmounted = Files.move(secondDisk, directory.resolve("unmounted"));
+    Files.createFile(secondDisk);
+    server.start();
+    waitUntil(() -> assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isTrue());
+
+    Files.move(unmounted, secondDisk, StandardCopyOption.REPLACE_EXISTING);
+    waitUntil(() -> assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isFalse());
+  }
+
+  @Test
   void hungDiskBlocksNoSwapAndItsBuildIsReportedUntilItsFilesAreDeleted() throws Exception {
     // Opening a named pipe for reading blocks until a writer opens it.
     Path identity = secondDisk.resolve("identity.json");

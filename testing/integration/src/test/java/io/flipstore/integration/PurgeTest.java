@@ -36,13 +36,7 @@ class PurgeTest {
             .parseJson()
             .get("build_id")
             .asText();
-    String newBuildId =
-        CLUSTER
-            .runCommand("build", "swapped", CLUSTER.writeCsv(Map.of("k", "new")), "--json")
-            .assertSuccess()
-            .parseJson()
-            .get("build_id")
-            .asText();
+    String newBuildId = buildTable("swapped", "new");
     CoordinatorClient coordinator =
         CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
     CLUSTER.getLocalCluster().pauseNode("server-a-0");
@@ -72,13 +66,7 @@ class PurgeTest {
 
   @Test
   void purgeRemovesStagedBuildThatIsOlderThanTheServedOne() throws Exception {
-    String stagedBuildId =
-        CLUSTER
-            .runCommand("build", "staged", CLUSTER.writeCsv(Map.of("k", "old")), "--json")
-            .assertSuccess()
-            .parseJson()
-            .get("build_id")
-            .asText();
+    String stagedBuildId = buildTable("staged", "old");
     CLUSTER.runCommand("stage", "staged", stagedBuildId, "--wait").assertSuccess();
     CLUSTER.pushTable("staged", Map.of("k", "new"));
 
@@ -93,6 +81,31 @@ class PurgeTest {
           .noneMatch(file -> file.toString().contains(stagedBuildId));
       assertThat(store.list(BucketLayout.getBuildsPrefix("staged") + stagedBuildId)).isEmpty();
     }
+  }
+
+  @Test
+  void purgeKeepsUnpublishedBuildBetweenTheServedAndTheStagedOne() throws Exception {
+    CLUSTER.pushTable("queued", Map.of("k", "served"));
+    String unpublishedBuildId = buildTable("queued", "unpublished");
+    CLUSTER.runCommand("stage", "queued", buildTable("queued", "staged")).assertSuccess();
+
+    CommandResult purge = CLUSTER.runCommand("purge", "queued", "--yes", "--wait", "--json");
+
+    assertThat(purge.assertSuccess().parseJson().get("kept_build_ids").toString())
+        .contains(unpublishedBuildId);
+  }
+
+  @Test
+  void purgeDeletesBuildsOfTableThatWasNeverPublished() throws Exception {
+    buildTable("unpublished", "old");
+
+    CLUSTER.runCommand("purge", "unpublished", "--yes", "--wait").assertSuccess();
+
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      assertThat(store.list(BucketLayout.getBuildsPrefix("unpublished"))).isEmpty();
+    }
+    assertThat(CLUSTER.runCommand("purge", "misspelled", "--yes").assertExitCode(1).stderr())
+        .contains("Unknown table");
   }
 
   @Test
@@ -114,5 +127,14 @@ class PurgeTest {
 
     CLUSTER.runCommand("decommission", serverId, "--disk-erased").assertSuccess();
     CLUSTER.runCommand("purge", "abandoned", "--yes", "--wait").assertSuccess();
+  }
+
+  private static String buildTable(String table, String value) throws Exception {
+    return CLUSTER
+        .runCommand("build", table, CLUSTER.writeCsv(Map.of("k", value)), "--json")
+        .assertSuccess()
+        .parseJson()
+        .get("build_id")
+        .asText();
   }
 }

@@ -100,7 +100,7 @@ final class FaultInjector {
     SimulatedServer original = chooseServer();
     SimulatedServer duplicate = cluster.addServer(original.id, original.zone);
     removedServers.add(duplicate);
-    // The duplicate takes over, with its empty disk, if the original falls silent.
+    // The duplicate takes over, with its empty disk, if the original becomes unresponsive.
     checker.recordUncertainty(original.zone, scheduleRecovery(duplicate::killProcess));
   }
 

@@ -52,6 +52,8 @@ final class SimulatedServer {
   /** Whether heartbeats, or their responses, are lost. Clients still reach the server. */
   boolean dropsRequests;
 
+  boolean hasUnscannedDisk;
+
   boolean dropsResponses;
   double downloadRateFactor = 1;
   Routing routing = Routing.EMPTY;
@@ -260,6 +262,7 @@ final class SimulatedServer {
         disk.createReports(),
         versions,
         false,
+        hasUnscannedDisk,
         ProcessStatus.UNKNOWN);
   }
 

@@ -75,6 +75,22 @@ class StagedBuildScenarioTest extends ScenarioFixture {
     assertThat(getReconciler().purgeTable(TABLE)).isEmpty();
   }
 
+  @Test
+  void purgeWaitsForLiveServerWithUnscannedDisk() {
+    stageBuild(createBuild(1, 1_000, "string", 0));
+    getReconciler().unstageBuild(TABLE);
+    SimulatedServer server = cluster.servers.getFirst();
+    server.hasUnscannedDisk = true;
+
+    getReconciler().purgeTable(TABLE);
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+    assertThat(getTableStatus().purgePendingServerIds()).containsExactly(server.id);
+
+    server.hasUnscannedDisk = false;
+    cluster.scheduler.runFor(10_000);
+    assertThat(getTableStatus().purgePendingServerIds()).isEmpty();
+  }
+
   private BuildDescription stageBuild(BuildDescription build) {
     assertThat(getReconciler().stageBuild(TABLE, build).state())
         .isEqualTo(PublishResult.State.STAGED);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions the versions on which the server holds a lease
  * @param isRoutingUnstored whether the server failed to write that routing to its disk, and so is
  *     no witness of it
+ * @param hasUnscannedDisk whether an unavailable disk may hold builds that {@code builds} lacks
  */
 public record Heartbeat(
     ServerIdentity identity,
@@ -31,6 +32,7 @@ public record Heartbeat(
     List<BuildReport> builds,
     List<VersionReport> versions,
     boolean isRoutingUnstored,
+    boolean hasUnscannedDisk,
     ProcessStatus process) {
   public Heartbeat {
     process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN);
@@ -48,6 +50,7 @@ public record Heartbeat(
         newBuilds,
         versions,
         isRoutingUnstored,
+        hasUnscannedDisk,
         process);
   }
 }

@@ -144,7 +144,7 @@ final class AdminRoutes {
     return audit.applyChange(
         exchange,
         change,
-        () -> leader.requireTerm().cleaner().purgeBucket(change.target()),
+        () -> leader.requireTerm().purger().purgeBucket(change.target()),
         PurgeResult::isBucketPurged);
   }
 

@@ -1,6 +1,6 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.coordinator.bucket.BucketCleaner;
+import io.flipstore.coordinator.bucket.BucketPurger;
 import io.flipstore.coordinator.bucket.PublishService;
 import io.flipstore.coordinator.bucket.TableRecorder;
 import io.flipstore.coordinator.latency.SwapLatencyRecorder;
@@ -10,6 +10,6 @@ import io.flipstore.coordinator.leader.LeaderLoop;
 public record LeaderTerm(
     LeaderLoop loop,
     PublishService publishes,
-    BucketCleaner cleaner,
+    BucketPurger purger,
     TableRecorder recorder,
     SwapLatencyRecorder swapLatency) {}

@@ -42,9 +42,9 @@ public final class PublishService {
   private final BuildChecker checker;
   private final DeletionClaims claims;
 
-  public PublishService(LeaderLoop loop, BlobStore store, BucketCleaner cleaner) {
+  public PublishService(LeaderLoop loop, BlobStore store, BuildDeleter deleter) {
     this.loop = loop;
-    claims = cleaner.getClaims();
+    claims = deleter.getClaims();
     checker = new BuildChecker(store);
   }
 

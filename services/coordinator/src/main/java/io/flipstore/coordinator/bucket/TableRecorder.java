@@ -2,7 +2,6 @@ package io.flipstore.coordinator.bucket;
 
 import io.flipstore.control.admin.AdminException;
 import io.flipstore.coordinator.leader.LeaderLoop;
-import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.TableSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,9 +71,10 @@ public final class TableRecorder {
   }
 
   void recordTables() throws IOException {
-    for (TableRecord table : loop.getCommittedState().tables()) {
-      recordTable(table.name());
-    }
+    BucketStep.runAllSteps(
+        loop.getCommittedState().tables().stream()
+            .<BucketStep>map(table -> () -> recordTable(table.name()))
+            .toList());
   }
 
   private Optional<Entry> findUnrecordedEntry(String name) {

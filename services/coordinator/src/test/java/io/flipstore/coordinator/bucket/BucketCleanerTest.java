@@ -14,9 +14,17 @@ import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.PublishRequest;
 import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.control.status.PublishResult;
+import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.TablePolicy;
+import io.flipstore.control.status.VersionKind;
+import io.flipstore.control.status.VersionStage;
 import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.state.BuildSummary;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.storage.Manifest;
 import io.flipstore.storage.PartitionInfo;
 import io.flipstore.storage.Sha256;
@@ -24,6 +32,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +48,8 @@ class BucketCleanerTest {
     Runnable afterDelete = () -> {};
     final List<BlobVersion> noncurrentVersions = new CopyOnWriteArrayList<>();
     boolean hasVersioning;
+    volatile boolean failsMarkerReads;
+    volatile boolean hasFailedMarkerRead;
     boolean permitsVersionRequests = true;
 
     @Override
@@ -76,6 +87,10 @@ class BucketCleanerTest {
 
     @Override
     public Optional<BlobInfo> head(String key) throws IOException {
+      if (failsMarkerReads && key.equals(BucketWitness.MARKER_KEY)) {
+        hasFailedMarkerRead = true;
+        throw new IOException("Status 500");
+      }
       return super.head(key)
           .map(info ->
               new BlobInfo(key, info.sizeBytes(), info.lastModified().plus(elapsedTime), ""));
@@ -94,8 +109,10 @@ class BucketCleanerTest {
 
   @AutoClose private final RunningLoop running = new RunningLoop();
   private final AgingBlobStore store = new AgingBlobStore();
-  private final BucketCleaner cleaner =
-      new BucketCleaner(running.loop, store, new BucketWitness(store, "test"));
+  private final BucketWitness witness = new BucketWitness(store, "test");
+  private final BuildDeleter deleter = new BuildDeleter(running.loop, store);
+  private final BucketCleaner cleaner = new BucketCleaner(running.loop, store, witness, deleter);
+  private final BucketPurger purger = new BucketPurger(running.loop, store, witness, deleter);
 
   @Test
   void keepsRunningBuildAndDeletesAbandonedOne() throws IOException {
@@ -108,7 +125,7 @@ class BucketCleanerTest {
     PurgeResult purge =
         await()
             .until(
-                () -> cleaner.purgeBucket(TABLE), result -> !result.unfinishedBuildIds().isEmpty());
+                () -> purger.purgeBucket(TABLE), result -> !result.unfinishedBuildIds().isEmpty());
     assertThat(purge.isBucketPurged()).isFalse();
     assertThat(purge.unfinishedBuildIds()).containsExactly(unfinished);
     assertThat(listBuilds()).containsExactly(unfinished);
@@ -121,7 +138,7 @@ class BucketCleanerTest {
     store.put(BucketLayout.getMarkerKey(TABLE, new BuildId(1)), new byte[1]);
     store.elapsedTime = Duration.ofMinutes(2);
 
-    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+    await().until(() -> purger.purgeBucket(TABLE).isBucketPurged());
 
     assertThat(listBuilds()).isEmpty();
   }
@@ -129,16 +146,16 @@ class BucketCleanerTest {
   @Test
   void purgeDeletesNoncurrentVersionsOrFails() throws IOException {
     store.permitsVersionRequests = false;
-    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+    await().until(() -> purger.purgeBucket(TABLE).isBucketPurged());
 
     store.hasVersioning = true;
     writeBuild(1);
-    assertThatThrownBy(() -> await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged()))
+    assertThatThrownBy(() -> await().until(() -> purger.purgeBucket(TABLE).isBucketPurged()))
         .hasMessageContaining("noncurrent versions remain");
     assertThat(store.noncurrentVersions).isNotEmpty();
 
     store.permitsVersionRequests = true;
-    await().until(() -> cleaner.purgeBucket(TABLE).isBucketPurged());
+    await().until(() -> purger.purgeBucket(TABLE).isBucketPurged());
     assertThat(store.noncurrentVersions).isEmpty();
   }
 
@@ -151,6 +168,39 @@ class BucketCleanerTest {
     assertThatThrownBy(() -> cleanAfter(RETENTION.plusHours(1))).hasMessage("Status 403");
 
     assertThat(listBuilds()).isEmpty();
+  }
+
+  @Test
+  void deletesExpiredPublishedBuildWhileEveryScanFails() throws IOException {
+    ClusterState state = createStateWithExpiredVersion(writeBuild(1));
+    BuildId unpublished = writeBuild(2);
+    store.elapsedTime = RETENTION.plusHours(1);
+    store.failsMarkerReads = true;
+
+    try (RunningLoop term = new RunningLoop(state)) {
+      BucketCleaner termCleaner =
+          new BucketCleaner(term.loop, store, witness, new BuildDeleter(term.loop, store));
+      // With a scanInterval of zero, every pass starts with a scan.
+      Thread.startVirtualThread(() ->
+          termCleaner.runUntilTermEnds(
+              new TableRecorder(term.loop, witness), Duration.ZERO, RETENTION));
+
+      await().untilAsserted(() -> assertThat(listBuilds()).containsExactly(unpublished));
+      assertThat(store.hasFailedMarkerRead).isTrue();
+    }
+  }
+
+  @Test
+  void purgeDeletesNothingUntilTheStateIsComparedWithTheBucket() throws IOException {
+    BuildId buildId = writeBuild(1);
+
+    try (RunningLoop term = new RunningLoop(ClusterState.EMPTY)) {
+      BucketPurger termPurger =
+          new BucketPurger(term.loop, store, witness, new BuildDeleter(term.loop, store));
+      assertThatThrownBy(() -> termPurger.purgeBucket(TABLE))
+          .hasMessageContaining("not yet compared");
+    }
+    assertThat(listBuilds()).containsExactly(buildId);
   }
 
   @Test
@@ -213,8 +263,29 @@ class BucketCleanerTest {
     assertThat(listBuilds()).containsExactly(buildId);
   }
 
+  private ClusterState createStateWithExpiredVersion(BuildId buildId) throws IOException {
+    BuildSummary build = new BuildChecker(store).checkBuild(TABLE, buildId).toSummary();
+    Publication publication =
+        new Publication(
+            TABLE, 1, build, VersionKind.PUBLISH, "", false, null, 0, null, false, null, null);
+    VersionRecord version =
+        new VersionRecord(
+            publication,
+            VersionStage.REMOVED,
+            SwapOutcome.ROLLED_BACK,
+            null,
+            List.of(VersionRecord.Flag.RECORDED),
+            0L,
+            Map.of(),
+            0L,
+            null);
+    TableRecord table =
+        new TableRecord(TABLE, 1, false, false, TablePolicy.DEFAULTS, Map.of(), List.of(version));
+    return new ClusterState(List.of(), List.of(table), List.of());
+  }
+
   private PublishResult publishBuild(BuildId buildId) {
-    PublishService service = new PublishService(running.loop, store, cleaner);
+    PublishService service = new PublishService(running.loop, store, deleter);
     PublishRequest request = PublishRequest.create(TABLE, buildId);
     return await()
         .until(

@@ -141,6 +141,7 @@ class LeaderLoopTest {
         builds,
         versions,
         false,
+        false,
         ProcessStatus.UNKNOWN);
   }
 

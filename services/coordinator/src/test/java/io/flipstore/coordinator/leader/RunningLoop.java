@@ -15,17 +15,25 @@ public final class RunningLoop implements StateStore {
     void beforeCommit() throws IOException, InterruptedException;
   }
 
-  public final LeaderLoop loop =
-      new LeaderLoop(
-          "test", SwapSettings.DEFAULTS, this, new LoopMetrics(new PrometheusRegistry()));
+  public final LeaderLoop loop;
   public volatile CommitHook commitHook = () -> {};
 
   private final AtomicLong zxid = new AtomicLong();
+  private final ClusterState initialState;
   private final Thread thread;
 
   public RunningLoop() {
-    thread = Thread.startVirtualThread(this::runLoop);
+    this(ClusterState.EMPTY);
     loop.checkRecordedVersions(List.of());
+  }
+
+  /** Starts a leader that has not yet compared {@code initialState} with the bucket. */
+  public RunningLoop(ClusterState initialState) {
+    this.initialState = initialState;
+    loop =
+        new LeaderLoop(
+            "test", SwapSettings.DEFAULTS, this, new LoopMetrics(new PrometheusRegistry()));
+    thread = Thread.startVirtualThread(this::runLoop);
   }
 
   @Override
@@ -35,7 +43,7 @@ public final class RunningLoop implements StateStore {
 
   @Override
   public ClusterState getInitialState() {
-    return ClusterState.EMPTY;
+    return initialState;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.flipstore.reconciler.rollout;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.control.heartbeat.Heartbeat;
 import io.flipstore.control.status.TablePolicy;
 import io.flipstore.control.status.VersionStage;
 import io.flipstore.protocol.BuildId;
@@ -52,6 +53,24 @@ public final class Retention {
           .distinct()
           .limit(policy.retainedBuildCount())
           .forEach(builds::add);
+    }
+    return builds;
+  }
+
+  /** Returns the builds of the placed versions and waiting publishes, or else the staged build. */
+  public Set<BuildId> getPurgeCutoffBuilds(String tableName) {
+    Set<BuildId> builds =
+        publisher.getWaitingRequests().stream()
+            .filter(request -> request.table().equals(tableName))
+            .map(request -> request.buildId())
+            .collect(Collectors.toCollection(TreeSet::new));
+    Table table = cluster.tables.get(tableName);
+    if (table != null) {
+      table.getPlacedVersions().forEach(version -> builds.add(version.buildId));
+      StagedBuildRecord staged = table.findStagedBuild();
+      if (builds.isEmpty() && staged != null) {
+        builds.add(staged.build().buildId());
+      }
     }
     return builds;
   }
@@ -109,8 +128,8 @@ public final class Retention {
   }
 
   /**
-   * Returns the servers that report a purged or unplaced build of {@code table}, or that cannot be
-   * asked, decommissioned ones included.
+   * Returns the servers that report a purged or unplaced build of {@code table}, or whose files are
+   * unknown: they are unreachable, decommissioned or have an unscanned disk.
    */
   public List<String> getPurgePendingServerIds(Table table) {
     Set<BuildId> purgedBuilds =
@@ -126,10 +145,14 @@ public final class Retention {
                     && !cluster.placements.containsKey(report.buildId()));
     Stream<String> memberIds =
         cluster.fleet.getServers().stream()
-            .filter(server ->
-                server.isLive()
-                    ? requireNonNull(server.heartbeat).builds().stream().anyMatch(isObsolete)
-                    : mayHaveObsoleteFiles)
+            .filter(server -> {
+              if (!server.isLive()) {
+                return mayHaveObsoleteFiles;
+              }
+              Heartbeat heartbeat = requireNonNull(server.heartbeat);
+              return heartbeat.builds().stream().anyMatch(isObsolete)
+                  || (heartbeat.hasUnscannedDisk() && mayHaveObsoleteFiles);
+            })
             .map(server -> server.id);
     return Stream.concat(
             memberIds,

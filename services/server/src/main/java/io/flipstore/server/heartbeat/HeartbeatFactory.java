@@ -63,6 +63,7 @@ public final class HeartbeatFactory {
         reportBuilds(view, inventory),
         reportVersions(view, nowNanos),
         position.isUnstored(),
+        inventory.hasUnscannedDisk(),
         process);
   }
 

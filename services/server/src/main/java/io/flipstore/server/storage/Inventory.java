@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
  * An immutable snapshot of the local files.
  *
  * @param usedBytes the size of all partition files; one being downloaded counts in full
+ * @param hasUnscannedDisk whether a disk has been unavailable since the start, so that {@code
+ *     builds} may be incomplete
  */
-public record Inventory(Map<BuildKey, BuildFiles> builds, long usedBytes) {
-  public static final Inventory EMPTY = new Inventory(Map.of(), 0);
+public record Inventory(
+    Map<BuildKey, BuildFiles> builds, long usedBytes, boolean hasUnscannedDisk) {
+  public static final Inventory EMPTY = new Inventory(Map.of(), 0, true);
 
   /** The files of one build, in the terms of {@link io.flipstore.control.heartbeat.BuildReport}. */
   public record BuildFiles(

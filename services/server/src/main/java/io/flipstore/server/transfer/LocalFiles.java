@@ -16,10 +16,12 @@ import io.flipstore.service.RepeatedErrorLog;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +37,7 @@ final class LocalFiles {
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final Map<BuildKey, LocalBuild> builds = new LinkedHashMap<>();
   private final Map<Volume, String> problemsByVolume = new HashMap<>();
+  private final Set<Volume> scannedVolumes = new HashSet<>();
   private final List<OpenPartition> filesToClose = new ArrayList<>();
   private final Volumes volumes;
   private final TransferStatistics statistics;
@@ -62,6 +65,7 @@ final class LocalFiles {
   /** Takes over the result of a {@link VolumeScan}. */
   void addVolume(Volume volume, Map<BuildKey, Queue<FoundFile>> foundBuilds) {
     problemsByVolume.remove(volume);
+    scannedVolumes.add(volume);
     foundBuilds.forEach((key, foundFiles) -> {
       LocalBuild build = getOrCreateBuild(key);
       build.volumes.add(volume);
@@ -161,7 +165,8 @@ final class LocalFiles {
     Map<BuildKey, Inventory.BuildFiles> snapshots = new LinkedHashMap<>();
     builds.forEach(
         (key, build) -> snapshots.put(key, build.createSnapshot(findDiskProblem(build))));
-    Inventory inventory = new Inventory(snapshots, getUsedBytes());
+    Inventory inventory =
+        new Inventory(snapshots, getUsedBytes(), !scannedVolumes.containsAll(volumes.getAll()));
     if (!inventory.equals(state.getInventory())) {
       state.setInventory(inventory);
     }

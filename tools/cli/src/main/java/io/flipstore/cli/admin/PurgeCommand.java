@@ -2,6 +2,7 @@ package io.flipstore.cli.admin;
 
 import io.flipstore.control.CoordinatorClient;
 import io.flipstore.control.SwapWaiter;
+import io.flipstore.control.admin.AdminException;
 import io.flipstore.control.admin.PurgeResult;
 import io.flipstore.control.status.PublishResult;
 import io.flipstore.control.status.ServerStatus;
@@ -73,7 +74,9 @@ final class PurgeCommand extends TableCommand {
         output, table, "Every build of table " + table + " that is not served will be deleted");
     SwapWaiter waiter = timeout.createWaiter(client);
     Set<BuildId> buildIds = new TreeSet<>();
-    Set<BuildId> servedBuildIds = purgeVersions(client, waiter, buildIds);
+    // A table that was built but never staged or published exists only in the bucket.
+    boolean isTableKnown = isTableKnown(client);
+    Set<BuildId> servedBuildIds = isTableKnown ? purgeVersions(client, waiter, buildIds) : Set.of();
     PurgeResult bucket =
         waiter.pollUntil(
             () -> client.purgeBucket(table),
@@ -82,10 +85,17 @@ final class PurgeCommand extends TableCommand {
               return checkBucket(result);
             });
     boolean isBucketPurged = bucket.isBucketPurged() && servedBuildIds.isEmpty();
+    boolean hasBuilds =
+        !buildIds.isEmpty()
+            || !bucket.unfinishedBuildIds().isEmpty()
+            || !bucket.keptBuildIds().isEmpty();
+    // For an unknown table without builds, getTableStatus throws NOT_FOUND.
     List<String> pendingServerIds =
-        waiter.pollUntil(
-            () -> client.getTableStatus(table).purgePendingServerIds(),
-            ids -> checkServers(client, ids));
+        !isTableKnown && hasBuilds
+            ? List.of()
+            : waiter.pollUntil(
+                () -> client.getTableStatus(table).purgePendingServerIds(),
+                ids -> checkServers(client, ids));
     Report report =
         new Report(
             table,
@@ -98,6 +108,18 @@ final class PurgeCommand extends TableCommand {
     output.printResult(report, report::formatText);
     if (waitsForCompletion) {
       requireComplete(report);
+    }
+  }
+
+  private boolean isTableKnown(CoordinatorClient client) {
+    try {
+      client.getTableStatus(table);
+      return true;
+    } catch (AdminException e) {
+      if (e.getCode() != AdminException.Code.NOT_FOUND) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -1,0 +1,93 @@
+package io.flipstore.coordinator.bucket;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BuildMarker;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.StoredBuild;
+import io.flipstore.control.admin.AdminException;
+import io.flipstore.control.admin.PurgeResult;
+import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.storage.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Carries out the bucket's part of {@code flipstore purge} during one term. Thread-safe. */
+public final class BucketPurger {
+  private final BackgroundCalls<String, PurgeResult> purges = new BackgroundCalls<>(Duration.ZERO);
+  private final LeaderLoop loop;
+  private final BuildRepository repository;
+  private final BucketWitness witness;
+  private final BuildDeleter deleter;
+
+  public BucketPurger(
+      LeaderLoop loop, BlobStore store, BucketWitness witness, BuildDeleter deleter) {
+    this.loop = loop;
+    this.witness = witness;
+    this.deleter = deleter;
+    repository = new BuildRepository(store);
+  }
+
+  /** Starts or polls the deletion of the purged and the old unpublished builds of a table. */
+  public PurgeResult purgeBucket(String table) {
+    // A state that is older than the bucket's records does not know which builds are in use.
+    if (!loop.isBucketChecked()) {
+      throw new AdminException(
+          AdminException.Code.UNAVAILABLE,
+          "The leader has not yet compared its state with the bucket's records");
+    }
+    return purges
+        .pollResult(table, () -> deleteOldBuilds(table))
+        .orElseGet(() -> new PurgeResult(List.of()));
+  }
+
+  private PurgeResult deleteOldBuilds(String table) throws IOException {
+    deleter.deleteExpiredBuilds(table::equals);
+    Instant now = witness.writeMarker(loop.getCommittedZxid());
+    List<StoredBuild> builds = repository.listBuilds(table);
+    Set<BuildId> buildsToKeep = loop.callReconciler(Reconciler::getBuildsToKeep);
+    Map<BuildId, Instant> creationTimes = new HashMap<>();
+    for (StoredBuild build : builds) {
+      creationTimes.put(
+          build.buildId(),
+          deleter
+              .readIntactManifest(table, build.buildId())
+              .map(Manifest::createdAt)
+              .orElse(build.lastModified()));
+    }
+    // An unpublished build that is newer than every served one is about to be published.
+    Instant cutoff =
+        loop.callReconciler(reconciler -> reconciler.getPurgeCutoffBuilds(table)).stream()
+            .map(creationTimes::get)
+            .filter(Objects::nonNull)
+            .max(Comparator.naturalOrder())
+            .orElse(Instant.MAX);
+    creationTimes.values().removeIf(time -> time.isAfter(cutoff));
+    Predicate<StoredBuild> isObsolete =
+        build -> !build.hasManifest() || creationTimes.containsKey(build.buildId());
+    Predicate<StoredBuild> isUnfinished =
+        build ->
+            build.isInProgress(now, BuildMarker.PURGE_EXPIRY)
+                && !buildsToKeep.contains(build.buildId());
+    List<BuildId> deletedBuilds =
+        deleter.deleteBuilds(table, builds, isObsolete.and(isUnfinished.negate()));
+    List<BuildId> unfinishedBuilds =
+        builds.stream().filter(isObsolete.and(isUnfinished)).map(StoredBuild::buildId).toList();
+    List<BuildId> keptBuilds =
+        builds.stream()
+            .map(StoredBuild::buildId)
+            .filter(id -> !deletedBuilds.contains(id) && !unfinishedBuilds.contains(id))
+            .toList();
+    deleter.deleteNoncurrentVersions(table);
+    return new PurgeResult(deletedBuilds, unfinishedBuilds.isEmpty(), unfinishedBuilds, keptBuilds);
+  }
+}

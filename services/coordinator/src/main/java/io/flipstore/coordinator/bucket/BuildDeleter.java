@@ -1,0 +1,159 @@
+package io.flipstore.coordinator.bucket;
+
+import io.flipstore.blobstore.BlobStore;
+import io.flipstore.blobstore.BlobVersion;
+import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.blobstore.StoredBuild;
+import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.Reconciler;
+import io.flipstore.service.Errors;
+import io.flipstore.storage.CorruptFileException;
+import io.flipstore.storage.Manifest;
+import io.flipstore.storage.UnsupportedFormatException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes builds from the bucket during one term, unless the cluster needs them. Thread-safe.
+ *
+ * <p>A build is claimed on the leader's thread, where the reconciler says that nothing needs it and
+ * where later publishes see the claim.
+ */
+public final class BuildDeleter {
+  private static final Logger LOG = LoggerFactory.getLogger(BuildDeleter.class);
+
+  private final DeletionClaims claims = new DeletionClaims();
+  private final LeaderLoop loop;
+  private final BlobStore store;
+  private final BuildRepository repository;
+
+  public BuildDeleter(LeaderLoop loop, BlobStore store) {
+    this.loop = loop;
+    this.store = store;
+    repository = new BuildRepository(store);
+  }
+
+  DeletionClaims getClaims() {
+    return claims;
+  }
+
+  void deleteExpiredBuilds(Predicate<String> isTableSelected) throws IOException {
+    List<BucketStep> steps = new ArrayList<>();
+    loop.callReconciler(Reconciler::getExpiredBuilds)
+        .forEach((table, buildIds) -> {
+          if (isTableSelected.test(table)) {
+            buildIds.forEach(buildId -> steps.add(() -> deleteExpiredBuild(table, buildId)));
+          }
+        });
+    BucketStep.runAllSteps(steps);
+  }
+
+  private void deleteExpiredBuild(String table, BuildId buildId) throws IOException {
+    // Release 0.1.0 published builds without binding their ids.
+    Optional<Manifest> manifest = readIntactManifest(table, buildId);
+    if (manifest.isPresent()) {
+      repository.bindBuildId(manifest.get());
+    }
+    if (deleteBuild(table, buildId)) {
+      loop.runCommand(reconciler -> reconciler.markBuildsDeleted(table, Set.of(buildId)));
+    }
+  }
+
+  /** Is synchronized so that no other thread turns objects into noncurrent versions meanwhile. */
+  synchronized void deleteNoncurrentVersions(String table) throws IOException {
+    List<BlobVersion> versions = List.of();
+    try {
+      versions = store.listNoncurrentVersions(BucketLayout.getBuildsPrefix(table));
+      // Deleting a delete marker before the versions below it would restore the object.
+      for (BlobVersion version :
+          versions.stream().sorted(Comparator.comparing(BlobVersion::isDeleteMarker)).toList()) {
+        store.deleteVersion(version);
+      }
+    } catch (IOException e) {
+      // A bucket without versioning need neither implement nor permit the listing.
+      if (!versions.isEmpty() || store.isVersioned(BucketWitness.MARKER_KEY)) {
+        throw new IOException(
+            "The bucket has versioning, and noncurrent versions remain under "
+                + BucketLayout.getBuildsPrefix(table)
+                + "; coordinators need s3:ListBucketVersions and s3:DeleteObjectVersion: "
+                + Errors.describe(e),
+            e);
+      }
+    }
+  }
+
+  Optional<Manifest> readIntactManifest(String table, BuildId buildId) throws IOException {
+    try {
+      return repository.readManifest(table, buildId);
+    } catch (CorruptFileException | UnsupportedFormatException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Deletes the builds that satisfy {@code isObsolete}, unless the cluster needs them. */
+  List<BuildId> deleteBuilds(
+      String table, List<StoredBuild> builds, Predicate<StoredBuild> isObsolete)
+      throws IOException {
+    List<BuildId> deletedBuilds = new ArrayList<>();
+    BucketStep.runAllSteps(
+        builds.stream()
+            .filter(isObsolete)
+            .<BucketStep>map(build ->
+                () -> {
+                  if (deleteBuild(table, build.buildId())) {
+                    deletedBuilds.add(build.buildId());
+                  }
+                })
+            .toList());
+    return deletedBuilds;
+  }
+
+  /** Returns false if the cluster still needs the build. */
+  private synchronized boolean deleteBuild(String table, BuildId buildId) throws IOException {
+    try {
+      return claimBuild(buildId) && deleteClaimedBuild(table, buildId);
+    } finally {
+      claims.releaseClaim(buildId);
+    }
+  }
+
+  private boolean deleteClaimedBuild(String table, BuildId buildId) throws IOException {
+    // A later leader knows nothing of the claim, and refuses the build only once its manifest is
+    // gone. So the files are deleted only if this term is proved to have outlasted the manifest.
+    String manifestKey = BucketLayout.getManifestKey(table, buildId);
+    Optional<byte[]> manifest = store.get(manifestKey);
+    boolean isConfirmed = false;
+    try {
+      store.delete(manifestKey);
+      isConfirmed = claimBuild(buildId);
+    } finally {
+      if (!isConfirmed && manifest.isPresent()) {
+        store.put(manifestKey, manifest.get());
+      }
+    }
+    if (isConfirmed) {
+      repository.deleteBuild(table, buildId);
+      LOG.info("Deleted build {} of table {} from the bucket", buildId, table);
+    }
+    return isConfirmed;
+  }
+
+  private boolean claimBuild(BuildId buildId) {
+    return loop.callReconciler(reconciler -> {
+      boolean isUnused = !reconciler.getBuildsToKeep().contains(buildId);
+      if (isUnused) {
+        claims.addClaim(buildId);
+      }
+      return isUnused;
+    });
+  }
+}

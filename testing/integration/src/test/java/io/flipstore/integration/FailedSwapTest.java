@@ -9,7 +9,6 @@ import io.flipstore.control.CoordinatorClient;
 import io.flipstore.integration.support.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -18,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Checks that the lookup counters of real servers reach the coordinator's canary check. */
+/** Checks that builds that would give wrong answers do not stay live on real servers. */
 class FailedSwapTest {
   @RegisterExtension
   static final TestCluster CLUSTER =
@@ -26,18 +25,33 @@ class FailedSwapTest {
 
   @Test
   void buildIdOfADroppedTableDoesNotBringBackItsAnswers() throws Exception {
-    for (String table : List.of("first", "second")) {
-      Path rows = CLUSTER.writeCsv(Map.of("shared", table, table, "own"));
-      CLUSTER
-          .runCommand("push", table, rows, "--build-id", "00000000000000aa", "--wait")
-          .assertSuccess();
-      try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
-        assertThat(client.get(table, "shared").value()).asString().isEqualTo(table);
-        for (String key : List.of("first", "second")) {
-          assertThat(client.get(table, key).isPresent()).isEqualTo(key.equals(table));
-        }
-      }
-      CLUSTER.runCommand("drop", table, "--yes").assertSuccess();
+    String buildId = "00000000000000aa";
+    CLUSTER
+        .runCommand(
+            "push",
+            "first",
+            CLUSTER.writeCsv(Map.of("shared", "first")),
+            "--build-id",
+            buildId,
+            "--wait")
+        .assertSuccess();
+    try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
+      assertThat(client.get("first", "shared").value()).asString().isEqualTo("first");
+      assertThat(client.get("first", "own").isPresent()).isFalse();
+      CLUSTER.runCommand("drop", "first", "--yes").assertSuccess();
+      Map<String, String> rows = Map.of("shared", "second", "own", "value");
+
+      assertThat(
+              CLUSTER
+                  .runCommand(
+                      "push", "second", CLUSTER.writeCsv(rows), "--build-id", buildId, "--wait")
+                  .assertExitCode(1)
+                  .stderr())
+          .contains(buildId);
+      CLUSTER.pushTable("second", rows);
+
+      assertThat(client.get("second", "shared").value()).asString().isEqualTo("second");
+      assertThat(client.get("second", "own").isPresent()).isTrue();
     }
   }
 

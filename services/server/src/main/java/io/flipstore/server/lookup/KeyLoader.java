@@ -44,11 +44,11 @@ final class KeyLoader {
     return waitNanos;
   }
 
-  /** Halves the rate after a read that shows a saturated disk, and adds a tenth each second. */
+  /** Halves the rate after a read that shows a saturated disk, and doubles it each second. */
   private void waitForNextRead(long readStartNanos) {
     long nowNanos = System.nanoTime();
     double nextRate =
-        nowNanos - readStartNanos > SLOW_READ_NANOS ? readsPerSecond / 2 : readsPerSecond + 0.1;
+        nowNanos - readStartNanos > SLOW_READ_NANOS ? readsPerSecond / 2 : readsPerSecond + 0.7;
     readsPerSecond = Math.clamp(nextRate, MIN_READS_PER_SECOND, maxReadsPerSecond);
     nextReadNanos = Math.max(nextReadNanos, readStartNanos) + (long) (1e9 / readsPerSecond);
     if (nextReadNanos - nowNanos > MILLISECONDS.toNanos(1)) {

@@ -243,7 +243,13 @@ final class LookupWorker implements ReadScheduler.Listener {
       out.writeBytes(value.limit(valueOffset + valueLength).position(valueOffset));
       value.clear();
     }
-    if (connection.runningReadCount == 0) {
+    long queuedNanos = read.startNanos - read.arrivalNanos;
+    if (connection.getPendingLookupCount() > 1
+        && queuedNanos > 2 * ReplyWriter.FLUSH_DELAY_NANOS
+        && queuedNanos < read.timeoutNanos / 4) {
+      // Under a backlog, a socket write for each reply would cost a third of the throughput.
+      connection.replies.scheduleDelayedFlush();
+    } else if (connection.runningReadCount == 0) {
       connection.replies.flush();
     } else {
       connection.replies.scheduleFlush();

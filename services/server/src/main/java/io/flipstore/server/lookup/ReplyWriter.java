@@ -1,6 +1,7 @@
 package io.flipstore.server.lookup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class ReplyWriter {
+  static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(1);
   private static final int MIN_BUFFER_BYTES = 256;
   private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
   private static final int MAX_LARGE_BUFFER_BYTES = 1 << 20;
@@ -30,6 +32,7 @@ final class ReplyWriter {
   private @Nullable ByteBuf pending;
   private int expectedBytes = MIN_BUFFER_BYTES;
   private boolean isFlushScheduled;
+  private boolean isDelayedFlushScheduled;
   private int largeBufferBytes;
   private boolean isAwaitingBudget;
   private boolean isProgressCheckScheduled;
@@ -152,6 +155,19 @@ final class ReplyWriter {
   private long getSendProgress() {
     ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
     return (sentBufferCount << Integer.SIZE) + (outbound == null ? 0 : outbound.currentProgress());
+  }
+
+  /** Flushes within {@link #FLUSH_DELAY_NANOS}, so that further replies share the write. */
+  void scheduleDelayedFlush() {
+    if (!isDelayedFlushScheduled) {
+      isDelayedFlushScheduled = true;
+      executor.schedule(this::runDelayedFlush, FLUSH_DELAY_NANOS, NANOSECONDS);
+    }
+  }
+
+  private void runDelayedFlush() {
+    isDelayedFlushScheduled = false;
+    flush();
   }
 
   private void runScheduledFlush() {

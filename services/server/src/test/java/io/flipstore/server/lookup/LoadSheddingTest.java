@@ -288,6 +288,7 @@ class LoadSheddingTest {
 
   /** A connection with open-loop or closed-loop load, which records the latency of each reply. */
   private final class Client {
+    long channelMillis;
     final EmbeddedChannel channel = new EmbeddedChannel();
     final List<Integer> answerMillis = new ArrayList<>();
     final List<Integer> refusalMillis = new ArrayList<>();
@@ -328,6 +329,8 @@ class LoadSheddingTest {
     }
 
     void receiveReplies() {
+      channel.advanceTimeBy(nowMillis - channelMillis, MILLISECONDS);
+      channelMillis = nowMillis;
       channel.runPendingTasks();
       for (ByteBuf bytes; (bytes = channel.readOutbound()) != null; bytes.release()) {
         received.writeBytes(bytes);

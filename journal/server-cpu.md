@@ -1,0 +1,63 @@
+# Server CPU per lookup
+
+**Problem.** A lookup cost three times as much CPU at 17,000 lookups/s as at saturation. The goals were half that cost, 90% of an echo plus
+fio's read at saturation, and twice Kvrocks with its data in the page cache.
+
+Figures are microseconds of server CPU per uncached lookup, from `flipstore bench server-cpu` on an 8-core virtual machine: 40 million
+records, 50 loopback connections. Single runs of one build ranged from 17 to 24, so all variants ran as separate processes and were
+loaded in turn for a second each, in 7 to 15 rounds. Medians of equal builds still differed by up to 7%.
+
+## At 17,000 lookups/s
+
+The profile had 82% in the kernel: 22% going to sleep and waking, 12% notifying the virtual disk, 17% sending. Commit `d3acf70` holds
+the variants as `x.*` properties; the fixed period was tried only in an uncommitted prototype.
+
+| Variant | 17,000/s | Saturated | Outcome |
+|---|---|---|---|
+| Before: four loops on Netty's io_uring | 79; 75 | 27 | |
+| The same with one loop | 46 | 21.7 | The only large gain |
+| One loop, epoll, and a separate ring entered once per cycle | 44 | 22.0 | No gain by itself; chosen because its connections can change loops |
+| **Four such loops, as few in use as the load allows** | 44 | 27 | Chosen. p50 stays at 0.21 ms |
+
+Each of these by itself, on one loop (44 and 21.5):
+
+| Change | 17,000/s | Saturated | Outcome |
+|---|---|---|---|
+| Registered buffers | 45 | 20.8 | Within the noise |
+| Registered files | 47 | 22.5 | The same |
+| Reused socket buffers | 44 | 21.4 | The same |
+| All three | 43 | 19.5 (mean 20.4) | Perhaps 5% at saturation. Not worth a file table that follows every swap |
+| Without deferred task work | 46 | 22.8 | Chosen; see below |
+| A no-op added to two reads, so that the kernel plugs them | 46 | 22.7 | No gain |
+| That, and waiting up to 0.3 ms for all running reads | 43 | 21.9 | p50 0.30 ms |
+| One cycle per 0.2 ms | 42 | | p50 0.55 ms |
+| One cycle per 0.4 ms | 34 | | Meets the goal, but p50 is 0.90 ms. Rejected: it spends a third of the 2 ms limit to save a sixth of a core |
+| Huge pages; Shenandoah; Serial GC; the pooled allocator; compact headers | 44 to 47 | 20 to 24 | No gain |
+
+Wrong guesses: that system calls mattered (entering the kernel is under 1%), and that a short batching delay would pay. At this rate
+0.2 ms collects three lookups, and the timer costs what the saved wake-ups did. An echo server alone costs 22 at this rate.
+
+A lower fixed `lookup.threads` would give the same gain, but would cap bursts at one core. The scaler adds loops after 6 ms of long
+cycles. On a noisy host, pauses trigger it too, and the cost then returns to that of four loops for about a second.
+
+## A stall with deferred task work
+
+On the 32-core machine, a closed loop fell to about 100 lookups/s with 1 s latencies in three of three runs of `e10d9ec`. Two other
+machines never showed it. STALL_RESULT
+
+## Replies under a backlog
+
+Netty's ring ran up to 128 rounds of completions before the flush tasks, which batched replies by accident. With one flush per cycle,
+pipeline 16 rose from 13.7 to 16 to 18. A reply that has already queued for 2 ms may now wait 1 ms more for others: FLUSH_RESULT
+
+## The record cache against Caffeine
+
+`RecordCacheBenchmark` under ZGC, 64 MiB each, one thread, three runs: CPU nanoseconds per lookup, and the share of hits.
+
+| Keys | `RecordCache` | Caffeine 3.3.1 |
+|---|---|---|
+| All cached | 247 to 297 | 519 to 650 |
+| Zipf over 40 million | 268 to 328; 69.5% | 690 to 870; 64.3% |
+| Uniform over 40 million | 495 to 540; 1.4% | 969 to 1,166; 0.4% |
+
+Ours stays: it takes half the time, and holds over three times the entries.

@@ -43,12 +43,14 @@ cycles. On a noisy host, pauses trigger it too, and the cost then returns to tha
 ## A stall with deferred task work
 
 On the 32-core machine, a closed loop fell to about 100 lookups/s with 1 s latencies in three of three runs of `e10d9ec`. Two other
-machines never showed it. STALL_RESULT
+machines never showed it. One second is the loop's longest wait in epoll, which suggests that a deferred completion did not wake it.
+The ring now uses `COOP_TASKRUN`.
 
 ## Replies under a backlog
 
 Netty's ring ran up to 128 rounds of completions before the flush tasks, which batched replies by accident. With one flush per cycle,
-pipeline 16 rose from 13.7 to 16 to 18. A reply that has already queued for 2 ms may now wait 1 ms more for others: FLUSH_RESULT
+pipeline 16 rose from 13.7 to 16 to 18. A reply that has already queued for 2 ms may now wait 1 ms more for others: 13.7.
+The loop and the disk then took turns, at 53,000 lookups/s against 83,000 before, so reads are also submitted whenever 16 are queued.
 
 ## The record cache against Caffeine
 

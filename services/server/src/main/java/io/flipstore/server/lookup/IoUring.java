@@ -54,6 +54,9 @@ final class IoUring implements AutoCloseable {
   private static final int COMPLETION_TAIL_FIELD = 84;
   private static final int COMPLETIONS_FIELD = 100;
 
+  /** Submitted without waiting for the end of the cycle, so that the disk works meanwhile. */
+  private static final int MAX_BATCH_COUNT = 16;
+
   private static final int SUBMISSION_COUNT = 256;
   private static final int COMPLETION_COUNT = 2 * SUBMISSION_COUNT;
   private static final long SUBMISSION_BYTES = 64;
@@ -148,7 +151,7 @@ final class IoUring implements AutoCloseable {
 
   /** Queues a read for {@link #submitReads}. Returns false if the kernel accepts no more now. */
   boolean queueRead(int file, long fileOffset, long address, int length, long userData) {
-    if (queuedCount == SUBMISSION_COUNT) {
+    if (queuedCount >= MAX_BATCH_COUNT) {
       submitReads();
       if (queuedCount == SUBMISSION_COUNT) {
         return false;

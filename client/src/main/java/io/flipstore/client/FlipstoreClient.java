@@ -2,6 +2,7 @@ package io.flipstore.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,6 +50,20 @@ public interface FlipstoreClient extends AutoCloseable {
    */
   LookupResult get(String table, byte[] key, long minVersion);
 
+  default LookupResult get(String table, byte[] key, Duration timeout) {
+    return get(table, key, ANY_VERSION, timeout);
+  }
+
+  default LookupResult get(String table, String key, Duration timeout) {
+    return get(table, key.getBytes(UTF_8), timeout);
+  }
+
+  /**
+   * As {@link #get(String, byte[], long)}, with {@code timeout} (positive, at most 24 hours) in
+   * place of the client's.
+   */
+  LookupResult get(String table, byte[] key, long minVersion, Duration timeout);
+
   default CompletableFuture<LookupResult> getAsync(String table, byte[] key) {
     return getAsync(table, key, ANY_VERSION);
   }
@@ -64,6 +79,18 @@ public interface FlipstoreClient extends AutoCloseable {
   /** The asynchronous form of {@link #get(String, byte[], long)}. */
   CompletableFuture<LookupResult> getAsync(String table, byte[] key, long minVersion);
 
+  default CompletableFuture<LookupResult> getAsync(String table, byte[] key, Duration timeout) {
+    return getAsync(table, key, ANY_VERSION, timeout);
+  }
+
+  default CompletableFuture<LookupResult> getAsync(String table, String key, Duration timeout) {
+    return getAsync(table, key.getBytes(UTF_8), timeout);
+  }
+
+  /** The asynchronous form of {@link #get(String, byte[], long, Duration)}. */
+  CompletableFuture<LookupResult> getAsync(
+      String table, byte[] key, long minVersion, Duration timeout);
+
   default List<LookupResult> getAll(String table, List<?> keys) {
     return getAll(table, keys, ANY_VERSION);
   }
@@ -76,12 +103,28 @@ public interface FlipstoreClient extends AutoCloseable {
    */
   List<LookupResult> getAll(String table, List<?> keys, long minVersion);
 
+  default List<LookupResult> getAll(String table, List<?> keys, Duration timeout) {
+    return getAll(table, keys, ANY_VERSION, timeout);
+  }
+
+  /** As {@link #getAll(String, List, long)}, with {@code timeout} in place of the client's. */
+  List<LookupResult> getAll(String table, List<?> keys, long minVersion, Duration timeout);
+
   default CompletableFuture<List<LookupResult>> getAllAsync(String table, List<?> keys) {
     return getAllAsync(table, keys, ANY_VERSION);
   }
 
   /** The asynchronous form of {@link #getAll(String, List, long)}. */
   CompletableFuture<List<LookupResult>> getAllAsync(String table, List<?> keys, long minVersion);
+
+  default CompletableFuture<List<LookupResult>> getAllAsync(
+      String table, List<?> keys, Duration timeout) {
+    return getAllAsync(table, keys, ANY_VERSION, timeout);
+  }
+
+  /** The asynchronous form of {@link #getAll(String, List, long, Duration)}. */
+  CompletableFuture<List<LookupResult>> getAllAsync(
+      String table, List<?> keys, long minVersion, Duration timeout);
 
   /** Returns a snapshot of this client's counters and gauges. */
   ClientMetrics getMetrics();

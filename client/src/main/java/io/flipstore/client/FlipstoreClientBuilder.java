@@ -63,7 +63,10 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.bootstrap_timeout", timeout);
   }
 
-  /** Sets the lower bound of the adaptive hedge delay. The default is 500 microseconds. */
+  /**
+   * Sets the lower bound of the adaptive hedge delay, below which all replicas count as equally
+   * fast. The default is 500 microseconds.
+   */
   public FlipstoreClientBuilder minHedgeDelay(Duration delay) {
     return setOverride("client.min_hedge_delay", delay);
   }
@@ -79,9 +82,8 @@ public final class FlipstoreClientBuilder {
   }
 
   /**
-   * Sets how long a server may stay silent before its lookups move to any other replica, in any
-   * zone and regardless of the hedge budget. The default is 20 milliseconds. The client waits
-   * longer while answers are slow.
+   * Sets how much longer than four times the latency of the next replica a lookup waits before it
+   * moves there regardless of the hedge budget. The default is 20 milliseconds.
    */
   public FlipstoreClientBuilder failoverDelay(Duration delay) {
     return setOverride("client.failover_delay", delay);

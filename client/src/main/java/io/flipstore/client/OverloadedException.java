@@ -1,6 +1,6 @@
 package io.flipstore.client;
 
-/** The client has too many pending lookups, or every replica reported overload. */
+/** The client has too many pending lookups, or no replica had capacity for the call. */
 public final class OverloadedException extends FlipstoreException {
   private static final long serialVersionUID = 1;
 

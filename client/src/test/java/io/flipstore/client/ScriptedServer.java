@@ -226,7 +226,7 @@ final class ScriptedServer {
           revision = Subscription.readPayload(Frames.slicePayload(frame, 0)).revision();
           pushRouting();
         }
-        case LOOKUP -> {
+        case TIMED_LOOKUP -> {
           lookupCount.incrementAndGet();
           int keyLength = Frames.getLookupKeyLength(frame, 0);
           String key = frame.toString(Frames.LOOKUP_KEY_OFFSET, keyLength, UTF_8);

@@ -33,14 +33,4 @@ public record ClientSettings(
   public static ClientSettings parseValues(Map<String, ?> values) {
     return SettingsParser.parseDocument(values, Path.of(""), Map.of());
   }
-
-  /** Returns the wait on one connection from which on any other replica is preferable. */
-  public long getBacklogNanos() {
-    return Math.max(failoverDelay.toNanos(), timeout.toNanos() / 16);
-  }
-
-  /** Returns the latency from which on a queue, and not an outlier, is the likely cause. */
-  public long getCongestionNanos() {
-    return 2 * getBacklogNanos();
-  }
 }

@@ -3,6 +3,8 @@ package io.flipstore.client.internal;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -30,6 +32,9 @@ final class ClientState {
 
   private final ConcurrentMap<String, VersionRule> versionRules = new ConcurrentHashMap<>();
 
+  private List<EventLoop> largeValueLoops = List.of();
+  private int largeValueConnectionCount;
+
   ClientState(ClientSettings settings, FloorMode floorMode) {
     this.settings = settings;
     this.credentials = new Credentials(settings);
@@ -47,6 +52,21 @@ final class ClientState {
 
   boolean hasVersionRule(String table) {
     return !table.equals(WarmUp.TABLE) && versionRules.containsKey(table);
+  }
+
+  synchronized EventLoop selectLargeValueLoop() {
+    if (largeValueLoops.isEmpty()) {
+      largeValueLoops =
+          SharedThreads.LARGE_VALUE_LOOPS.acquireEventLoops(SharedThreads.LARGE_VALUE_THREAD_COUNT);
+    }
+    return largeValueLoops.get(Math.floorMod(largeValueConnectionCount++, largeValueLoops.size()));
+  }
+
+  synchronized void releaseLargeValueLoops() {
+    if (!largeValueLoops.isEmpty()) {
+      largeValueLoops = List.of();
+      SharedThreads.LARGE_VALUE_LOOPS.releaseEventLoops();
+    }
   }
 
   void resetCounters() {

@@ -55,8 +55,8 @@ public final class ClusterClient implements EmbeddedClient {
     ClusterClient client =
         new ClusterClient(
             new ClientState(settings, FloorMode.INSTANCE),
-            SharedThreads.acquireEventLoops(settings.ioThreads()),
-            SharedThreads::releaseEventLoops);
+            SharedThreads.IO_LOOPS.acquireEventLoops(settings.ioThreads()),
+            SharedThreads.IO_LOOPS::releaseEventLoops);
     try {
       client.awaitStartup();
       return client;
@@ -80,8 +80,10 @@ public final class ClusterClient implements EmbeddedClient {
     }
     if (state.settings.isWarmUpEnabled()) {
       checkArguments("warm-up", ANY_VERSION);
-      WarmUp.runOnce(
-          key -> awaitResult(submitKey(WarmUp.TABLE, key, ANY_VERSION), state.settings.timeout()));
+      WarmUp.runOnce(key ->
+          awaitResult(
+              submitKey(WarmUp.TABLE, key, ANY_VERSION, state.settings.timeout()),
+              state.settings.timeout()));
       state.resetCounters();
     }
   }
@@ -102,25 +104,47 @@ public final class ClusterClient implements EmbeddedClient {
 
   @Override
   public LookupResult get(String table, byte[] key, long minVersion) {
+    return get(table, key, minVersion, state.settings.timeout());
+  }
+
+  @Override
+  public LookupResult get(String table, byte[] key, long minVersion, Duration timeout) {
     checkBlockingAllowed();
-    return awaitResult(getAsync(table, key, minVersion), state.settings.timeout());
+    return awaitResult(getAsync(table, key, minVersion, timeout), timeout);
   }
 
   @Override
   public CompletableFuture<LookupResult> getAsync(String table, byte[] key, long minVersion) {
+    return getAsync(table, key, minVersion, state.settings.timeout());
+  }
+
+  @Override
+  public CompletableFuture<LookupResult> getAsync(
+      String table, byte[] key, long minVersion, Duration timeout) {
     checkArguments(table, minVersion);
-    return submitKey(table, key, minVersion);
+    return submitKey(table, key, minVersion, timeout);
   }
 
   @Override
   public List<LookupResult> getAll(String table, List<?> keys, long minVersion) {
+    return getAll(table, keys, minVersion, state.settings.timeout());
+  }
+
+  @Override
+  public List<LookupResult> getAll(String table, List<?> keys, long minVersion, Duration timeout) {
     checkBlockingAllowed();
-    return awaitResult(getAllAsync(table, keys, minVersion), state.settings.timeout());
+    return awaitResult(getAllAsync(table, keys, minVersion, timeout), timeout);
   }
 
   @Override
   public CompletableFuture<List<LookupResult>> getAllAsync(
       String table, List<?> keys, long minVersion) {
+    return getAllAsync(table, keys, minVersion, state.settings.timeout());
+  }
+
+  @Override
+  public CompletableFuture<List<LookupResult>> getAllAsync(
+      String table, List<?> keys, long minVersion, Duration timeout) {
     checkArguments(table, minVersion);
     if (keys.size() > MAX_BATCH_KEYS) {
       throw new IllegalArgumentException(
@@ -131,7 +155,7 @@ public final class ClusterClient implements EmbeddedClient {
     for (int index = 0; index < copies.length; index++) {
       copies[index] = copyKey(elements[index]);
     }
-    return submitRequest(table, copies, minVersion, RESULT_LIST);
+    return submitRequest(table, copies, minVersion, timeout, RESULT_LIST);
   }
 
   @Override
@@ -154,7 +178,10 @@ public final class ClusterClient implements EmbeddedClient {
       CompletableFuture<?> closed =
           CompletableFuture.allOf(
                   Arrays.stream(workers).map(IoWorker::close).toArray(CompletableFuture<?>[]::new))
-              .whenComplete((result, failure) -> eventLoopReleaser.run());
+              .whenComplete((result, failure) -> {
+                state.releaseLargeValueLoops();
+                eventLoopReleaser.run();
+              });
       if (!SharedThreads.isEventLoopThread()) {
         closed.join();
       }
@@ -171,13 +198,25 @@ public final class ClusterClient implements EmbeddedClient {
     }
   }
 
-  private CompletableFuture<LookupResult> submitKey(String table, byte[] key, long minVersion) {
-    return submitRequest(table, new byte[][] {copyKey(key)}, minVersion, SINGLE_RESULT);
+  private CompletableFuture<LookupResult> submitKey(
+      String table, byte[] key, long minVersion, Duration timeout) {
+    return submitRequest(table, new byte[][] {copyKey(key)}, minVersion, timeout, SINGLE_RESULT);
   }
 
   private <T> CompletableFuture<T> submitRequest(
-      String table, byte[][] keys, long minVersion, Function<LookupResult[], T> resultMapper) {
-    Request<T> request = new Request<>(table, keys, minVersion, resultMapper);
+      String table,
+      byte[][] keys,
+      long minVersion,
+      Duration timeout,
+      Function<LookupResult[], T> resultMapper) {
+    if (timeout.isNegative()
+        || timeout.isZero()
+        || timeout.compareTo(SettingsParser.MAX_DURATION) > 0) {
+      throw new IllegalArgumentException(
+          "timeout is " + timeout + ", expected a positive duration of at most 24 hours");
+    }
+    Request<T> request =
+        new Request<>(table, keys, minVersion, System.nanoTime(), timeout.toNanos(), resultMapper);
     if (keys.length == 0) {
       request.completeFuture();
     } else {

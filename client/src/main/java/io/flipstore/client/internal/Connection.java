@@ -24,11 +24,6 @@ interface Connection {
 
   long getNanosSinceInput(long nowNanos);
 
-  int getInFlightCount();
-
-  /** Returns whether an attempt has been unanswered for {@code durationNanos}. */
-  boolean hasAttemptOlderThan(long durationNanos, long nowNanos);
-
   /** May flush. If that closes the connection, the listener is called before this returns. */
   void writeLookup(Attempt attempt);
 

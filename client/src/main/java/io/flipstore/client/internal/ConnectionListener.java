@@ -10,6 +10,9 @@ interface ConnectionListener {
   /** Reports an answer; a null {@code value} means that the key is absent. */
   void onAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos);
 
+  /** Reports that the value must be requested in the lane for large values. */
+  void onLargeValue(Attempt attempt, long nowNanos);
+
   void onError(Attempt attempt, ErrorReply error, long nowNanos);
 
   void onRouting(Endpoint endpoint, RoutingPush push, long nowNanos);

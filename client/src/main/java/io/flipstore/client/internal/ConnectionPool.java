@@ -161,7 +161,9 @@ final class ConnectionPool {
         address,
         unused -> {
           Endpoint existing = unclaimed.remove(address);
-          return existing != null ? existing : new Endpoint(address, this, nowNanos);
+          return existing != null
+              ? existing
+              : new Endpoint(address, /* isForLargeValues= */ false, this, nowNanos);
         });
   }
 }

@@ -8,6 +8,8 @@ import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.Lane;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -32,19 +34,26 @@ final class Dispatcher implements LookupSender.Router {
   private final RoutingView routing;
   private final LookupSender sender;
   private final AtomicInteger pendingKeyCount;
-  private final long timeoutNanos;
+  private final long rerouteDelayNanos;
+  private final DeadlineQueue deadlines;
 
-  private final TimerQueue<Request<?>> timeoutQueue = new TimerQueue<>();
+  /** Lookups whose remaining replicas have not received the version yet. */
+  private final TimerQueue<KeyLookup> lookupsAwaitingServers = new TimerQueue<>();
+
   private final Set<Request<?>> requestsAwaitingRouting = new LinkedHashSet<>();
 
-  Dispatcher(
-      ConnectionPool pool, HedgePolicy hedgePolicy, AtomicInteger pendingKeyCount, long nowNanos) {
+  Dispatcher(ConnectionPool pool, AtomicInteger pendingKeyCount) {
     this.state = pool.state;
     this.pool = pool;
     this.pendingKeyCount = pendingKeyCount;
     routing = new RoutingView(pool);
-    sender = new LookupSender(pool, hedgePolicy, this, nowNanos);
-    timeoutNanos = state.settings.timeout().toNanos();
+    sender = new LookupSender(pool, this);
+    rerouteDelayNanos = state.settings.failoverDelay().toNanos();
+    deadlines = new DeadlineQueue(state.settings.timeout().toNanos());
+  }
+
+  long getHedgeDelayNanos() {
+    return sender.getHedgeDelayNanos();
   }
 
   /** Adopts the client's newest routing, and resumes the requests that waited for it. */
@@ -65,17 +74,26 @@ final class Dispatcher implements LookupSender.Router {
   }
 
   void startRequest(Request<?> request, long nowNanos) {
-    timeoutQueue.startTimer(request, nowNanos);
-    sender.recordLookups(request.keys.length, nowNanos);
+    deadlines.addRequest(request);
+    request.sheddingRank = pool.random.nextDouble();
     routeRequest(request, nowNanos);
   }
 
   void handleAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos) {
-    KeyLookup lookup = attempt.lookup;
     sender.recordAnswer(attempt, nowNanos);
-    if (lookup.isDone) {
-      return;
+    if (!attempt.lookup.isDone) {
+      completeLookup(attempt, value, nowNanos);
     }
+    sender.finishAttempt(attempt, nowNanos);
+  }
+
+  void handleLargeValue(Attempt attempt, long nowNanos) {
+    attempt.lookup.lane = Lane.LARGE_VALUE;
+    repeatAttempt(attempt, nowNanos);
+  }
+
+  private void completeLookup(Attempt attempt, byte @Nullable [] value, long nowNanos) {
+    KeyLookup lookup = attempt.lookup;
     lookup.markDone();
     if (attempt.endpoint.isCrossZone) {
       state.crossZoneAnswerCount.increment();
@@ -108,49 +126,59 @@ final class Dispatcher implements LookupSender.Router {
   void handleError(Attempt attempt, ErrorReply error, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
     if (error.code() != ErrorCode.PERMISSION_DENIED) {
-      attempt.endpoint.health.recordLateReply(nowNanos);
-      if (error.code() == ErrorCode.OVERLOADED) {
-        sender.recordOverload(attempt, nowNanos);
-      }
+      sender.recordError(attempt, error.code(), nowNanos);
       lookup.recordError(error);
       lookup.isServerBehind |=
           error.routingRevision() < routing.getRevision()
               && error.code() == ErrorCode.UNKNOWN_VERSION
-              && attempt.endpoint.health.recordRoutingLag(error.routingRevision(), nowNanos);
-      sender.retryLookup(lookup, nowNanos);
+              && attempt.endpoint.recordRoutingLag(error.routingRevision(), nowNanos);
+      sender.retryLookup(attempt, nowNanos);
     } else if (!lookup.isDone) {
       String message = "The token has no read right on table '" + lookup.request.table + "'";
       failRequest(lookup.request, new AccessDeniedException(message));
     }
   }
 
-  void handleConnectionLoss(Attempt attempt, long nowNanos) {
+  /** Retries a lookup, on the same server if that is still the best. */
+  void repeatAttempt(Attempt attempt, long nowNanos) {
     attempt.isRepeatable = attempt.lookup.attemptCount < MAX_ATTEMPTS;
-    sender.retryLookup(attempt.lookup, nowNanos);
+    sender.retryLookup(attempt, nowNanos);
   }
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
   long getNanosToNextTimer(long nowNanos) {
-    return Math.min(
-        timeoutQueue.getRemainingNanos(timeoutNanos, nowNanos),
-        sender.getNanosToNextTimer(nowNanos));
+    Request<?> earliest = deadlines.peekEarliest();
+    return earliest == null
+        ? Long.MAX_VALUE
+        : Math.min(
+            earliest.getRemainingNanos(nowNanos),
+            Math.min(
+                lookupsAwaitingServers.getRemainingNanos(rerouteDelayNanos, nowNanos),
+                sender.getNanosToNextTimer(nowNanos)));
   }
 
   void expireTimers(long nowNanos) {
     Request<?> request;
-    while ((request = timeoutQueue.pollExpired(timeoutNanos, nowNanos)) != null) {
+    while ((request = deadlines.peekEarliest()) != null
+        && request.getRemainingNanos(nowNanos) <= 0) {
       failRequest(request, createTimeoutFailure(request));
+    }
+    for (KeyLookup lookup;
+        (lookup = lookupsAwaitingServers.pollExpired(rerouteDelayNanos, nowNanos)) != null; ) {
+      routeRequest(lookup.request, nowNanos);
     }
     sender.expireTimers(nowNanos);
   }
 
   void failAllRequests() {
-    for (Request<?> request; (request = timeoutQueue.pollOldest()) != null; ) {
+    for (Request<?> request; (request = deadlines.peekEarliest()) != null; ) {
       failRequest(request, new ClientClosedException("The client is closed"));
     }
   }
 
-  private void failRequest(Request<?> request, FlipstoreException failure) {
+  @Override
+  public void failRequest(Request<?> request, FlipstoreException failure) {
+    sender.recordFailure(request);
     request.cancelLookups();
     requestsAwaitingRouting.remove(request);
     state.errorCount.add(request.keys.length);
@@ -159,13 +187,12 @@ final class Dispatcher implements LookupSender.Router {
   }
 
   private void releaseRequest(Request<?> request) {
-    request.cancelTimer();
+    deadlines.removeRequest(request);
     state.lookupCount.add(request.keys.length);
     pendingKeyCount.addAndGet(-request.keys.length);
   }
 
-  @Override
-  public void routeRequest(Request<?> request, long nowNanos) {
+  private void routeRequest(Request<?> request, long nowNanos) {
     request.cancelLookups();
     TableView table = routing.findTable(request.table);
     if (table == null) {
@@ -199,18 +226,7 @@ final class Dispatcher implements LookupSender.Router {
     request.versionRule = table.versionRule;
     request.unansweredCount = lookups.length;
     request.valueBytes = 0;
-    for (KeyLookup lookup : lookups) {
-      if (lookup.isDone) {
-        // A failed write of the earlier keys has ended the request, or started it again.
-        return;
-      }
-      lookup.isLatencySample = !request.isLargeBatch() && lookup.version != WarmUp.VERSION;
-      if (!sender.trySendToNextReplica(
-          lookup, version.partitions().get(lookup.partition), nowNanos)) {
-        handleNoReplica(lookup, table, nowNanos);
-        return;
-      }
-    }
+    sender.startLookups(request, table, nowNanos);
   }
 
   @Override
@@ -221,7 +237,7 @@ final class Dispatcher implements LookupSender.Router {
       requestsAwaitingRouting.add(lookup.request);
     } else if (lookup.isServerBehind) {
       if (lookup.successorVersion == 0 || !tryStartSuccessor(lookup, table, nowNanos)) {
-        sender.scheduleReroute(lookup, nowNanos);
+        lookupsAwaitingServers.startTimer(lookup, nowNanos);
       }
     } else if (isOverloaded || !tryStartSuccessor(lookup, table, nowNanos)) {
       List<Endpoint> endpoints =
@@ -259,6 +275,6 @@ final class Dispatcher implements LookupSender.Router {
     TableView table = routing.findTable(request.table);
     return table != null && table.selectDeliverableVersion(request.minVersion) == null
         ? Failures.createNoVersion(request, table.versionRule.getFloor())
-        : Failures.createTimeout(request.table, state.settings.timeout());
+        : Failures.createTimeout(request.table, Duration.ofNanos(request.timeoutNanos));
   }
 }

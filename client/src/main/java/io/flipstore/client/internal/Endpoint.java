@@ -2,12 +2,14 @@ package io.flipstore.client.internal;
 
 import io.flipstore.client.internal.FallbackGroups.Rank;
 import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.wire.Lane;
+import io.flipstore.protocol.wire.LoadSignal;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One server address: its current connection, keep-alive and reconnect backoff. Confined to one
- * loop.
+ * One server address: its connection, windows and latency, and its keep-alive and reconnect
+ * backoff. Confined to one loop.
  */
 final class Endpoint {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -15,12 +17,29 @@ final class Endpoint {
   private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  private static final long MIN_UNRESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
+  private static final long MIN_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   final String address;
-  final ServerHealth health;
+
+  /**
+   * Whether this is the second endpoint of its address, which only holds the connection of {@link
+   * Lane#LARGE_VALUE}.
+   */
+  final boolean isForLargeValues;
+
+  final LatencyEstimate latency;
+  final LoadSignal load = new LoadSignal();
   private final ConnectionPool pool;
   private final long pingIntervalNanos;
+  private final long unresponsiveNanos;
+  private final SendWindow interactiveWindow;
+  private final SendWindow batchWindow;
+  private final SendWindow largeValueWindow;
 
   // Derived from routing by the pool.
   ServerState state = ServerState.SERVING;
@@ -37,13 +56,80 @@ final class Endpoint {
   private boolean isReconnectScheduled;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long lastUseNanos;
+  private @Nullable Endpoint largeValueEndpoint;
+  private long lastProbeNanos;
+  private long probeIntervalNanos;
+  private long laggingRevision;
+  private long laggingSinceNanos;
 
-  Endpoint(String address, ConnectionPool pool, long nowNanos) {
+  Endpoint(String address, boolean isForLargeValues, ConnectionPool pool, long nowNanos) {
+    this.isForLargeValues = isForLargeValues;
     this.address = address;
     this.pool = pool;
     pingIntervalNanos = applyJitter(pool.state.settings.pingInterval().toNanos());
-    health = new ServerHealth(nowNanos);
+    unresponsiveNanos =
+        Math.max(MIN_UNRESPONSIVE_NANOS, pool.state.settings.timeout().toNanos() * 9 / 20);
+    latency = new LatencyEstimate(nowNanos);
+    interactiveWindow = new SendWindow(this, /* minSize= */ 1, /* maxSize= */ 512, nowNanos);
+    batchWindow = new SendWindow(this, /* minSize= */ 64, /* maxSize= */ 512, nowNanos);
+    largeValueWindow = new SendWindow(this, /* minSize= */ 32, /* maxSize= */ 32, nowNanos);
     lastUseNanos = nowNanos;
+    lastProbeNanos = nowNanos;
+  }
+
+  SendWindow getWindow(Lane lane) {
+    return switch (lane) {
+      case INTERACTIVE -> interactiveWindow;
+      case BATCH -> batchWindow;
+      case LARGE_VALUE -> largeValueWindow;
+    };
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return connection == null ? 0 : connection.getSilenceNanos(nowNanos);
+  }
+
+  /**
+   * Returns whether a lookup may be sent, which excludes a server that has been silent for almost
+   * half of the timeout.
+   */
+  boolean isUsable(long nowNanos) {
+    return !isDown
+        && (connection == null || !connection.isFull())
+        && getSilenceNanos(nowNanos) < unresponsiveNanos;
+  }
+
+  boolean isInRotation() {
+    return state == ServerState.SERVING && (connection == null || !connection.isGoingAway());
+  }
+
+  /** Measures the latency with a ping. The interval doubles while probes follow each other. */
+  void sendProbeIfDue(long nowNanos) {
+    long elapsedNanos = nowNanos - lastProbeNanos;
+    if (elapsedNanos >= probeIntervalNanos
+        && connection != null
+        && connection.getSilenceNanos(nowNanos) == 0) {
+      lastProbeNanos = nowNanos;
+      probeIntervalNanos =
+          elapsedNanos > 2 * MAX_PROBE_INTERVAL_NANOS
+              ? MIN_PROBE_INTERVAL_NANOS
+              : Math.min(
+                  MAX_PROBE_INTERVAL_NANOS, MIN_PROBE_INTERVAL_NANOS + 2 * probeIntervalNanos);
+      connection.writePing(nowNanos);
+    }
+  }
+
+  /**
+   * Records that the server's routing {@code revision} is below the client's, and returns whether
+   * its next heartbeat is worth waiting for. It is not if the server has no routing, or has stopped
+   * receiving it.
+   */
+  boolean recordRoutingLag(long revision, long nowNanos) {
+    if (revision != laggingRevision) {
+      laggingRevision = revision;
+      laggingSinceNanos = nowNanos;
+    }
+    return revision != 0 && nowNanos - laggingSinceNanos < MAX_ROUTING_LAG_NANOS;
   }
 
   @Nullable Connection getConnection() {
@@ -57,6 +143,16 @@ final class Endpoint {
       connection = pool.connectionFactory.openConnection(this, pool, nowNanos);
     }
     return connection;
+  }
+
+  Connection acquireConnection(Lane lane, long nowNanos) {
+    if (lane != Lane.LARGE_VALUE) {
+      return acquireConnection(nowNanos);
+    }
+    if (largeValueEndpoint == null) {
+      largeValueEndpoint = new Endpoint(address, /* isForLargeValues= */ true, pool, nowNanos);
+    }
+    return largeValueEndpoint.acquireConnection(nowNanos);
   }
 
   boolean isEstablished() {
@@ -98,6 +194,7 @@ final class Endpoint {
   void recordClose(ConnectionFailure failure, boolean wasEstablished) {
     connection = null;
     lastFailure = failure;
+    latency.clearSamples();
     // The loss of an established connection does not show that the next one will fail.
     isDown |= !wasEstablished;
     if (!isRemoved && !isReconnectScheduled && (isDown || isPreconnected)) {
@@ -113,6 +210,12 @@ final class Endpoint {
 
   /** Closes a silent or unused connection, and pings an idle one. */
   void maintainConnection(long nowNanos) {
+    for (Lane lane : Lane.values()) {
+      getWindow(lane).expireAttempts(nowNanos);
+    }
+    if (largeValueEndpoint != null) {
+      largeValueEndpoint.maintainConnection(nowNanos);
+    }
     Connection current = connection;
     if (current == null) {
       return;
@@ -140,6 +243,9 @@ final class Endpoint {
   void close() {
     isRemoved = true;
     isDown = true;
+    if (largeValueEndpoint != null) {
+      largeValueEndpoint.close();
+    }
     if (connection != null) {
       connection.close("server was removed from the routing");
     }

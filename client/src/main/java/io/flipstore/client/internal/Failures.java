@@ -1,5 +1,7 @@
 package io.flipstore.client.internal;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.flipstore.client.AccessDeniedException;
 import io.flipstore.client.BatchTooLargeException;
 import io.flipstore.client.FlipstoreException;
@@ -26,6 +28,15 @@ final class Failures {
   static FlipstoreException createTimeout(String table, Duration timeout) {
     return new LookupTimeoutException(
         "Lookup in table '" + table + "' exceeded the timeout of " + timeout.toMillis() + " ms");
+  }
+
+  static FlipstoreException createNotAdmitted(Request<?> request) {
+    return new OverloadedException(
+        "No replica of table '"
+            + request.table
+            + "' had capacity in time for the timeout of "
+            + NANOSECONDS.toMillis(request.timeoutNanos)
+            + " ms");
   }
 
   static FlipstoreException createBatchTooLarge(long maxBytes) {

@@ -17,7 +17,6 @@ final class InFlightTable {
   private static final int MAX_SEQUENCE = Short.MAX_VALUE;
   private static final int INITIAL_SLOT_COUNT = 4;
 
-  private final TimerQueue<Attempt> attemptsByAge = new TimerQueue<>();
   private @Nullable Attempt[] slots = new Attempt[0];
   private int[] freeIndexes = new int[0];
   private int freeCount;
@@ -27,12 +26,8 @@ final class InFlightTable {
     return freeCount == 0 && slots.length == CAPACITY;
   }
 
-  int getSize() {
-    return slots.length - freeCount;
-  }
-
-  boolean hasAttemptOlderThan(long durationNanos, long nowNanos) {
-    return attemptsByAge.getRemainingNanos(durationNanos, nowNanos) <= 0;
+  boolean isEmpty() {
+    return freeCount == slots.length;
   }
 
   /** Stores {@code attempt} and assigns its request id. The table must not be full. */
@@ -44,7 +39,6 @@ final class InFlightTable {
     sequence = sequence == MAX_SEQUENCE ? 1 : sequence + 1;
     attempt.requestId = (sequence << INDEX_BITS) | index;
     slots[index] = attempt;
-    attemptsByAge.startTimer(attempt, attempt.sentNanos);
   }
 
   Attempt removeAttempt(int requestId) {
@@ -53,7 +47,7 @@ final class InFlightTable {
     if (attempt == null || attempt.requestId != requestId) {
       throw new ProtocolException("Reply has request id " + requestId + ", which is not in flight");
     }
-    attempt.cancelTimer();
+
     slots[index] = null;
     freeIndexes[freeCount++] = index;
     return attempt;

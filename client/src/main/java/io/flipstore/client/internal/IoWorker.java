@@ -47,7 +47,7 @@ final class IoWorker implements ConnectionListener {
 
   // Confined to the event loop.
   private final ConnectionPool pool;
-  private final HedgePolicy hedgePolicy;
+
   private final Dispatcher dispatcher;
   private final RoutingSubscription subscription;
   private @Nullable Future<?> timer;
@@ -60,8 +60,8 @@ final class IoWorker implements ConnectionListener {
     pool =
         new ConnectionPool(
             state, eventLoop, this, SocketConnection::openConnection, new SplittableRandom());
-    hedgePolicy = new HedgePolicy(state.settings);
-    dispatcher = new Dispatcher(pool, hedgePolicy, pendingKeyCount, System.nanoTime());
+
+    dispatcher = new Dispatcher(pool, pendingKeyCount);
     subscription = new RoutingSubscription(pool);
   }
 
@@ -136,6 +136,11 @@ final class IoWorker implements ConnectionListener {
   }
 
   @Override
+  public void onLargeValue(Attempt attempt, long nowNanos) {
+    dispatcher.handleLargeValue(attempt, nowNanos);
+  }
+
+  @Override
   public void onError(Attempt attempt, ErrorReply error, long nowNanos) {
     subscription.requestRevision(attempt.endpoint, error.routingRevision(), nowNanos);
     dispatcher.handleError(attempt, error, nowNanos);
@@ -156,7 +161,7 @@ final class IoWorker implements ConnectionListener {
     long nowNanos = System.nanoTime();
     subscription.removeSource(endpoint);
     for (Attempt attempt : unansweredAttempts) {
-      dispatcher.handleConnectionLoss(attempt, nowNanos);
+      dispatcher.repeatAttempt(attempt, nowNanos);
     }
     finishEvent();
   }
@@ -289,7 +294,7 @@ final class IoWorker implements ConnectionListener {
             ? Failures.createUnreachable("No server is reachable", pool.listEndpoints())
                 .getMessage()
             : state.revisionConflict;
-    hedgeDelayNanos = hedgePolicy.keyDelay.getNanos();
+    hedgeDelayNanos = dispatcher.getHedgeDelayNanos();
     finishEvent();
   }
 }

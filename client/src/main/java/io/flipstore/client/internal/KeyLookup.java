@@ -2,6 +2,7 @@ package io.flipstore.client.internal;
 
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** The lookup of one key in one version, across all its attempts. */
@@ -12,19 +13,11 @@ final class KeyLookup extends TimerQueue.Entry {
   final long buildId;
   final int partition;
 
+  Lane lane;
   @Nullable Attempt lastAttempt;
   int attemptCount;
   int inFlightCount;
   boolean isDone;
-
-  /** The window that admitted this lookup, which holds one of its slots until it is done. */
-  @Nullable FailoverWindow failoverWindow;
-
-  /** Whether the first attempt's latency is still to be reported to the hedge policy. */
-  boolean isLatencySample;
-
-  /** Whether every replica of the own zone and the fallback groups is down or has refused it. */
-  boolean needsLastResort;
 
   @Nullable ErrorCode lastErrorCode;
   long successorVersion;
@@ -39,12 +32,11 @@ final class KeyLookup extends TimerQueue.Entry {
     this.version = version;
     this.buildId = buildId;
     this.partition = partition;
+    lane = request.getLane();
   }
 
   void markDone() {
-    if (!isDone && failoverWindow != null) {
-      failoverWindow.releaseSlot();
-    }
+
     isDone = true;
     cancelTimer();
   }

@@ -1,17 +1,16 @@
 package io.flipstore.client.internal;
 
-import io.flipstore.client.internal.FallbackGroups.Rank;
-import io.flipstore.protocol.routing.Replica;
-import java.util.List;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flipstore.client.FlipstoreException;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.Lane;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a lookup is sent to which replica of its partition. Confined to one event loop.
- *
- * <p>An unanswered lookup is hedged within its zone after the hedge delay. After each further
- * failover delay it is sent to one more replica of any zone, if a {@link FailoverWindow} admits it.
- * An error or a closed connection moves it to the next replica at once.
+ * Decides when a lookup is sent to which replica of its partition; docs/client.md lists the rules.
+ * It knows nothing of versions or results. Confined to one event loop.
  */
 final class LookupSender {
   /** The decisions that depend on versions. Each may replace or end the lookup. */
@@ -19,263 +18,280 @@ final class LookupSender {
     /** Returns null, after routing the request again, if the lookup's version is out of date. */
     @Nullable TableView findTableOrReroute(KeyLookup lookup, long nowNanos);
 
-    void routeRequest(Request<?> request, long nowNanos);
-
     /** Handles a lookup that has no attempt in flight and no replica left. */
     void handleNoReplica(KeyLookup lookup, TableView table, long nowNanos);
 
     boolean tryStartSuccessor(KeyLookup lookup, TableView table, long nowNanos);
+
+    void failRequest(Request<?> request, FlipstoreException failure);
   }
+
+  /** The keys of a batch whose windows decide whether it starts or waits. */
+  private static final int ADMISSION_SAMPLE_KEYS = 16;
+
+  /**
+   * A replica has failed once it is this many times slower than the next, plus the failover delay.
+   */
+  private static final int FAILOVER_FACTOR = 4;
+
+  /** The latency that windows aim for at a server that asks for less than half of its load. */
+  private static final long MAX_CONGESTED_LATENCY_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long RECHECK_DELAY_NANOS = MILLISECONDS.toNanos(1);
 
   private final ClientState state;
   private final ConnectionPool pool;
   private final Router router;
-  private final HedgePolicy hedgePolicy;
-  private final FailoverDelay failoverDelay;
   private final ReplicaSelector selector;
-  private final long timeoutNanos;
-  private final long congestionNanos;
+  private final ExtraRequestBudget budget;
+  private final long failoverNanos;
+  private final long maxHedgeDelayNanos;
+  private final TimerQueue<KeyLookup> sentLookups = new TimerQueue<>();
+  private final TimerQueue<KeyLookup> unroutableLookups = new TimerQueue<>();
+  private final TimerQueue<SendWindow> fullWindows = new TimerQueue<>();
 
-  // Separate windows, so that congested servers cannot take the slots that a dead one needs.
-  private final FailoverWindow silentServerWindow;
-  private final FailoverWindow slowServerWindow;
-  private final OverloadBudgets overloadBudgets = new OverloadBudgets();
-
-  private final TimerQueue<KeyLookup> hedgeQueue = new TimerQueue<>();
-  private final TimerQueue<KeyLookup> batchHedgeQueue = new TimerQueue<>();
-  private final TimerQueue<KeyLookup> failoverQueue = new TimerQueue<>();
-
-  LookupSender(ConnectionPool pool, HedgePolicy hedgePolicy, Router router, long nowNanos) {
+  LookupSender(ConnectionPool pool, Router router) {
     this.state = pool.state;
     this.pool = pool;
     this.router = router;
-    this.hedgePolicy = hedgePolicy;
-    failoverDelay = new FailoverDelay(state.settings, nowNanos);
-    selector = new ReplicaSelector(pool, hedgePolicy, failoverDelay, overloadBudgets, nowNanos);
-    silentServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 2, nowNanos);
-    slowServerWindow = new FailoverWindow(failoverDelay, /* minSize= */ 1, nowNanos);
-    timeoutNanos = state.settings.timeout().toNanos();
-    congestionNanos = state.settings.getCongestionNanos();
+    selector = new ReplicaSelector(pool);
+    budget = new ExtraRequestBudget(state.settings.hedgeBudget());
+    failoverNanos = state.settings.failoverDelay().toNanos();
+    maxHedgeDelayNanos = state.settings.maxHedgeDelay().toNanos();
   }
 
-  /** Adds the keys of a new request to the budgets. */
-  void recordLookups(int lookupCount, long nowNanos) {
-    hedgePolicy.recordLookups(lookupCount);
-    silentServerWindow.recordLookups(lookupCount, nowNanos);
-    slowServerWindow.recordLookups(lookupCount, nowNanos);
-    overloadBudgets.recordLookups(lookupCount, nowNanos);
+  long getHedgeDelayNanos() {
+    return Math.min(maxHedgeDelayNanos, budget.scaleHedgeDelay(selector.getNormalNanos()));
   }
 
-  /** Updates the latency statistics. Call it before the lookup is marked as done. */
+  /** Sends the lookups of {@code request}, or makes it wait as a whole at a full window. */
+  void startLookups(Request<?> request, TableView table, long nowNanos) {
+    KeyLookup[] lookups = request.lookups;
+    if (lookups.length == 1) {
+      routeLookup(lookups[0], table, nowNanos);
+      return;
+    }
+    for (int index = 0;
+        !request.isAdmitted && index < Math.min(lookups.length, ADMISSION_SAMPLE_KEYS);
+        index++) {
+      Endpoint endpoint = selector.selectReplica(lookups[index], table, nowNanos);
+      if (endpoint != null && !endpoint.getWindow(lookups[index].lane).hasRoom()) {
+        sendOrQueue(lookups[index], endpoint, nowNanos);
+        return;
+      }
+    }
+    admitLookups(request, table, nowNanos);
+  }
+
+  /** Updates the estimates with an answer. Follow it with {@link #finishAttempt}. */
   void recordAnswer(Attempt attempt, long nowNanos) {
-    KeyLookup lookup = attempt.lookup;
     long latencyNanos = nowNanos - attempt.sentNanos;
-    failoverDelay.recordAnswer(latencyNanos, nowNanos);
-    if (latencyNanos < failoverDelay.getNanos()) {
-      attempt.endpoint.health.clearStalls();
+    budget.recordAnswer();
+    if (attempt.isLatencySample
+        && attempt.endpoint.latency.recordReply(attempt.sentNanos, latencyNanos, nowNanos)) {
+      selector.recordLatency(latencyNanos);
     }
-    selector.recordAnswer(attempt.endpoint, latencyNanos, nowNanos);
-    if (latencyNanos > congestionNanos) {
-      hedgePolicy.recordCongestion();
-    }
-    if (lookup.failoverWindow != null) {
-      lookup.failoverWindow.recordAnswer(attempt, nowNanos);
-    }
-    if (lookup.isDone) {
-      return;
-    }
-    if (lookup.isLatencySample) {
-      hedgePolicy.keyDelay.recordTimelyReply();
-      attempt.endpoint.health.recordTimelyReply();
-    }
-    if (lookup.request.isLatencySample && lookup.request.unansweredCount == 1) {
-      lookup.request.isLatencySample = false;
-      hedgePolicy.batchDelay.recordTimelyReply();
+    long timeoutNanos = attempt.lookup.request.timeoutNanos;
+    long targetNanos =
+        attempt.endpoint.load.getShare(nowNanos) > 0.5
+            ? Math.min(timeoutNanos / 4, MAX_CONGESTED_LATENCY_NANOS)
+            : timeoutNanos / 2;
+    if (latencyNanos > targetNanos) {
+      attempt.window.decreaseSize(attempt, nowNanos);
+    } else {
+      attempt.window.increaseSize();
     }
   }
 
-  /**
-   * Records an OVERLOADED reply before {@link KeyLookup#recordError} does. Only a retry that is
-   * refused too costs retry budget.
-   */
-  void recordOverload(Attempt attempt, long nowNanos) {
-    hedgePolicy.recordCongestion();
-    if (attempt.lookup.isRefusedAsOverloaded()) {
-      overloadBudgets.recordRefusedRetry(attempt.endpoint.zone, nowNanos);
+  /** Counts an error as a slow reply, so that a server that keeps refusing loses its lookups. */
+  void recordError(Attempt attempt, ErrorCode code, long nowNanos) {
+    attempt.endpoint.latency.recordReply(attempt.sentNanos, failoverNanos, nowNanos);
+    if (code == ErrorCode.OVERLOADED) {
+      attempt.window.decreaseSize(attempt, nowNanos);
     }
   }
 
-  boolean trySendToNextReplica(KeyLookup lookup, List<Replica> replicas, long nowNanos) {
-    Endpoint endpoint =
-        selector.selectReplica(replicas, lookup, ReplicaSelector.EXCLUDE_NONE, nowNanos);
-    if (endpoint == null) {
-      return false;
-    }
-    lookup.needsLastResort |=
-        lookup.inFlightCount == 0
-            && !lookup.isRefusedAsOverloaded()
-            && endpoint.fallbackRank == Rank.LAST_RESORT;
-    if (!canConnect(lookup, endpoint)) {
-      return false;
-    }
-    startHedgeTimer(lookup, nowNanos);
-    sendAttempt(lookup, endpoint, nowNanos);
-    return true;
+  void recordFailure(Request<?> request) {
+    budget.chargeFailedRetries(request.overloadRetryCount);
   }
 
-  /** Replaces an attempt that ended with an error or a closed connection. */
-  void retryLookup(KeyLookup lookup, long nowNanos) {
+  /** Gives the slot of {@code attempt} to the lookups that wait for it. */
+  void finishAttempt(Attempt attempt, long nowNanos) {
+    attempt.window.removeAttempt(attempt, nowNanos);
+    while (attempt.window.hasRoom() && tryMoveNextLookup(attempt.window, nowNanos)) {}
+  }
+
+  /** Replaces an attempt that ended without an answer. */
+  void retryLookup(Attempt attempt, long nowNanos) {
+    KeyLookup lookup = attempt.lookup;
     lookup.inFlightCount--;
-    lookup.isLatencySample = false;
     TableView table = lookup.isDone ? null : router.findTableOrReroute(lookup, nowNanos);
-    if (table == null) {
-      return;
+    if (table != null && lookup.inFlightCount == 0) {
+      lookup.cancelTimer();
+      if (lookup.isRefusedAsOverloaded() && !budget.isRetryAllowed()) {
+        router.handleNoReplica(lookup, table, nowNanos);
+      } else if (routeLookup(lookup, table, nowNanos)) {
+        state.retryCount.increment();
+        lookup.request.overloadRetryCount += lookup.isRefusedAsOverloaded() ? 1 : 0;
+      }
     }
-    if (trySendToNextReplica(lookup, table.getReplicas(lookup), nowNanos)) {
-      state.retryCount.increment();
-    } else if (lookup.inFlightCount == 0) {
-      router.handleNoReplica(lookup, table, nowNanos);
-    }
-  }
-
-  /** Routes the request of a lookup with no attempt in flight again after the failover delay. */
-  void scheduleReroute(KeyLookup lookup, long nowNanos) {
-    failoverQueue.startTimer(lookup, nowNanos);
+    finishAttempt(attempt, nowNanos);
   }
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
   long getNanosToNextTimer(long nowNanos) {
-    long hedgeNanos =
-        Math.min(
-            hedgeQueue.getRemainingNanos(hedgePolicy.keyDelay.getNanos(), nowNanos),
-            batchHedgeQueue.getRemainingNanos(hedgePolicy.batchDelay.getNanos(), nowNanos));
-    long windowNanos =
-        Math.min(
-            silentServerWindow.getRemainingNanos(nowNanos),
-            slowServerWindow.getRemainingNanos(nowNanos));
     return Math.min(
-        Math.min(hedgeNanos, windowNanos),
-        failoverQueue.getRemainingNanos(failoverDelay.getNanos(), nowNanos));
+        sentLookups.getRemainingNanos(getHedgeDelayNanos(), nowNanos),
+        Math.min(
+            fullWindows.getRemainingNanos(RECHECK_DELAY_NANOS, nowNanos),
+            unroutableLookups.getRemainingNanos(RECHECK_DELAY_NANOS, nowNanos)));
   }
 
   void expireTimers(long nowNanos) {
-    expireHedgeTimers(hedgeQueue, hedgePolicy.keyDelay.getNanos(), nowNanos);
-    expireHedgeTimers(batchHedgeQueue, hedgePolicy.batchDelay.getNanos(), nowNanos);
-    resumeFailovers(silentServerWindow, nowNanos);
-    resumeFailovers(slowServerWindow, nowNanos);
-    KeyLookup lookup;
-    while ((lookup = failoverQueue.pollExpired(failoverDelay.getNanos(), nowNanos)) != null) {
-      failOverLookup(lookup, nowNanos);
+    for (KeyLookup lookup;
+        (lookup = sentLookups.pollExpired(getHedgeDelayNanos(), nowNanos)) != null; ) {
+      sentLookups.startTimer(lookup, nowNanos);
+      hedgeLookup(lookup, nowNanos);
+    }
+    for (SendWindow window;
+        (window = fullWindows.pollExpired(RECHECK_DELAY_NANOS, nowNanos)) != null; ) {
+      while (tryMoveNextLookup(window, nowNanos)) {}
+      if (window.peekLookup(nowNanos) != null) {
+        fullWindows.startTimer(window, nowNanos);
+      }
+    }
+    for (KeyLookup lookup;
+        (lookup = unroutableLookups.pollExpired(RECHECK_DELAY_NANOS, nowNanos)) != null; ) {
+      TableView table = router.findTableOrReroute(lookup, nowNanos);
+      if (table != null && !routeLookup(lookup, table, nowNanos)) {
+        lookup.cancelTimer();
+        router.handleNoReplica(lookup, table, nowNanos);
+      }
     }
   }
 
-  private void startHedgeTimer(KeyLookup lookup, long nowNanos) {
-    (lookup.request.isLargeBatch() ? batchHedgeQueue : hedgeQueue).startTimer(lookup, nowNanos);
-  }
-
-  private void expireHedgeTimers(TimerQueue<KeyLookup> queue, long delayNanos, long nowNanos) {
-    for (KeyLookup lookup; (lookup = queue.pollExpired(delayNanos, nowNanos)) != null; ) {
-      failoverQueue.startTimer(lookup, nowNanos);
-      hedgeLookup(lookup, delayNanos, nowNanos);
+  private void admitLookups(Request<?> request, TableView table, long nowNanos) {
+    request.isAdmitted = true;
+    for (KeyLookup lookup : request.lookups) {
+      // A failed write of the earlier keys may have ended the request, or started it again.
+      if (!lookup.isDone && lookup.attemptCount == 0) {
+        routeLookup(lookup, table, nowNanos);
+      }
     }
   }
 
-  private void hedgeLookup(KeyLookup lookup, long delayNanos, long nowNanos) {
+  /**
+   * Passes a lookup with no attempt in flight to its cheapest replica, and returns whether it has
+   * one.
+   */
+  private boolean routeLookup(KeyLookup lookup, TableView table, long nowNanos) {
+    Endpoint endpoint = selector.selectReplica(lookup, table, nowNanos);
+    if (endpoint == null) {
+      // After a pause of this process, servers look silent until the event loop has read its
+      // sockets.
+      unroutableLookups.startTimer(lookup, nowNanos);
+      return false;
+    }
+    sendOrQueue(lookup, endpoint, nowNanos);
+    return true;
+  }
+
+  /**
+   * Chooses the replica of the window's next lookup again, and returns false if it stays queued.
+   */
+  private boolean tryMoveNextLookup(SendWindow window, long nowNanos) {
+    KeyLookup lookup = window.peekLookup(nowNanos);
+    if (lookup == null) {
+      return false;
+    }
+    Request<?> request = lookup.request;
+    if (request.isTooLateToStart(nowNanos)) {
+      router.failRequest(request, Failures.createNotAdmitted(request));
+      return true;
+    }
+    TableView table = router.findTableOrReroute(lookup, nowNanos);
+    if (table == null) {
+      return true;
+    }
+    Endpoint best = selector.selectReplica(lookup, table, nowNanos);
+    if (best == null || !window.endpoint.isUsable(nowNanos)) {
+      lookup.cancelTimer();
+      if (request.isAdmitted) {
+        routeLookup(lookup, table, nowNanos);
+      } else {
+        startLookups(request, table, nowNanos);
+      }
+      return true;
+    }
+    boolean isMoved =
+        best != window.endpoint
+            && (best.getWindow(lookup.lane).hasRoom()
+                || isFailoverDue(window.getStallNanos(nowNanos)));
+    if (!isMoved && !window.hasRoom()) {
+      return false;
+    }
+    boolean wasAdmitted = request.isAdmitted;
+    sendOrQueue(lookup, isMoved ? best : window.endpoint, nowNanos);
+    if (!wasAdmitted && request.isAdmitted && !lookup.isDone) {
+      admitLookups(request, table, nowNanos);
+    }
+    return true;
+  }
+
+  private void hedgeLookup(KeyLookup lookup, long nowNanos) {
     Attempt attempt = Objects.requireNonNull(lookup.lastAttempt);
-    Endpoint current = attempt.endpoint;
-    if (lookup.isLatencySample) {
-      lookup.isLatencySample = false;
-      hedgePolicy.keyDelay.recordLateReply();
-      current.health.recordLateReply(nowNanos);
-    } else if (!isSilent(current, delayNanos, nowNanos)) {
-      return;
-    } else if (lookup.request.isLatencySample) {
-      lookup.request.isLatencySample = false;
-      hedgePolicy.batchDelay.recordLateReply();
+    long overdueNanos = attempt.getOverdueNanos(nowNanos);
+    if (nowNanos - attempt.sentNanos > failoverNanos) {
+      attempt.endpoint.sendProbeIfDue(nowNanos);
     }
-    if (hedgePolicy.isBudgetLow() && nowNanos - attempt.sentNanos < 2 * delayNanos) {
-      startHedgeTimer(lookup, nowNanos);
-      return;
-    }
-    TableView table = router.findTableOrReroute(lookup, nowNanos);
+    TableView table =
+        overdueNanos < getHedgeDelayNanos() ? null : router.findTableOrReroute(lookup, nowNanos);
     if (table == null) {
       return;
     }
-    int exclusions =
-        ReplicaSelector.EXCLUDE_UNHEALTHY
-            | (current.isCrossZone ? 0 : ReplicaSelector.EXCLUDE_OTHER_ZONES);
-    Endpoint next = selector.selectReplica(table.getReplicas(lookup), lookup, exclusions, nowNanos);
-    if (next != null && hedgePolicy.tryAcquireHedge()) {
-      state.hedgeCount.increment();
-      sendAttempt(lookup, next, nowNanos);
-    }
-  }
-
-  private void resumeFailovers(FailoverWindow window, long nowNanos) {
-    KeyLookup lookup;
-    while ((lookup = window.pollWaitingLookup(nowNanos)) != null) {
-      failOverLookup(lookup, nowNanos);
-    }
-  }
-
-  private void failOverLookup(KeyLookup lookup, long nowNanos) {
-    if (lookup.inFlightCount == 0) {
-      // The servers that did not know the version have had time to receive the routing.
-      router.routeRequest(lookup.request, nowNanos);
-      return;
-    }
-    failoverQueue.startTimer(lookup, nowNanos);
-    Attempt current = Objects.requireNonNull(lookup.lastAttempt);
-    current.endpoint.health.recordStall(current.sentNanos, nowNanos);
-    TableView table = router.findTableOrReroute(lookup, nowNanos);
-    if (table == null) {
-      return;
-    }
-    // A request to a silent replica mostly lengthens its backlog, so it is the last thing to try.
-    int exclusions =
-        isOverdue(current, nowNanos)
-            ? ReplicaSelector.EXCLUDE_NONE
-            : ReplicaSelector.EXCLUDE_SILENT;
-    Endpoint next = selector.selectReplica(table.getReplicas(lookup), lookup, exclusions, nowNanos);
+    Endpoint next = selector.selectReplica(lookup, table, nowNanos);
     if (next == null) {
       // Behind a network partition, the replicas that have not refused the version never reply.
-      if (lookup.successorVersion != 0) {
+      if (lookup.successorVersion != 0 && overdueNanos > failoverNanos) {
         router.tryStartSuccessor(lookup, table, nowNanos);
       }
-    } else if (canConnect(lookup, next) && tryAdmitFailover(lookup, current, nowNanos)) {
+    } else if (overdueNanos > selector.getSelectedLatencyNanos() - selector.getNormalNanos()
+        && next.getWindow(lookup.lane).hasRoom()
+        && canConnect(lookup, attempt.endpoint, next)
+        && (isFailoverDue(overdueNanos)
+            || (lookup.lane != Lane.LARGE_VALUE && budget.tryAcquireHedge()))) {
       state.hedgeCount.increment();
-      sendAttempt(lookup, next, nowNanos).isFailover = true;
+      sendOrQueue(lookup, next, nowNanos);
     }
   }
 
-  private boolean tryAdmitFailover(KeyLookup lookup, Attempt current, long nowNanos) {
-    boolean isServerSilent = isSilent(current.endpoint, failoverDelay.getNanos(), nowNanos);
-    if (!isServerSilent && !isOverdue(current, nowNanos)) {
-      return hedgePolicy.tryAcquireHedge();
+  /** The connection limit does not apply to a lookup that has nothing but last resorts. */
+  private boolean canConnect(KeyLookup lookup, Endpoint current, Endpoint next) {
+    return (current.fallbackRank == FallbackGroups.Rank.LAST_RESORT && lookup.inFlightCount == 1)
+        || pool.isWithinConnectionLimit(next);
+  }
+
+  /** Compares {@code overdueNanos} with the replica that was selected last. */
+  private boolean isFailoverDue(long overdueNanos) {
+    return overdueNanos > failoverNanos + FAILOVER_FACTOR * selector.getSelectedLatencyNanos();
+  }
+
+  private void sendOrQueue(KeyLookup lookup, Endpoint endpoint, long nowNanos) {
+    SendWindow window = endpoint.getWindow(lookup.lane);
+    if (!window.hasRoom()) {
+      window.queueLookup(lookup, nowNanos);
+      if (!window.isQueued()) {
+        fullWindows.startTimer(window, nowNanos);
+      }
+      return;
     }
-    return lookup.failoverWindow != null
-        || (isServerSilent ? silentServerWindow : slowServerWindow).tryAdmit(lookup, nowNanos);
-  }
-
-  private boolean isOverdue(Attempt attempt, long nowNanos) {
-    return nowNanos - attempt.sentNanos > timeoutNanos / 4;
-  }
-
-  private boolean canConnect(KeyLookup lookup, Endpoint endpoint) {
-    return lookup.needsLastResort || pool.isWithinConnectionLimit(endpoint);
-  }
-
-  private static Attempt sendAttempt(KeyLookup lookup, Endpoint endpoint, long nowNanos) {
-    Attempt attempt = new Attempt(lookup, endpoint, nowNanos);
+    Attempt attempt = new Attempt(lookup, window, nowNanos);
+    lookup.request.isAdmitted = true;
     lookup.lastAttempt = attempt;
     lookup.attemptCount++;
     lookup.inFlightCount++;
-    endpoint.acquireConnection(nowNanos).writeLookup(attempt);
-    return attempt;
-  }
-
-  private static boolean isSilent(Endpoint endpoint, long durationNanos, long nowNanos) {
-    Connection connection = endpoint.getConnection();
-    return connection == null || connection.getNanosSinceInput(nowNanos) >= durationNanos;
+    window.addAttempt(attempt);
+    sentLookups.startTimer(lookup, nowNanos);
+    endpoint.acquireConnection(lookup.lane, nowNanos).writeLookup(attempt);
   }
 }

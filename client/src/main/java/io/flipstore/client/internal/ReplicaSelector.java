@@ -1,95 +1,61 @@
 package io.flipstore.client.internal;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.flipstore.protocol.routing.Replica;
-import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.wire.Lane;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the untried replica with the lowest penalty, at random among equals. Each penalty is a bit,
- * and so outweighs the sum of all lower ones.
+ * Picks the replica with the lowest cost, at random among equals. The cost is the expected latency
+ * plus preferences, in units of the normal latency, so that a noisy network moves no lookups.
+ * Confined to one event loop.
  */
 final class ReplicaSelector {
-  private static final int TRANSFERRING = 1;
-  private static final int SECONDARY_FALLBACK = 2;
-  private static final int SLOW = 4;
-  private static final int NON_PREFERRED_ZONE = 8;
-  private static final int OUT_OF_ROTATION = 16;
-  private static final int NOT_READY = 32;
-  private static final int STALLED = 64;
-  private static final int BACKLOGGED = 128;
-  private static final int SILENT = 256;
-  private static final int LAST_RESORT = 512;
-  private static final int UNUSABLE = 1024;
-
-  /** The penalties that only predict latency. Backlog and silence predict it better. */
-  private static final int LATENCY_PENALTIES =
-      TRANSFERRING | SECONDARY_FALLBACK | SLOW | NON_PREFERRED_ZONE | STALLED;
-
-  private static final int TIE_BREAKER_BITS = 16;
-
-  // Sets of penalties that exclude a replica.
-  static final int EXCLUDE_NONE = 0;
-  static final int EXCLUDE_OTHER_ZONES = NON_PREFERRED_ZONE;
-  static final int EXCLUDE_SILENT = SILENT;
-  static final int EXCLUDE_UNHEALTHY =
-      OUT_OF_ROTATION | NOT_READY | STALLED | BACKLOGGED | SILENT | LAST_RESORT;
+  private static final double MEDIAN_STEP = 1 + 1.0 / 32;
+  private static final long CONGESTION_COST_NANOS = MILLISECONDS.toNanos(5);
+  private static final long LAST_RESORT_COST_NANOS = Long.MAX_VALUE / 2;
 
   private final ConnectionPool pool;
-  private final HedgePolicy hedgePolicy;
-  private final FailoverDelay failoverDelay;
-  private final OverloadBudgets overloadBudgets;
-  private final long backlogNanos;
+  private final long minNormalNanos;
+  private final long failoverNanos;
+  private double medianNanos;
+  private long selectedLatencyNanos;
 
-  /** Lookups that spill ignore the transfer turn, and so spread over all groups of the zone. */
-  private final SpillController groupSpill;
+  ReplicaSelector(ConnectionPool pool) {
+    this.pool = pool;
+    minNormalNanos = pool.state.settings.minHedgeDelay().toNanos();
+    failoverNanos = pool.state.settings.failoverDelay().toNanos();
+    medianNanos = (double) minNormalNanos;
+  }
 
   /**
-   * Lookups that spill prefer other zones to the client's own. Failover cannot replace this: slow
-   * answers make it more cautious, because it duplicates requests. See journal/client.md.
+   * Returns the latency up to which replicas count as equally fast: twice the median over all
+   * servers.
    */
-  private final SpillController zoneSpill;
-
-  ReplicaSelector(
-      ConnectionPool pool,
-      HedgePolicy hedgePolicy,
-      FailoverDelay failoverDelay,
-      OverloadBudgets overloadBudgets,
-      long nowNanos) {
-    this.pool = pool;
-    this.hedgePolicy = hedgePolicy;
-    this.failoverDelay = failoverDelay;
-    this.overloadBudgets = overloadBudgets;
-    backlogNanos = pool.state.settings.getBacklogNanos();
-    groupSpill = SpillController.createForGroups(pool.state.settings, nowNanos);
-    zoneSpill = SpillController.createForZones(pool.state.settings, nowNanos);
+  long getNormalNanos() {
+    return (long) (2 * medianNanos);
   }
 
-  void recordAnswer(Endpoint endpoint, long latencyNanos, long nowNanos) {
-    if (endpoint.isCrossZone) {
-      zoneSpill.addAlternativeSample(latencyNanos);
-    } else {
-      zoneSpill.addPreferredSample(latencyNanos);
-      if (!endpoint.hasTransferTurn) {
-        groupSpill.addPreferredSample(latencyNanos);
-      }
-      // Between turns an answer counts for both, so that the next turn starts from equal means.
-      if (endpoint.hasTransferTurn || !pool.hasTransferTurnInZone()) {
-        groupSpill.addAlternativeSample(latencyNanos);
-      }
-      groupSpill.adjustShare(nowNanos);
-    }
-    zoneSpill.adjustShare(nowNanos);
+  /** Returns the expected latency of the last result of {@link #selectReplica}. */
+  long getSelectedLatencyNanos() {
+    return selectedLatencyNanos;
   }
 
-  @Nullable Endpoint selectReplica(
-      List<Replica> replicas, KeyLookup lookup, int exclusions, long nowNanos) {
-    int ignoredPenalty = groupSpill.shouldSpill(pool.random) ? TRANSFERRING : 0;
-    boolean prefersOtherZones =
-        (exclusions & EXCLUDE_OTHER_ZONES) == 0 && zoneSpill.shouldSpill(pool.random);
+  void recordLatency(long latencyNanos) {
+    medianNanos =
+        Math.max(
+            minNormalNanos / 2.0,
+            latencyNanos > medianNanos ? medianNanos * MEDIAN_STEP : medianNanos / MEDIAN_STEP);
+  }
+
+  /** Returns null if {@code lookup} has tried every usable replica. */
+  @Nullable Endpoint selectReplica(KeyLookup lookup, TableView table, long nowNanos) {
+    List<Replica> replicas = table.getReplicas(lookup);
+    long normalNanos = getNormalNanos();
     Endpoint best = null;
-    int bestRank = Integer.MAX_VALUE;
+    long bestCost = Long.MAX_VALUE;
     int tieCount = 0;
     for (int index = 0; index < replicas.size(); index++) {
       Replica replica = replicas.get(index);
@@ -97,75 +63,68 @@ final class ReplicaSelector {
       if (endpoint == null) {
         continue;
       }
-      int penalty = endpoint.isCrossZone == prefersOtherZones ? 0 : NON_PREFERRED_ZONE;
-      if (penalty << TIE_BREAKER_BITS > bestRank) {
+      long preference = computePreference(endpoint, normalNanos);
+      if (preference + normalNanos > bestCost
+          || !endpoint.isUsable(nowNanos)
+          || lookup.hasTried(endpoint)) {
         continue;
       }
-      penalty |=
-          (computePenalty(endpoint, nowNanos) & ~ignoredPenalty)
-              | (replica.isReady() ? 0 : NOT_READY);
-      int rank = computeRank(endpoint, penalty, nowNanos);
-      if (rank > bestRank
-          || (penalty & (exclusions | UNUSABLE)) != 0
-          || lookup.hasTried(endpoint)
-          || (lookup.isRefusedAsOverloaded() && !overloadBudgets.isRetryAllowed(endpoint.zone))) {
-        continue;
-      }
-      tieCount = rank < bestRank ? 1 : tieCount + 1;
-      bestRank = rank;
-      if (tieCount == 1 || pool.random.nextInt(tieCount) == 0) {
-        best = endpoint;
+      long latencyNanos = estimateLatency(endpoint, replica, lookup, nowNanos);
+      long cost = preference + latencyNanos;
+      if (cost <= bestCost) {
+        tieCount = cost < bestCost ? 1 : tieCount + 1;
+        bestCost = cost;
+        if (tieCount == 1 || pool.random.nextInt(tieCount) == 0) {
+          best = endpoint;
+          selectedLatencyNanos = latencyNanos;
+        }
       }
     }
+    probeAvoidedReplicas(replicas, best, bestCost, nowNanos);
     return best;
   }
 
-  /** Returns the penalty, with a measure of the expected wait in the low bits to break ties. */
-  private static int computeRank(Endpoint endpoint, int penalty, long nowNanos) {
-    Connection connection = endpoint.getConnection();
-    if (connection == null || (penalty & (BACKLOGGED | SILENT)) == 0) {
-      return penalty << TIE_BREAKER_BITS;
+  private long estimateLatency(
+      Endpoint endpoint, Replica replica, KeyLookup lookup, long nowNanos) {
+    long normalNanos = getNormalNanos();
+    long nanos =
+        Math.max(
+            normalNanos, Math.max(endpoint.latency.getNanos(), endpoint.getSilenceNanos(nowNanos)));
+    if (lookup.lane != Lane.LARGE_VALUE) {
+      nanos += endpoint.getWindow(lookup.lane).getWaitNanos(nowNanos);
     }
-    // A server takes turns among its connections, so the wait depends on this client's own queue.
-    // A dead server has a short queue, but its silence keeps growing.
-    long tieBreaker =
-        (penalty & SILENT) == 0
-            ? connection.getInFlightCount()
-            : TimeUnit.NANOSECONDS.toMillis(connection.getSilenceNanos(nowNanos));
-    return ((penalty & ~LATENCY_PENALTIES) << TIE_BREAKER_BITS)
-        | (int) Math.min(tieBreaker, (1 << TIE_BREAKER_BITS) - 1);
+    // One rank per call serves all replicas, so equally congested servers exchange no lookups.
+    if (lookup.request.sheddingRank < endpoint.load.getShare(nowNanos)) {
+      nanos += CONGESTION_COST_NANOS + 2 * normalNanos;
+    }
+    int lastChoiceLevel = (endpoint.isInRotation() ? 0 : 1) + (replica.isReady() ? 0 : 2);
+    return nanos + lastChoiceLevel * (failoverNanos + 4 * normalNanos);
   }
 
-  private int computePenalty(Endpoint endpoint, long nowNanos) {
-    Connection connection = endpoint.getConnection();
-    if (endpoint.isDown() || (connection != null && connection.isFull())) {
-      return UNUSABLE;
-    }
-    long silenceNanos = connection == null ? 0 : connection.getSilenceNanos(nowNanos);
-    int penalty = endpoint.hasTransferTurn ? TRANSFERRING : 0;
-    if (!endpoint.isEstablished()
-        || silenceNanos > hedgePolicy.keyDelay.getNanos()
-        || endpoint.health.isSlow(nowNanos)) {
-      penalty |= SLOW;
-    }
-    penalty |=
+  private static long computePreference(Endpoint endpoint, long normalNanos) {
+    long zoneCost =
         switch (endpoint.fallbackRank) {
-          case PRIMARY -> 0;
-          case SECONDARY -> SECONDARY_FALLBACK;
-          case LAST_RESORT -> LAST_RESORT;
+          case PRIMARY -> endpoint.isCrossZone ? normalNanos : 0;
+          case SECONDARY -> 3 * normalNanos;
+          case LAST_RESORT -> LAST_RESORT_COST_NANOS;
         };
-    if (endpoint.state != ServerState.SERVING || (connection != null && connection.isGoingAway())) {
-      penalty |= OUT_OF_ROTATION;
+    return zoneCost
+        + (endpoint.isEstablished() ? 0 : normalNanos / 2)
+        + (endpoint.hasTransferTurn ? normalNanos / 4 : 0);
+  }
+
+  /** A replica that loses because of its latency estimate gets no lookups that could correct it. */
+  private void probeAvoidedReplicas(
+      List<Replica> replicas, @Nullable Endpoint best, long bestCost, long nowNanos) {
+    long normalNanos = getNormalNanos();
+    for (int index = 0; index < replicas.size(); index++) {
+      Endpoint endpoint = pool.findEndpoint(replicas.get(index).serverNumber());
+      if (endpoint != null
+          && endpoint != best
+          && endpoint.latency.getNanos() > normalNanos
+          && computePreference(endpoint, normalNanos) + normalNanos <= bestCost) {
+        endpoint.sendProbeIfDue(nowNanos);
+      }
     }
-    if (endpoint.health.isStalled(nowNanos)) {
-      penalty |= STALLED;
-    }
-    if (connection != null && connection.hasAttemptOlderThan(backlogNanos, nowNanos)) {
-      penalty |= BACKLOGGED;
-    }
-    if (silenceNanos > failoverDelay.getNanos()) {
-      penalty |= SILENT;
-    }
-    return penalty;
   }
 }

@@ -2,6 +2,7 @@ package io.flipstore.client.internal;
 
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.VersionRule;
+import io.flipstore.protocol.wire.Lane;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ final class Request<T> extends TimerQueue.Entry {
   final String table;
   final byte[][] keys;
   final long minVersion;
+  final long startNanos;
+  final long timeoutNanos;
   final CompletableFuture<T> future = new CompletableFuture<>();
   final LookupResult[] results;
   private final Function<LookupResult[], T> resultMapper;
@@ -27,24 +30,52 @@ final class Request<T> extends TimerQueue.Entry {
   int unansweredCount;
   long valueBytes;
 
-  /** Whether this large batch is still to be reported to the hedge policy as timely or late. */
-  boolean isLatencySample;
+  /** Uniform in [0, 1). Congested servers lose the calls of low rank first, with all their keys. */
+  double sheddingRank;
 
-  Request(String table, byte[][] keys, long minVersion, Function<LookupResult[], T> resultMapper) {
+  /** Whether a lookup has been sent. The others then go ahead of calls that have not started. */
+  boolean isAdmitted;
+
+  int overloadRetryCount;
+
+  /** Orders equal deadlines in the {@link DeadlineQueue}. */
+  long sequence;
+
+  Request(
+      String table,
+      byte[][] keys,
+      long minVersion,
+      long startNanos,
+      long timeoutNanos,
+      Function<LookupResult[], T> resultMapper) {
     this.table = table;
     this.keys = keys;
     this.minVersion = minVersion;
+    this.startNanos = startNanos;
+    this.timeoutNanos = timeoutNanos;
     this.resultMapper = resultMapper;
     results = new LookupResult[keys.length];
-    isLatencySample = isLargeBatch();
+  }
+
+  Lane getLane() {
+    return keys.length > MAX_SMALL_BATCH_KEYS ? Lane.BATCH : Lane.INTERACTIVE;
+  }
+
+  long getRemainingNanos(long nowNanos) {
+    return timeoutNanos - (nowNanos - startNanos);
+  }
+
+  boolean isTooLateToStart(long nowNanos) {
+    return !isAdmitted && getRemainingNanos(nowNanos) < timeoutNanos / 4;
   }
 
   /**
-   * Returns whether the keys queue behind each other, so that their latency says little of a
-   * server.
+   * Returns the longest wait in a server's queue that is acceptable: from a quarter to half of the
+   * timeout.
    */
-  boolean isLargeBatch() {
-    return keys.length > MAX_SMALL_BATCH_KEYS;
+  long getMaxWaitNanos(long nowNanos) {
+    return Math.min(
+        getRemainingNanos(nowNanos) / 2, (long) ((1 + sheddingRank) * (double) timeoutNanos / 4));
   }
 
   void cancelLookups() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds {@link ClientSettings} from a configuration document and overrides with dotted names. */
 public final class SettingsParser {
-  private static final Duration MAX_DURATION = Duration.ofDays(1);
+  static final Duration MAX_DURATION = Duration.ofDays(1);
   private static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofNanos(500_000);
   private static final Duration DEFAULT_MAX_HEDGE_DELAY = Duration.ofMillis(10);
 

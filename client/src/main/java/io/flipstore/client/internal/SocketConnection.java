@@ -1,6 +1,7 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.protocol.net.KeepAlive;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -48,6 +49,8 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   private boolean isAwaitingInput = true;
   private long awaitingSinceNanos;
   private long lastInputNanos;
+  private int unansweredPingCount;
+  private long lastPingNanos;
 
   private SocketConnection(Endpoint endpoint, ConnectionPool pool, long nowNanos) {
     this.endpoint = endpoint;
@@ -101,16 +104,6 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   }
 
   @Override
-  public int getInFlightCount() {
-    return inFlight.getSize();
-  }
-
-  @Override
-  public boolean hasAttemptOlderThan(long durationNanos, long nowNanos) {
-    return inFlight.hasAttemptOlderThan(durationNanos, nowNanos);
-  }
-
-  @Override
   public void writeLookup(Attempt attempt) {
     inFlight.addAttempt(attempt);
     KeyLookup lookup = attempt.lookup;
@@ -118,7 +111,15 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     if (lookup.version == WarmUp.VERSION) {
       Frames.writeHeader(getOutput(), FrameType.PING, attempt.requestId, 0);
     } else {
-      Frames.writeLookup(getOutput(), attempt.requestId, lookup.version, lookup.buildId, key);
+      Frames.writeTimedLookup(
+          getOutput(),
+          attempt.requestId,
+          lookup.version,
+          lookup.buildId,
+          key,
+          lookup.request.getRemainingNanos(attempt.sentNanos),
+          lookup.request.getMaxWaitNanos(attempt.sentNanos),
+          attempt.lane);
     }
     expectInput(attempt.sentNanos);
     if (getOutput().readableBytes() >= EARLY_FLUSH_BYTES) {
@@ -128,6 +129,8 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
 
   @Override
   public void writePing(long nowNanos) {
+    unansweredPingCount++;
+    lastPingNanos = nowNanos;
     Frames.writeHeader(getOutput(), FrameType.PING, Frames.CONNECTION_REQUEST_ID, 0);
     expectInput(nowNanos);
   }
@@ -173,7 +176,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
       output.release();
       output = null;
     }
-    if (channel != null) {
+    if (channel != null && channel.isRegistered()) {
       channel.close();
     }
     endpoint.recordClose(failure, isEstablished);
@@ -182,12 +185,26 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    if (isClosed) {
+      context.close();
+      return;
+    }
     isConnected = true;
     channel = context.channel();
     ByteBuf hello = context.alloc().ioBuffer();
     writeHello(hello);
     context.writeAndFlush(hello, context.voidPromise());
     flushOutput();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    if (!(message instanceof LargeValueDecoder.Value value)) {
+      super.channelRead(context, message);
+    } else if (!isClosed) {
+      pool.listener.onAnswer(
+          inFlight.removeAttempt(value.requestId()), value.bytes().array(), System.nanoTime());
+    }
   }
 
   @Override
@@ -214,6 +231,12 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
+    if (endpoint.isForLargeValues) {
+      // A value in progress shows that the server is alive, although it is no frame yet.
+      lastInputNanos = System.nanoTime();
+      awaitingSinceNanos = lastInputNanos;
+      isAwaitingInput = !inFlight.isEmpty();
+    }
     pool.listener.onReadComplete();
   }
 
@@ -250,6 +273,8 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
               endpoint, RoutingPush.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
       case HELLO_REPLY ->
           handleHelloReply(HelloReply.readPayload(Frames.slicePayload(in, frameIndex)));
+      case LARGE_VALUE -> pool.listener.onLargeValue(inFlight.removeAttempt(requestId), nowNanos);
+      case LOAD -> endpoint.load.readPayload(Frames.slicePayload(in, frameIndex), nowNanos);
       case GOAWAY -> isGoingAway = true;
       case PONG -> handlePong(requestId, nowNanos);
       default -> throw new ProtocolException("Unexpected " + type + " frame from a server");
@@ -265,6 +290,8 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
         pool.listener.onError(
             attempt, new ErrorReply(ErrorCode.PROTOCOL_ERROR, 0, 0, ""), nowNanos);
       }
+    } else if (--unansweredPingCount == 0) {
+      endpoint.latency.recordReply(lastPingNanos, nowNanos - lastPingNanos, nowNanos);
     }
   }
 
@@ -304,16 +331,16 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
     }
     ChannelFuture connected =
         new Bootstrap()
-            .group(pool.eventLoop)
+            .group(endpoint.isForLargeValues ? pool.state.selectLargeValueLoop() : pool.eventLoop)
             .channel(EmbeddedClient.TRANSPORT.getSocketChannelClass())
             .disableResolver()
             .option(ChannelOption.TCP_NODELAY, true)
             .handler(createInitializer(address))
             .connect(address);
-    channel = connected.channel().isRegistered() ? connected.channel() : null;
+    channel = connected.channel();
     connected.addListener(result -> {
       if (!result.isSuccess()) {
-        close(describeFailure(result.cause()));
+        pool.eventLoop.execute(() -> close(describeFailure(result.cause())));
       }
     });
   }
@@ -321,14 +348,20 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   private ChannelInitializer<Channel> createInitializer(InetSocketAddress address) {
     return new ChannelInitializer<>() {
       @Override
+      @SuppressWarnings(
+          "deprecation") // Netty has no other way to run a handler on another event loop.
       protected void initChannel(Channel created) {
+        KeepAlive.enableProbes(created);
         SslContext tls = pool.state.credentials.getSslContext();
         if (tls != null) {
           created
               .pipeline()
               .addLast(tls.newHandler(created.alloc(), address.getHostString(), address.getPort()));
         }
-        created.pipeline().addLast(SocketConnection.this);
+        if (endpoint.isForLargeValues) {
+          created.pipeline().addFirst(new PrefaceSender()).addLast(new LargeValueDecoder());
+        }
+        created.pipeline().addLast(pool.eventLoop, SocketConnection.this);
       }
     };
   }

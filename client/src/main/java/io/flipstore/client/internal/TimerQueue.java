@@ -13,6 +13,10 @@ final class TimerQueue<T extends TimerQueue.Entry> {
     private Entry next = this;
     private long startNanos;
 
+    final boolean isQueued() {
+      return !next.equals(this);
+    }
+
     final void cancelTimer() {
       previous.next = next;
       next.previous = previous;
@@ -46,13 +50,24 @@ final class TimerQueue<T extends TimerQueue.Entry> {
     return getRemainingNanos(delayNanos, nowNanos) <= 0 ? pollOldest() : null;
   }
 
-  @SuppressWarnings("unchecked") // Every entry except the sentinel was added as a T.
   @Nullable T pollOldest() {
-    Entry oldest = sentinel.next;
-    if (oldest.equals(sentinel)) {
-      return null;
+    T oldest = peekOldest();
+    if (oldest != null) {
+      oldest.cancelTimer();
     }
-    oldest.cancelTimer();
-    return (T) oldest;
+    return oldest;
+  }
+
+  @Nullable T peekOldest() {
+    return toElement(sentinel.next);
+  }
+
+  @Nullable T peekNewest() {
+    return toElement(sentinel.previous);
+  }
+
+  @SuppressWarnings("unchecked") // Every entry except the sentinel was added as a T.
+  private @Nullable T toElement(Entry entry) {
+    return entry.equals(sentinel) ? null : (T) entry;
   }
 }

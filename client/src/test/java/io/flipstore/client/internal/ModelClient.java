@@ -4,6 +4,7 @@ import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ModelClient implements ConnectionListener {
   private static final long MAINTENANCE_INTERVAL_NANOS = 500 * QueueingModel.MILLISECOND;
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = 200 * QueueingModel.MILLISECOND;
 
   final ClientState state;
   int connectionCount;
@@ -47,7 +49,7 @@ final class ModelClient implements ConnectionListener {
             this,
             (endpoint, unused, nowNanos) -> new ModelConnection(endpoint),
             model.random.split());
-    dispatcher = new Dispatcher(pool, new HedgePolicy(settings), new AtomicInteger(), 0);
+    dispatcher = new Dispatcher(pool, new AtomicInteger());
     runMaintenance();
   }
 
@@ -61,7 +63,9 @@ final class ModelClient implements ConnectionListener {
     for (int index = 0; index < keyCount; index++) {
       keys[index] = ByteBuffer.allocate(Long.BYTES).putLong(model.random.nextLong()).array();
     }
-    Request<?> request = new Request<>(QueueingModel.TABLE, keys, 0, results -> results);
+    Request<?> request =
+        new Request<>(
+            QueueingModel.TABLE, keys, 0, model.nowNanos, model.timeoutNanos, results -> results);
     dispatcher.startRequest(request, model.nowNanos);
     onReadComplete();
     return request.future;
@@ -70,6 +74,11 @@ final class ModelClient implements ConnectionListener {
   @Override
   public void onAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos) {
     dispatcher.handleAnswer(attempt, value, nowNanos);
+  }
+
+  @Override
+  public void onLargeValue(Attempt attempt, long nowNanos) {
+    throw new UnsupportedOperationException();
   }
 
   @Override
@@ -93,7 +102,7 @@ final class ModelClient implements ConnectionListener {
 
   @Override
   public void onClose(Endpoint endpoint, List<Attempt> unansweredAttempts) {
-    unansweredAttempts.forEach(attempt -> dispatcher.handleConnectionLoss(attempt, model.nowNanos));
+    unansweredAttempts.forEach(attempt -> dispatcher.repeatAttempt(attempt, model.nowNanos));
     onReadComplete();
   }
 
@@ -114,7 +123,9 @@ final class ModelClient implements ConnectionListener {
     private final Endpoint endpoint;
     private final ModelServer server;
     private final Set<Attempt> inFlight = new LinkedHashSet<>();
-    private final Queue<Runnable> queuedLookups = new ArrayDeque<>();
+    private final Map<Lane, Queue<ModelServer.Read>> queuedReads =
+        Map.of(Lane.INTERACTIVE, new ArrayDeque<>(), Lane.BATCH, new ArrayDeque<>());
+    private long blockedUntilNanos;
     private boolean isEstablished;
     private long awaitingSinceNanos = Long.MAX_VALUE;
     private long lastInputNanos = model.nowNanos;
@@ -123,53 +134,72 @@ final class ModelClient implements ConnectionListener {
       this.endpoint = endpoint;
       server = model.getServer(endpoint.address);
       maxConnectionCount = Math.max(maxConnectionCount, ++connectionCount);
-      expectInput(model.roundTripNanos, nowNanos -> isEstablished = true);
+      sendRequest(() -> sendReply(nowNanos -> isEstablished = true));
     }
 
     @Override
     public void writeLookup(Attempt attempt) {
       inFlight.add(attempt);
       server.requestCount++;
-      if (server.hungShare > 0 && model.random.nextDouble() < server.hungShare) {
-        awaitingSinceNanos = Math.min(awaitingSinceNanos, model.nowNanos);
-      } else if (server.isQueueFull(model.nowNanos)) {
-        expectInput(
-            model.roundTripNanos,
-            nowNanos -> {
-              inFlight.remove(attempt);
-              onError(attempt, new ErrorReply(ErrorCode.OVERLOADED, 0, 0, ""), nowNanos);
-            });
-      } else if (server.roundRobinQueue == null) {
-        expectAnswer(attempt, server.enqueueLookup(model.nowNanos));
-      } else {
-        awaitingSinceNanos = Math.min(awaitingSinceNanos, model.nowNanos);
-        server.roundRobinQueue.submitLookup(queuedLookups, () -> expectAnswer(attempt, 0));
-      }
-    }
-
-    private void expectAnswer(Attempt attempt, long serverNanos) {
-      expectInput(
-          model.roundTripNanos + serverNanos,
-          nowNanos -> {
-            inFlight.remove(attempt);
-            onAnswer(attempt, null, nowNanos);
-          });
+      Request<?> request = attempt.lookup.request;
+      Runnable answer =
+          () ->
+              sendReply(nowNanos -> {
+                inFlight.remove(attempt);
+                onAnswer(attempt, null, nowNanos);
+              });
+      Runnable refusal =
+          () ->
+              sendReply(nowNanos -> {
+                inFlight.remove(attempt);
+                onError(attempt, new ErrorReply(ErrorCode.OVERLOADED, 0, 0, ""), nowNanos);
+              });
+      sendRequest(() -> {
+        if (model.random.nextDouble() >= server.hungShare) {
+          server.admitRead(
+              queuedReads.get(attempt.lane),
+              new ModelServer.Read(
+                  model.nowNanos,
+                  request.getRemainingNanos(attempt.sentNanos),
+                  attempt.lane,
+                  answer,
+                  refusal),
+              request.getMaxWaitNanos(attempt.sentNanos));
+        }
+      });
     }
 
     @Override
-    public void writePing(long nowNanos) {
-      expectInput(model.roundTripNanos, unused -> {});
+    public void writePing(long sentNanos) {
+      sendRequest(() ->
+          sendReply(
+              nowNanos -> endpoint.latency.recordReply(sentNanos, nowNanos - sentNanos, nowNanos)));
     }
 
-    private void expectInput(long delayNanos, LongConsumer inputHandler) {
+    private long getOneWayNanos() {
+      return (model.roundTripNanos + (endpoint.isCrossZone ? model.zoneDistanceNanos : 0)) / 2;
+    }
+
+    private void sendRequest(Runnable handler) {
       awaitingSinceNanos = Math.min(awaitingSinceNanos, model.nowNanos);
+      model.schedule(server.addStoppedTime(getOneWayNanos()), handler);
+    }
+
+    private void sendReply(LongConsumer handler) {
+      double share = server.congestion.getSignal().getShare(model.nowNanos);
+      if (model.random.nextDouble() < server.lossShare) {
+        blockedUntilNanos = model.nowNanos + RETRANSMISSION_TIMEOUT_NANOS;
+      }
       model.schedule(
-          delayNanos,
+          Math.max(0, blockedUntilNanos - model.nowNanos)
+              + getOneWayNanos()
+              + server.replyDelayNanos,
           () -> {
             if (!server.isSilent && equals(endpoint.getConnection())) {
               awaitingSinceNanos = Long.MAX_VALUE;
               lastInputNanos = model.nowNanos;
-              inputHandler.accept(model.nowNanos);
+              endpoint.load.setShare(share, model.nowNanos);
+              handler.accept(model.nowNanos);
               onReadComplete();
             }
           });
@@ -195,17 +225,6 @@ final class ModelClient implements ConnectionListener {
     @Override
     public long getNanosSinceInput(long nowNanos) {
       return nowNanos - lastInputNanos;
-    }
-
-    @Override
-    public int getInFlightCount() {
-      return inFlight.size();
-    }
-
-    @Override
-    public boolean hasAttemptOlderThan(long durationNanos, long nowNanos) {
-      return !inFlight.isEmpty()
-          && nowNanos - inFlight.iterator().next().sentNanos >= durationNanos;
     }
 
     @Override

@@ -1,47 +1,111 @@
 package io.flipstore.client.internal;
 
-import org.jspecify.annotations.Nullable;
+import io.flipstore.protocol.wire.CongestionDetector;
+import io.flipstore.protocol.wire.Lane;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
-/** A server of a {@link QueueingModel}: one FIFO queue with a constant service time. */
+/**
+ * A server of a {@link QueueingModel}. Like the real one, it serves its connections in turn, and
+ * admits lookups and reports its load with a {@link CongestionDetector}.
+ */
 final class ModelServer {
+  /** A queued lookup. */
+  record Read(long arrivalNanos, long timeoutNanos, Lane lane, Runnable answer, Runnable refusal) {}
+
   final String zone;
   final int group;
+  final CongestionDetector congestion = new CongestionDetector();
   double lookupsPerSecond;
 
   /** Whether the server and its clients receive nothing from each other. */
   boolean isSilent;
 
+  /** Whether every lookup gets OVERLOADED. */
+  boolean isFull;
+
   /** The share of the lookups that are never answered, as with a hung disk and a working cache. */
   double hungShare;
 
-  /** The queueing delay above which the server replies OVERLOADED. */
-  long maxQueueNanos = Long.MAX_VALUE;
+  /** The share of the replies that wait for a retransmission, and delay those behind them. */
+  double lossShare;
+
+  long replyDelayNanos;
 
   /** The server is stopped for this long at the start of every {@link #cycleNanos}. */
   long stoppedNanos;
 
   long cycleNanos = 1;
-
-  /** If set, replaces the FIFO order. */
-  @Nullable RoundRobinQueue roundRobinQueue;
-
+  long pausedUntilNanos;
   long requestCount;
-  private long busyUntilNanos;
 
-  ModelServer(String zone, int group, double lookupsPerSecond) {
+  private final QueueingModel model;
+  private final ArrayDeque<Queue<Read>> waitingConnections = new ArrayDeque<>();
+  private int queuedCount;
+  private boolean isServing;
+
+  ModelServer(QueueingModel model, String zone, int group, double lookupsPerSecond) {
+    this.model = model;
     this.zone = zone;
     this.group = group;
     this.lookupsPerSecond = lookupsPerSecond;
   }
 
-  boolean isQueueFull(long nowNanos) {
-    return busyUntilNanos - nowNanos > maxQueueNanos;
+  /** Returns {@code delayNanos} plus the time for which the server is stopped after it. */
+  long addStoppedTime(long delayNanos) {
+    long endNanos = Math.max(model.nowNanos + delayNanos, pausedUntilNanos);
+    return endNanos + Math.max(0, stoppedNanos - endNanos % cycleNanos) - model.nowNanos;
   }
 
-  /** Queues one lookup and returns the time until its answer. */
-  long enqueueLookup(long nowNanos) {
-    busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + (long) (1e9 / lookupsPerSecond);
-    busyUntilNanos += Math.max(0, stoppedNanos - busyUntilNanos % cycleNanos);
-    return busyUntilNanos - nowNanos;
+  void admitRead(Queue<Read> connectionQueue, Read read, long maxWaitNanos) {
+    int aheadCount =
+        read.lane() == Lane.BATCH
+            ? queuedCount
+            : Math.min(queuedCount, (connectionQueue.size() + 1) * waitingConnections.size());
+    if (isFull || congestion.predictWaitNanos(aheadCount, model.nowNanos) > maxWaitNanos) {
+      read.refusal().run();
+      return;
+    }
+    if (connectionQueue.isEmpty()) {
+      waitingConnections.add(connectionQueue);
+    }
+    connectionQueue.add(read);
+    queuedCount++;
+    if (!isServing) {
+      serveNextRead();
+    }
+  }
+
+  private void serveNextRead() {
+    isServing = false;
+    while (!isServing && queuedCount > 0) {
+      Read read = pollRead();
+      if (model.nowNanos - read.arrivalNanos() >= read.timeoutNanos()) {
+        read.refusal().run();
+      } else {
+        isServing = true;
+        long sinceNanos = read.lane() == Lane.BATCH ? model.nowNanos : read.arrivalNanos();
+        model.schedule(
+            addStoppedTime((long) (1e9 / lookupsPerSecond)),
+            () -> {
+              congestion.recordRead(model.nowNanos - sinceNanos, queuedCount > 0, model.nowNanos);
+              read.answer().run();
+              serveNextRead();
+            });
+      }
+    }
+  }
+
+  private Read pollRead() {
+    Queue<Read> connectionQueue = waitingConnections.remove();
+    Read read = connectionQueue.remove();
+    queuedCount--;
+    Read next = connectionQueue.peek();
+    if (next != null && read.lane() == Lane.BATCH && next.arrivalNanos() == read.arrivalNanos()) {
+      waitingConnections.addFirst(connectionQueue);
+    } else if (next != null) {
+      waitingConnections.addLast(connectionQueue);
+    }
+    return read;
   }
 }

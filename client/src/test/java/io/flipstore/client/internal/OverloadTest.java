@@ -31,7 +31,8 @@ class OverloadTest {
 
     QueueingModel createModel(double groupCapacity, int roundTripMillis) {
       QueueingModel model =
-          new QueueingModel(serversPerGroup, groupCapacity / 3 / serversPerGroup, clientsPerZone);
+          new QueueingModel(
+              2, serversPerGroup, groupCapacity / 3 / serversPerGroup, clientsPerZone);
       model.roundTripNanos = roundTripMillis * MILLISECOND;
       model.runLoad(3000, 1, 2);
       return model;
@@ -47,6 +48,8 @@ class OverloadTest {
     assertThat(saturated.errorShare()).isZero();
     assertThat(saturated.extraShare()).isLessThan(0.05);
     assertThat(saturated.p99Millis()).isLessThan(300);
+    assertThat(saturated.groupZeroShare()).isGreaterThan(0.4);
+    assertThat(saturated.p90Millis()).isLessThan(roundTripMillis + 100);
 
     model.servers.forEach(server -> server.lookupsPerSecond *= 100);
     model.roundTripNanos = MILLISECOND;
@@ -74,7 +77,7 @@ class OverloadTest {
   @EnumSource
   void sendsFewRetriesWhenAllServersReportOverload(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
-    model.servers.forEach(server -> server.maxQueueNanos = 200 * MILLISECOND);
+
     Result result = model.runLoad(2.6 * GROUP_CAPACITY, 1, 5);
     assertThat(result.extraShare()).isLessThan(0.1);
     // The excess over the capacity is 23% of the load.
@@ -90,7 +93,7 @@ class OverloadTest {
     QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 1);
     model
         .findServers(server -> fullZones.contains(server.zone))
-        .forEach(server -> server.maxQueueNanos = Long.MIN_VALUE);
+        .forEach(server -> server.isFull = true);
     assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
   }
 
@@ -138,8 +141,8 @@ class OverloadTest {
   @EnumSource
   void recoversFromPauseOfAllServersNearSaturation(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
-    addBacklog(model, /* seconds= */ 0.4);
-    model.servers.forEach(server -> server.roundRobinQueue = new RoundRobinQueue(model, server));
+    pauseServers(model, /* seconds= */ 0.4);
+
     Result recovery = model.runLoad(1.8 * GROUP_CAPACITY, 1, 8);
     assertThat(recovery.errorShare()).isLessThan(0.02);
     assertThat(recovery.extraShare()).isLessThan(0.09);
@@ -158,7 +161,7 @@ class OverloadTest {
   @EnumSource
   void recoversFromBacklogAtHighUtilization(Topology topology) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
-    addBacklog(model, /* seconds= */ 0.6);
+    pauseServers(model, /* seconds= */ 0.6);
     model.runLoad(1.6 * GROUP_CAPACITY, 1, 6);
     assertThat(model.runLoad(1.6 * GROUP_CAPACITY, 1, 2).errorShare()).isZero();
   }
@@ -182,7 +185,7 @@ class OverloadTest {
     QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 1);
     model.servers.get(0).isSilent = true;
     model.servers.get(1).hungShare = 0.5;
-    model.servers.get(2).maxQueueNanos = Long.MIN_VALUE;
+    model.servers.get(2).isFull = true;
     assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
   }
 
@@ -208,7 +211,7 @@ class OverloadTest {
 
   @Test
   void limitsConnectionsWhenEveryServerIsSilent() {
-    QueueingModel model = new QueueingModel(50, GROUP_CAPACITY, 1);
+    QueueingModel model = new QueueingModel(2, 50, GROUP_CAPACITY, 1);
     silenceServers(model, server -> true);
     model.runLoad(3, 10_000, 1);
     assertThat(model.clients.stream().mapToInt(client -> client.maxConnectionCount).max())
@@ -218,7 +221,7 @@ class OverloadTest {
   @Test
   void sendsNoFailoverToSilentServersDuringAShortPause() {
     QueueingModel model = Topology.DENSE.createModel(10.0 * GROUP_CAPACITY, 1);
-    addBacklog(model, /* seconds= */ 0.2);
+    pauseServers(model, /* seconds= */ 0.2);
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.2).extraShare()).isLessThan(0.5);
   }
 
@@ -244,12 +247,9 @@ class OverloadTest {
     }
   }
 
-  private static void addBacklog(QueueingModel model, double seconds) {
-    for (ModelServer server : model.servers) {
-      for (int count = 0; count < seconds * server.lookupsPerSecond; count++) {
-        server.enqueueLookup(model.nowNanos);
-      }
-    }
+  private static void pauseServers(QueueingModel model, double seconds) {
+    model.servers.forEach(
+        server -> server.pausedUntilNanos = model.nowNanos + (long) (seconds * 1e9));
   }
 
   private static void silenceServers(QueueingModel model, Predicate<ModelServer> filter) {

@@ -20,15 +20,13 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/**
- * A seeded discrete-event model of three zones with two replica groups each, under Poisson load.
- */
+/** A seeded discrete-event model of three zones under Poisson load. */
 final class QueueingModel {
   static final String TABLE = "table";
   static final long MILLISECOND = 1_000_000;
   private static final long SECOND = 1000 * MILLISECOND;
   private static final List<String> ZONES = List.of("a", "b", "c");
-  private static final int GROUPS_PER_ZONE = 2;
+
   private static final int PARTITIONS_PER_SERVER = 16;
 
   /**
@@ -43,6 +41,7 @@ final class QueueingModel {
       double extraShare,
       double groupZeroShare,
       double crossZoneShare,
+      double p90Millis,
       double p99Millis) {}
 
   private record Event(long timeNanos, long sequence, Runnable action) {}
@@ -52,6 +51,8 @@ final class QueueingModel {
   final List<ModelClient> clients = new ArrayList<>();
   long nowNanos;
   long roundTripNanos = MILLISECOND / 2;
+  long zoneDistanceNanos;
+  long timeoutNanos = SECOND;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -61,18 +62,19 @@ final class QueueingModel {
   private long eventCount;
   private long revision;
 
-  QueueingModel(int serversPerGroup, double serverLookupsPerSecond, int clientsPerZone) {
+  QueueingModel(
+      int groupsPerZone, int serversPerGroup, double serverLookupsPerSecond, int clientsPerZone) {
     List<List<Replica>> partitions = new ArrayList<>();
     IntStream.range(0, serversPerGroup * PARTITIONS_PER_SERVER)
         .forEach(index -> partitions.add(new ArrayList<>()));
     for (String zone : ZONES) {
-      for (int group = 0; group < GROUPS_PER_ZONE; group++) {
+      for (int group = 0; group < groupsPerZone; group++) {
         Collections.shuffle(partitions, new Random(random.nextLong()));
         for (int index = 0; index < partitions.size(); index++) {
           partitions.get(index).add(new Replica(servers.size() + index % serversPerGroup, true));
         }
         for (int index = 0; index < serversPerGroup; index++) {
-          addServer(new ModelServer(zone, group, serverLookupsPerSecond));
+          addServer(new ModelServer(this, zone, group, serverLookupsPerSecond));
         }
       }
       IntStream.range(0, clientsPerZone).forEach(index -> clients.add(new ModelClient(this, zone)));
@@ -134,6 +136,7 @@ final class QueueingModel {
                 .sum()
             / requestCount
             / keyCount,
+        latencies.get(requestCount * 9 / 10),
         latencies.get(requestCount * 99 / 100));
   }
 
@@ -163,7 +166,7 @@ final class QueueingModel {
     clients.forEach(client -> client.applyRouting(routing));
   }
 
-  private void runUntil(long endNanos) {
+  void runUntil(long endNanos) {
     while (events.element().timeNanos() <= endNanos) {
       Event event = events.remove();
       nowNanos = event.timeNanos();

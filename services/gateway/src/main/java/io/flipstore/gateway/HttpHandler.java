@@ -102,6 +102,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     if (tableEnd >= 0) {
       String table = path.substring(TABLES_PREFIX.length(), tableEnd);
       session.requireReadRight(table);
+      reply.timeout = target.findTimeout();
       if (path.startsWith(KEYS_SEGMENT, tableEnd)) {
         requireMethod(request, HttpMethod.GET);
         byte[] key = RequestTarget.decodeKey(path.substring(tableEnd + KEYS_SEGMENT.length()));

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -17,6 +18,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ final class Listeners implements AutoCloseable {
   private final Backend backend;
   private final @Nullable SslContext sslContext;
   private final int maxConnections;
+  private final Map<EventLoop, LookupThrottle> throttles = new ConcurrentHashMap<>();
   private final ChannelGroup serverChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final RepeatedErrorLog errorLog =
@@ -100,7 +104,11 @@ final class Listeners implements AutoCloseable {
     if (sslContext != null) {
       pipeline.addLast(sslContext.newHandler(channel.alloc()));
     }
-    ReplyQueue queue = new ReplyQueue(backend, channel);
+    ReplyQueue queue =
+        new ReplyQueue(
+            backend,
+            channel,
+            throttles.computeIfAbsent(channel.eventLoop(), _ -> new LookupThrottle()));
     protocol.accept(pipeline.addLast(queue), queue);
     pipeline.addLast(
         new ChannelInboundHandlerAdapter() {

@@ -34,7 +34,7 @@ final class ProtocolWarmUp {
   private static void sendRequests(
       Backend backend, BiConsumer<ChannelPipeline, ReplyQueue> protocol, String requests) {
     EmbeddedChannel channel = new EmbeddedChannel();
-    protocol.accept(channel.pipeline(), new ReplyQueue(backend, channel));
+    protocol.accept(channel.pipeline(), new ReplyQueue(backend, channel, new LookupThrottle()));
     channel.writeInbound(Unpooled.copiedBuffer(requests, US_ASCII));
     channel.finishAndReleaseAll();
   }

@@ -3,6 +3,7 @@ package io.flipstore.gateway;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
 import io.flipstore.service.http.HttpException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,9 @@ final class Reply {
 
   /** Background work that must complete before the reply is written. */
   @Nullable CompletableFuture<?> prerequisite;
+
+  /** The time limit of each read, or null for that of the client. */
+  @Nullable Duration timeout;
 
   private final Consumer<HttpException> errorWriter;
   private Runnable resultWriter = () -> {};

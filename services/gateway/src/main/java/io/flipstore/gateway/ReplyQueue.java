@@ -30,7 +30,11 @@ final class ReplyQueue extends ChannelDuplexHandler {
   private static final long MAX_BUFFERED_VALUE_BYTES = 4 << 20;
   private static final int MAX_OUTPUT_BYTES = 64 << 10;
 
+  private record WaitingRead(Reply reply, TableRead read) {}
+
   private final Backend backend;
+  private final LookupThrottle throttle;
+  private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
   private final Channel channel;
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private final Runnable writeTask = this::writeReadyReplies;
@@ -42,7 +46,8 @@ final class ReplyQueue extends ChannelDuplexHandler {
   private boolean isSuspended;
   private boolean isClosing;
 
-  ReplyQueue(Backend backend, Channel channel) {
+  ReplyQueue(Backend backend, Channel channel, LookupThrottle throttle) {
+    this.throttle = throttle;
     this.backend = backend;
     this.channel = channel;
   }
@@ -110,20 +115,55 @@ final class ReplyQueue extends ChannelDuplexHandler {
   }
 
   private boolean isFull() {
-    return replies.size() + queuedKeyCount >= MAX_QUEUED_ITEMS
+    return !waitingReads.isEmpty()
+        || replies.size() + queuedKeyCount >= MAX_QUEUED_ITEMS
         || queuedRequestBytes >= Gateway.MAX_REQUEST_BYTES;
   }
 
   private void startRead(Reply reply, TableRead read) {
     read.isInFlight = true;
+    // A caller that sends one key at a time cannot add much, and must not wait behind pipelines.
+    if (throttle.hasRoom() || queuedKeyCount == 1) {
+      submitRead(reply, read);
+      return;
+    }
+    if (waitingReads.isEmpty()) {
+      throttle.awaitTurn(this::submitWaitingReads);
+    }
+    waitingReads.add(new WaitingRead(reply, read));
+  }
+
+  private void submitWaitingReads() {
+    if (!channel.isActive()) {
+      waitingReads.clear();
+    }
+    for (int keyCount = 0; keyCount < LookupThrottle.KEYS_PER_TURN && !waitingReads.isEmpty(); ) {
+      WaitingRead next = waitingReads.remove();
+      keyCount += next.read().keys.size();
+      submitRead(next.reply(), next.read());
+    }
+    if (!waitingReads.isEmpty()) {
+      throttle.awaitTurn(this::submitWaitingReads);
+    }
+    scheduleWrite();
+  }
+
+  private void submitRead(Reply reply, TableRead read) {
+    CompletableFuture<List<LookupResult>> future;
     try {
-      backend
-          .client()
-          .getAllAsync(read.table, read.keys, read.minVersion)
-          .whenComplete((results, failure) -> finishRead(reply, read, results, failure));
+      future =
+          reply.timeout == null
+              ? backend.client().getAllAsync(read.table, read.keys, read.minVersion)
+              : backend.client().getAllAsync(read.table, read.keys, read.minVersion, reply.timeout);
     } catch (IllegalArgumentException e) {
       reply.setFailure(e);
+      return;
     }
+    throttle.acquireKeys(read.keys.size());
+    future.whenComplete((results, failure) -> {
+      finishRead(reply, read, results, failure);
+      throttle.releaseKeys(read.keys.size());
+    });
   }
 
   private void finishRead(

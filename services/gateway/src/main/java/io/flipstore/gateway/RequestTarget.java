@@ -1,15 +1,19 @@
 package io.flipstore.gateway;
 
+import io.flipstore.protocol.Durations;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The undecoded path and query of an HTTP request. The path is never normalized. */
 record RequestTarget(String path, String query) {
   private static final String MIN_VERSION = "min_version";
+  private static final String TIMEOUT = "timeout";
 
   static RequestTarget parse(String uri) {
     int queryIndex = uri.indexOf('?');
@@ -18,21 +22,31 @@ record RequestTarget(String path, String query) {
         : new RequestTarget(uri.substring(0, queryIndex), uri.substring(queryIndex + 1));
   }
 
-  /**
-   * Returns the {@code min_version} parameter. Any other parameter is an error, since it is either
-   * a misspelled token or the rest of a key with an unencoded question mark.
-   */
   @Nullable String findMinVersion() {
+    return findParameter(MIN_VERSION);
+  }
+
+  @Nullable Duration findTimeout() {
+    String text = findParameter(TIMEOUT);
+    return text == null ? null : Durations.parse(text);
+  }
+
+  /**
+   * An unknown parameter is an error, since it is either a misspelled token or the rest of a key
+   * with an unencoded question mark.
+   */
+  private @Nullable String findParameter(String name) {
     if (query.isEmpty()) {
       return null;
     }
     Map<String, List<String>> parameters = new QueryStringDecoder(query, false).parameters();
-    List<String> values = parameters.get(MIN_VERSION);
-    if (values == null || values.size() > 1 || parameters.size() > 1) {
+    if (!Set.of(MIN_VERSION, TIMEOUT).containsAll(parameters.keySet())
+        || parameters.values().stream().anyMatch(values -> values.size() > 1)) {
       throw new IllegalArgumentException(
-          "The query may contain only one parameter, " + MIN_VERSION);
+          "The query may contain only " + MIN_VERSION + " and " + TIMEOUT + ", once each");
     }
-    return values.getFirst();
+    List<String> values = parameters.get(name);
+    return values == null ? null : values.getFirst();
   }
 
   /** Decodes percent escapes once, to bytes. A plus sign and a slash stand for themselves. */

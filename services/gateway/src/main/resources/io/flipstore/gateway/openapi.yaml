@@ -26,6 +26,7 @@ paths:
           schema:
             type: string
         - $ref: "#/components/parameters/minVersion"
+        - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The value, which may be empty.
@@ -51,6 +52,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/table"
         - $ref: "#/components/parameters/minVersion"
+        - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
         description: At most 4 MiB.
@@ -115,6 +117,12 @@ components:
       schema:
         type: string
         pattern: "^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$"
+    timeout:
+      name: timeout
+      in: query
+      description: The time limit of this lookup, such as 10ms, in place of client.timeout.
+      schema:
+        type: string
     minVersion:
       name: min_version
       in: query

@@ -19,7 +19,7 @@ class AuthenticationLimitsTest {
   private final Backend backend =
       new Backend(new ScriptedClient(), null, GatewayFixture.TOKENS, false);
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final ReplyQueue queue = new ReplyQueue(backend, channel);
+  private final ReplyQueue queue = new ReplyQueue(backend, channel, new LookupThrottle());
   private Protocols protocols;
 
   @BeforeEach

@@ -9,6 +9,7 @@ import io.flipstore.client.UnavailableException;
 import io.flipstore.client.UnknownTableException;
 import io.flipstore.protocol.Limits;
 import io.netty.util.internal.ThreadExecutorMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +30,7 @@ final class ScriptedClient implements FlipstoreClient {
   }
 
   final AtomicInteger callCount = new AtomicInteger();
+  volatile Duration lastTimeout;
   volatile Consumer<Call> callHandler = call -> call.completeAt(Math.max(1, call.minVersion()));
 
   @Override
@@ -46,7 +48,24 @@ final class ScriptedClient implements FlipstoreClient {
   }
 
   @Override
+  public CompletableFuture<List<LookupResult>> getAllAsync(
+      String table, List<?> keys, long minVersion, Duration timeout) {
+    lastTimeout = timeout;
+    return getAllAsync(table, keys, minVersion);
+  }
+
+  @Override
+  public List<LookupResult> getAll(String table, List<?> keys, long minVersion, Duration timeout) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public List<LookupResult> getAll(String table, List<?> keys, long minVersion) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public LookupResult get(String table, byte[] key, long minVersion, Duration timeout) {
     throw new UnsupportedOperationException();
   }
 
@@ -57,6 +76,12 @@ final class ScriptedClient implements FlipstoreClient {
 
   @Override
   public CompletableFuture<LookupResult> getAsync(String table, byte[] key, long minVersion) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<LookupResult> getAsync(
+      String table, byte[] key, long minVersion, Duration timeout) {
     throw new UnsupportedOperationException();
   }
 

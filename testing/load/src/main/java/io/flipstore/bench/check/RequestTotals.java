@@ -17,7 +17,7 @@ public record RequestTotals(
     Latency latencyMillis,
     double maxSendDelayMillis) {
 
-  static RequestTotals sumIntervals(List<Interval> intervals) {
+  public static RequestTotals sumIntervals(List<Interval> intervals) {
     Histogram histogram = new Histogram(Histograms.SIGNIFICANT_DIGITS);
     Map<String, Long> errors = new TreeMap<>();
     Counts counts = Counts.ZERO;

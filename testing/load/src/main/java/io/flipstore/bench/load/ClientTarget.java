@@ -16,7 +16,7 @@ public final class ClientTarget implements LoadTarget {
   private final String zone;
   private final FlipstoreClient client;
 
-  private ClientTarget(String zone, FlipstoreClient client) {
+  public ClientTarget(String zone, FlipstoreClient client) {
     this.zone = zone;
     this.client = client;
   }

@@ -11,7 +11,7 @@ import io.flipstore.client.FlipstoreClient;
  * @param absentFraction the fraction of keys that are absent; at least the 1/17 that a generation
  *     omits
  * @param batchSize keys per request; above 1 the request is a {@code getAll}
- * @param burstFactor multiplies the rate in the first second of every ten
+ * @param burstFactor multiplies the rate in the first {@code burstSeconds} of every ten
  * @param rateIncrease is added to the rate after every ten seconds
  */
 public record Workload(
@@ -21,6 +21,7 @@ public record Workload(
     double absentFraction,
     int batchSize,
     double burstFactor,
+    int burstSeconds,
     double rateIncrease) {
   private static final long PERIOD_SECONDS = 10;
 
@@ -30,19 +31,20 @@ public record Workload(
     checkRange("absent fraction", absentFraction, 0, 1);
     checkRange("batch size", batchSize, 1, FlipstoreClient.MAX_BATCH_KEYS);
     checkRange("burst factor", burstFactor, 1, 100);
+    checkRange("burst seconds", burstSeconds, 1, 9);
     checkRange("rate increase", rateIncrease, 0, 100_000_000);
   }
 
   /** Returns an open loop of single-key Zipf lookups, 30% of them for absent keys. */
   public static Workload ofRate(double requestsPerSecond) {
-    return new Workload(requestsPerSecond, 0, KeyDistribution.ZIPF, 0.3, 1, 1, 0);
+    return new Workload(requestsPerSecond, 0, KeyDistribution.ZIPF, 0.3, 1, 1, 1, 0);
   }
 
   /** Returns the rate at {@code elapsedSeconds} after the end of warm-up. */
   double getRate(long elapsedSeconds) {
     long periodIndex = elapsedSeconds / PERIOD_SECONDS;
     double rate = requestsPerSecond + rateIncrease * periodIndex;
-    return elapsedSeconds % PERIOD_SECONDS == 0 ? rate * burstFactor : rate;
+    return elapsedSeconds % PERIOD_SECONDS < burstSeconds ? rate * burstFactor : rate;
   }
 
   private static void checkRange(String name, double value, int minimum, int maximum) {

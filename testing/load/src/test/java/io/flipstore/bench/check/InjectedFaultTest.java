@@ -80,7 +80,7 @@ class InjectedFaultTest {
 
   @Test
   void detectsBatchFromTwoVersionsInClosedLoop() throws IOException {
-    workload = new Workload(1, 4, KeyDistribution.UNIFORM, 0.3, 5, 1, 0);
+    workload = new Workload(1, 4, KeyDistribution.UNIFORM, 0.3, 5, 1, 1, 0);
     assertViolation(runLoad(_ -> new Snapshot(1, FIRST)), "P1: batch also has answers");
   }
 

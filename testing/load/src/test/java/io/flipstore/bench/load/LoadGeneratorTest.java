@@ -20,7 +20,7 @@ class LoadGeneratorTest {
   void closeStopsThreadWhoseInterruptIsCleared(
       String threadName, int concurrency, @TempDir Path historyDirectory) throws Exception {
     InterruptClearingTarget target = new InterruptClearingTarget(threadName);
-    Workload workload = new Workload(100, concurrency, KeyDistribution.UNIFORM, 0.3, 1, 1, 0);
+    Workload workload = new Workload(100, concurrency, KeyDistribution.UNIFORM, 0.3, 1, 1, 1, 0);
 
     try (var _ =
         LoadGenerator.start(

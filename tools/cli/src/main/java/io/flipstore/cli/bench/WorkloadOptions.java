@@ -23,8 +23,14 @@ final class WorkloadOptions {
   @Option(
       names = "--burst-factor",
       paramLabel = "X",
-      description = "Multiply the rate by X in one second of every ten.")
+      description = "Multiply the rate by X at the start of every ten seconds.")
   private double burstFactor = 1;
+
+  @Option(
+      names = "--burst-seconds",
+      paramLabel = "N",
+      description = "Length of each burst. Default: 1.")
+  private int burstSeconds = 1;
 
   @Option(
       names = "--concurrency",
@@ -72,7 +78,14 @@ final class WorkloadOptions {
     }
     try {
       return new Workload(
-          rate, concurrency, distribution, absentFraction, batchSize, burstFactor, rateIncrease);
+          rate,
+          concurrency,
+          distribution,
+          absentFraction,
+          batchSize,
+          burstFactor,
+          burstSeconds,
+          rateIncrease);
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

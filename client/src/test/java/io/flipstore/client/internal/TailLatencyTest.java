@@ -1,0 +1,115 @@
+package io.flipstore.client.internal;
+
+import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.client.internal.QueueingModel.Result;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One copy per zone in a {@link QueueingModel}: zones 1 ms apart, with busy or sparse clients. */
+@ParameterizedClass
+@ValueSource(ints = {1, 100})
+class TailLatencyTest {
+  private static final int SERVER_COUNT = 9;
+  private static final int LOAD_PER_SERVER = 2500;
+  private static final int LOAD = SERVER_COUNT * LOAD_PER_SERVER;
+  private static final int CAPACITY = 2 * LOAD;
+
+  enum Fault {
+    SLOW_DISK,
+    SLOW_REPLIES,
+    PACKET_LOSS,
+    STALLS,
+    SILENCE
+  }
+
+  @Parameter int clientsPerZone;
+  private QueueingModel model;
+
+  @BeforeEach
+  void createModel() {
+    model = new QueueingModel(1, SERVER_COUNT / 3, 4.0 * LOAD_PER_SERVER, clientsPerZone);
+    model.roundTripNanos = MILLISECOND / 5;
+    model.zoneDistanceNanos = MILLISECOND;
+    model.runLoad(LOAD, 1, 2);
+  }
+
+  @Test
+  void staysInItsZoneWithoutAFault() {
+    Result result = model.runLoad(LOAD, 1, 2);
+    assertThat(result.crossZoneShare()).isLessThan(0.01);
+    assertThat(result.extraShare()).isLessThan(0.05);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsLatencyWithinLimitsFromTheStartOfAFaultAndReturnsAfterIt(Fault fault) {
+    model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
+    setFault(fault, true);
+    Result result = model.runLoad(LOAD / 3.0, 1, 10);
+    assertThat(result.errorShare()).isZero();
+    assertThat(result.p90Millis()).isLessThan(2);
+    assertThat(result.p99Millis()).isLessThan(5);
+
+    // The model never reconnects to a server that was silent.
+    if (fault != Fault.SILENCE) {
+      setFault(fault, false);
+      model.runLoad(LOAD / 3.0, 1, 2);
+      assertThat(model.runLoad(LOAD / 3.0, 1, 1).crossZoneShare()).isLessThan(0.01);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2,1,1000,0.9",
+    "3,1,1000,0.9",
+    "2,10,1000,0.9",
+    "2,100,1000,0.9",
+    "3,100,1000,0.9",
+    "2,1,10,0.8"
+  })
+  void answersAtCapacityUnderOverloadAndRecovers(
+      int loadFactor, int keyCount, int timeoutMillis, double minGoodputShare) {
+    model.servers.forEach(server -> server.lookupsPerSecond = (double) CAPACITY / SERVER_COUNT);
+    model.timeoutNanos = timeoutMillis * MILLISECOND;
+    long startNanos = model.nowNanos;
+    Result result = model.runLoad((double) loadFactor * CAPACITY / keyCount, keyCount, 4);
+    double elapsedSeconds = (double) (model.nowNanos - startNanos) / 1e9;
+    assertThat(4 * loadFactor * (1 - result.errorShare()) / elapsedSeconds)
+        .isGreaterThan(minGoodputShare);
+    assertThat(result.extraShare()).isLessThan(0.1);
+    assertThat(model.runLoad(LOAD / 2.0 / keyCount, keyCount, 1).errorShare()).isZero();
+  }
+
+  @Test
+  void failsQuicklyOnceEveryReplicaHasBeenSilentForHalfASecond() {
+    model.servers.forEach(server -> server.isSilent = true);
+    ModelClient client = model.clients.get(0);
+    CompletableFuture<?> first = client.startRequest(16);
+    model.runUntil(model.nowNanos + 500 * MILLISECOND);
+    assertThat(first).isNotDone();
+    CompletableFuture<?> future = client.startRequest(1);
+    model.runUntil(model.nowNanos + 5 * MILLISECOND);
+    assertThat(future).isCompletedExceptionally();
+  }
+
+  private void setFault(Fault fault, boolean isActive) {
+    ModelServer server = model.servers.get(0);
+    server.cycleNanos = 50 * MILLISECOND;
+    switch (fault) {
+      case SLOW_DISK -> server.lookupsPerSecond = LOAD_PER_SERVER * (isActive ? 0.25 : 4);
+      case SLOW_REPLIES -> server.replyDelayNanos = isActive ? 12 * MILLISECOND : 0;
+      case PACKET_LOSS -> server.lossShare = isActive ? 0.05 : 0;
+      case STALLS -> server.stoppedNanos = isActive ? 12 * MILLISECOND : 0;
+      case SILENCE -> server.isSilent = isActive;
+    }
+  }
+}

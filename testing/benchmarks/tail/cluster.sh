@@ -9,8 +9,10 @@ directory=
 trap 'stop_cluster; remove_disk_limit; stop_child_processes $$' EXIT
 
 stop_process_tree() {
+  kill -STOP "$1" 2>/dev/null || true
   stop_child_processes "$1"
-  kill "$1" 2>/dev/null || true
+  disown "$1" 2>/dev/null || true
+  kill -KILL "$1" 2>/dev/null || true
 }
 
 stop_child_processes() {
@@ -72,13 +74,16 @@ start_cluster() {
   directory=$(mktemp -d -p /dev/shm)
   disk_directory=$(mktemp -d -p "${DISK_DIRECTORY:-/var/tmp}")
   export FLIPSTORE_CONFIG=$directory/client.yaml
-  mkdir "$directory/node-data"
-  for server in "${@:2}"; do
-    mkdir "$disk_directory/$server"
-    ln -s "$disk_directory/$server" "$directory/node-data/$server"
-  done
   "$flipstore" local start --dir "$directory" --servers-per-zone $(($1 * groups_per_zone)) --groups-per-zone "$groups_per_zone" \
-    --coordinators 1 --set lookup.cache_size=0 --set lookup.threads=2 >/dev/null
+    --coordinators 1 --set lookup.cache_size=0 --set lookup.threads=2 2>&1 >/dev/null | sed /^Starting/d >&2
+  if (($# > 1)); then
+    "$flipstore" local stop --dir "$directory" >/dev/null
+    for server in "${@:2}"; do
+      mv "$directory/node-data/$server" "$disk_directory"
+      ln -s "$disk_directory/$server" "$directory/node-data/$server"
+    done
+    "$flipstore" local start --dir "$directory" &>>"$directory/log"
+  fi
   separate_zones
   "$flipstore" bench publish 1 --keys "$key_count" --partitions 48 &>>"$directory/log"
 }

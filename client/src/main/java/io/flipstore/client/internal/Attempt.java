@@ -5,8 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One lookup frame sent to one server. It is queued while it holds a slot of its window. */
 final class Attempt extends TimerQueue.Entry {
-  /** The part of a batch key's wait that counts although other keys are being answered. */
-  private static final int BATCH_WAIT_DIVISOR = 8;
 
   final KeyLookup lookup;
   final Lane lane;
@@ -33,15 +31,22 @@ final class Attempt extends TimerQueue.Entry {
     isLatencySample = lane == Lane.INTERACTIVE || (lane == Lane.BATCH && window.isIdle());
   }
 
+  /**
+   * Returns whether no reply is expected any more. A server admits only what it expects to answer
+   * in half of the remaining time.
+   */
+  boolean isLost(long nowNanos) {
+    return !endpoint.isUsable(nowNanos)
+        || (lane != Lane.LARGE_VALUE
+            && nowNanos - sentNanos > lookup.request.getRemainingNanos(sentNanos) / 3 * 2);
+  }
+
   /** Returns the part of its wait that the client's own lookups do not explain. */
   long getOverdueNanos(long nowNanos) {
     long elapsedNanos = nowNanos - sentNanos;
     return switch (lane) {
       case INTERACTIVE -> elapsedNanos;
-      case BATCH ->
-          Math.max(
-              elapsedNanos / BATCH_WAIT_DIVISOR,
-              Math.min(elapsedNanos, window.getStallNanos(nowNanos)));
+      case BATCH -> Math.min(elapsedNanos, window.getStallNanos(nowNanos));
       case LARGE_VALUE -> Math.min(elapsedNanos, endpoint.getSilenceNanos(nowNanos));
     };
   }

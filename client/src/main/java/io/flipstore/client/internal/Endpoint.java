@@ -99,6 +99,11 @@ final class Endpoint {
         && getSilenceNanos(nowNanos) < unresponsiveNanos;
   }
 
+  /** Returns whether the server asks for less than half of its lookups. */
+  boolean isCongested(long nowNanos) {
+    return load.getShare(nowNanos) > 0.5;
+  }
+
   boolean isInRotation() {
     return state == ServerState.SERVING && (connection == null || !connection.isGoingAway());
   }
@@ -106,9 +111,14 @@ final class Endpoint {
   /** Measures the latency with a ping. The interval doubles while probes follow each other. */
   void sendProbeIfDue(long nowNanos) {
     long elapsedNanos = nowNanos - lastProbeNanos;
-    if (elapsedNanos >= probeIntervalNanos
-        && connection != null
-        && connection.getSilenceNanos(nowNanos) == 0) {
+    long silenceNanos = getSilenceNanos(nowNanos);
+    // An unanswered lookup is a probe too, until it is so old that a queue could be mistaken for a
+    // dead server.
+    boolean isDue =
+        silenceNanos == 0
+            ? elapsedNanos >= probeIntervalNanos
+            : silenceNanos > unresponsiveNanos / 2 && elapsedNanos > silenceNanos;
+    if (isDue && connection != null) {
       lastProbeNanos = nowNanos;
       probeIntervalNanos =
           elapsedNanos > 2 * MAX_PROBE_INTERVAL_NANOS

@@ -14,6 +14,10 @@ final class KeyLookup extends TimerQueue.Entry {
   final int partition;
 
   Lane lane;
+
+  /** The replica to which it was last sent or queued. */
+  @Nullable Endpoint lastEndpoint;
+
   @Nullable Attempt lastAttempt;
   int attemptCount;
   int inFlightCount;
@@ -49,6 +53,19 @@ final class KeyLookup extends TimerQueue.Entry {
 
   boolean isRefusedAsOverloaded() {
     return lastErrorCode == ErrorCode.OVERLOADED;
+  }
+
+  /**
+   * Returns how long its last replica has left it unanswered if that is in {@code zone}, otherwise
+   * 0.
+   */
+  long getLostNanos(String zone, long nowNanos) {
+    if (lastEndpoint == null || !lastEndpoint.zone.equals(zone)) {
+      return 0;
+    }
+    return Math.max(
+        lastEndpoint.getSilenceNanos(nowNanos),
+        lastAttempt == null ? 0 : nowNanos - lastAttempt.sentNanos);
   }
 
   boolean hasTried(Endpoint endpoint) {

@@ -34,7 +34,9 @@ final class LookupSender {
    */
   private static final int FAILOVER_FACTOR = 4;
 
-  /** The latency that windows aim for at a server that asks for less than half of its load. */
+  private static final int MAX_UNANSWERED_FAILOVERS = 4;
+
+  /** The latency that windows aim for at a congested server. */
   private static final long MAX_CONGESTED_LATENCY_NANOS = MILLISECONDS.toNanos(50);
 
   private static final long RECHECK_DELAY_NANOS = MILLISECONDS.toNanos(1);
@@ -46,9 +48,12 @@ final class LookupSender {
   private final ExtraRequestBudget budget;
   private final long failoverNanos;
   private final long maxHedgeDelayNanos;
-  private final TimerQueue<KeyLookup> sentLookups = new TimerQueue<>();
+  private final HedgeTimers sentLookups = new HedgeTimers();
   private final TimerQueue<KeyLookup> unroutableLookups = new TimerQueue<>();
   private final TimerQueue<SendWindow> fullWindows = new TimerQueue<>();
+
+  private long lastAnswerNanos;
+  private int hedgesSinceAnswer;
 
   LookupSender(ConnectionPool pool, Router router) {
     this.state = pool.state;
@@ -71,29 +76,27 @@ final class LookupSender {
       routeLookup(lookups[0], table, nowNanos);
       return;
     }
-    for (int index = 0;
-        !request.isAdmitted && index < Math.min(lookups.length, ADMISSION_SAMPLE_KEYS);
-        index++) {
-      Endpoint endpoint = selector.selectReplica(lookups[index], table, nowNanos);
-      if (endpoint != null && !endpoint.getWindow(lookups[index].lane).hasRoom()) {
-        sendOrQueue(lookups[index], endpoint, nowNanos);
-        return;
-      }
+    SendWindow blockingWindow = findBlockingWindow(request, table, nowNanos);
+    if (blockingWindow == null) {
+      admitLookups(request, table, nowNanos);
+    } else {
+      queueLookup(lookups[0], blockingWindow, nowNanos);
     }
-    admitLookups(request, table, nowNanos);
   }
 
   /** Updates the estimates with an answer. Follow it with {@link #finishAttempt}. */
   void recordAnswer(Attempt attempt, long nowNanos) {
     long latencyNanos = nowNanos - attempt.sentNanos;
     budget.recordAnswer();
+    lastAnswerNanos = nowNanos;
+    hedgesSinceAnswer = 0;
     if (attempt.isLatencySample
         && attempt.endpoint.latency.recordReply(attempt.sentNanos, latencyNanos, nowNanos)) {
-      selector.recordLatency(latencyNanos);
+      selector.recordLatency(attempt.endpoint, latencyNanos);
     }
     long timeoutNanos = attempt.lookup.request.timeoutNanos;
     long targetNanos =
-        attempt.endpoint.load.getShare(nowNanos) > 0.5
+        attempt.endpoint.isCongested(nowNanos)
             ? Math.min(timeoutNanos / 4, MAX_CONGESTED_LATENCY_NANOS)
             : timeoutNanos / 2;
     if (latencyNanos > targetNanos) {
@@ -143,18 +146,17 @@ final class LookupSender {
     return Math.min(
         sentLookups.getRemainingNanos(getHedgeDelayNanos(), nowNanos),
         Math.min(
-            fullWindows.getRemainingNanos(RECHECK_DELAY_NANOS, nowNanos),
+            fullWindows.getRemainingNanos(getHedgeDelayNanos(), nowNanos),
             unroutableLookups.getRemainingNanos(RECHECK_DELAY_NANOS, nowNanos)));
   }
 
   void expireTimers(long nowNanos) {
     for (KeyLookup lookup;
         (lookup = sentLookups.pollExpired(getHedgeDelayNanos(), nowNanos)) != null; ) {
-      sentLookups.startTimer(lookup, nowNanos);
       hedgeLookup(lookup, nowNanos);
     }
     for (SendWindow window;
-        (window = fullWindows.pollExpired(RECHECK_DELAY_NANOS, nowNanos)) != null; ) {
+        (window = fullWindows.pollExpired(getHedgeDelayNanos(), nowNanos)) != null; ) {
       while (tryMoveNextLookup(window, nowNanos)) {}
       if (window.peekLookup(nowNanos) != null) {
         fullWindows.startTimer(window, nowNanos);
@@ -170,11 +172,28 @@ final class LookupSender {
     }
   }
 
+  /**
+   * Returns a window that the batch {@code request} needs and in which the keys of other calls
+   * wait.
+   */
+  private @Nullable SendWindow findBlockingWindow(
+      Request<?> request, TableView table, long nowNanos) {
+    for (int index = 0;
+        !request.isAdmitted && index < Math.min(request.lookups.length, ADMISSION_SAMPLE_KEYS);
+        index++) {
+      Endpoint endpoint = selector.selectReplica(request.lookups[index], table, nowNanos);
+      if (endpoint != null && endpoint.getWindow(request.getLane()).hasAdmittedLookups()) {
+        return endpoint.getWindow(request.getLane());
+      }
+    }
+    return null;
+  }
+
   private void admitLookups(Request<?> request, TableView table, long nowNanos) {
     request.isAdmitted = true;
     for (KeyLookup lookup : request.lookups) {
       // A failed write of the earlier keys may have ended the request, or started it again.
-      if (!lookup.isDone && lookup.attemptCount == 0) {
+      if (!lookup.isDone) {
         routeLookup(lookup, table, nowNanos);
       }
     }
@@ -213,34 +232,39 @@ final class LookupSender {
     if (table == null) {
       return true;
     }
+    if (!request.isAdmitted && request.lookups.length > 1) {
+      if (findBlockingWindow(request, table, nowNanos) != null) {
+        return false;
+      }
+      admitLookups(request, table, nowNanos);
+      return true;
+    }
     Endpoint best = selector.selectReplica(lookup, table, nowNanos);
     if (best == null || !window.endpoint.isUsable(nowNanos)) {
-      lookup.cancelTimer();
-      if (request.isAdmitted) {
-        routeLookup(lookup, table, nowNanos);
-      } else {
-        startLookups(request, table, nowNanos);
-      }
+      routeLookup(lookup, table, nowNanos);
       return true;
     }
     boolean isMoved =
         best != window.endpoint
-            && (best.getWindow(lookup.lane).hasRoom()
-                || isFailoverDue(window.getStallNanos(nowNanos)));
+            && (best.getWindow(lookup.lane).hasRoom() || hasFailed(window, nowNanos));
     if (!isMoved && !window.hasRoom()) {
       return false;
     }
-    boolean wasAdmitted = request.isAdmitted;
+
     sendOrQueue(lookup, isMoved ? best : window.endpoint, nowNanos);
-    if (!wasAdmitted && request.isAdmitted && !lookup.isDone) {
-      admitLookups(request, table, nowNanos);
-    }
+
     return true;
   }
 
   private void hedgeLookup(KeyLookup lookup, long nowNanos) {
     Attempt attempt = Objects.requireNonNull(lookup.lastAttempt);
-    long overdueNanos = attempt.getOverdueNanos(nowNanos);
+    sentLookups.startTimer(
+        lookup,
+        Math.min(nowNanos - attempt.sentNanos, 2 * failoverNanos),
+        getHedgeDelayNanos(),
+        nowNanos);
+    boolean isLost = attempt.isLost(nowNanos);
+    long overdueNanos = isLost ? Long.MAX_VALUE : attempt.getOverdueNanos(nowNanos);
     if (nowNanos - attempt.sentNanos > failoverNanos) {
       attempt.endpoint.sendProbeIfDue(nowNanos);
     }
@@ -257,32 +281,42 @@ final class LookupSender {
       }
     } else if (overdueNanos > selector.getSelectedLatencyNanos() - selector.getNormalNanos()
         && next.getWindow(lookup.lane).hasRoom()
-        && canConnect(lookup, attempt.endpoint, next)
-        && (isFailoverDue(overdueNanos)
-            || (lookup.lane != Lane.LARGE_VALUE && budget.tryAcquireHedge()))) {
+        && (isLost
+            || (lookup.lane != Lane.LARGE_VALUE
+                && (hasFailed(attempt.window, nowNanos)
+                    || (!next.isCongested(nowNanos) && budget.tryAcquireHedge()))))) {
       state.hedgeCount.increment();
+      hedgesSinceAnswer++;
       sendOrQueue(lookup, next, nowNanos);
     }
   }
 
-  /** The connection limit does not apply to a lookup that has nothing but last resorts. */
-  private boolean canConnect(KeyLookup lookup, Endpoint current, Endpoint next) {
-    return (current.fallbackRank == FallbackGroups.Rank.LAST_RESORT && lookup.inFlightCount == 1)
-        || pool.isWithinConnectionLimit(next);
+  /**
+   * Returns whether replies have stopped, without congestion to explain it, for much longer than
+   * the replica that was selected last needs.
+   */
+  private boolean hasFailed(SendWindow window, long nowNanos) {
+    long stallNanos = window.getStallNanos(nowNanos);
+    // While no server answers at all, a few requests are enough to find one that does.
+    boolean isWorthTrying =
+        hedgesSinceAnswer < MAX_UNANSWERED_FAILOVERS || nowNanos - lastAnswerNanos < stallNanos / 2;
+    return stallNanos > failoverNanos + FAILOVER_FACTOR * selector.getSelectedLatencyNanos()
+        && !window.endpoint.isCongested(nowNanos)
+        && isWorthTrying;
   }
 
-  /** Compares {@code overdueNanos} with the replica that was selected last. */
-  private boolean isFailoverDue(long overdueNanos) {
-    return overdueNanos > failoverNanos + FAILOVER_FACTOR * selector.getSelectedLatencyNanos();
+  private void queueLookup(KeyLookup lookup, SendWindow window, long nowNanos) {
+    window.queueLookup(lookup, nowNanos);
+    if (!window.isQueued()) {
+      fullWindows.startTimer(window, nowNanos);
+    }
   }
 
   private void sendOrQueue(KeyLookup lookup, Endpoint endpoint, long nowNanos) {
     SendWindow window = endpoint.getWindow(lookup.lane);
+    lookup.lastEndpoint = endpoint;
     if (!window.hasRoom()) {
-      window.queueLookup(lookup, nowNanos);
-      if (!window.isQueued()) {
-        fullWindows.startTimer(window, nowNanos);
-      }
+      queueLookup(lookup, window, nowNanos);
       return;
     }
     Attempt attempt = new Attempt(lookup, window, nowNanos);
@@ -291,7 +325,7 @@ final class LookupSender {
     lookup.attemptCount++;
     lookup.inFlightCount++;
     window.addAttempt(attempt);
-    sentLookups.startTimer(lookup, nowNanos);
+    sentLookups.startTimer(lookup, 0, getHedgeDelayNanos(), nowNanos);
     endpoint.acquireConnection(lookup.lane, nowNanos).writeLookup(attempt);
   }
 }

@@ -20,22 +20,25 @@ final class ReplicaSelector {
   private final ConnectionPool pool;
   private final long minNormalNanos;
   private final long failoverNanos;
-  private double medianNanos;
+  private double ownZoneMedianNanos;
+  private double otherZonesMedianNanos = Double.POSITIVE_INFINITY;
+  private long normalNanos;
   private long selectedLatencyNanos;
 
   ReplicaSelector(ConnectionPool pool) {
     this.pool = pool;
     minNormalNanos = pool.state.settings.minHedgeDelay().toNanos();
     failoverNanos = pool.state.settings.failoverDelay().toNanos();
-    medianNanos = (double) minNormalNanos;
+    ownZoneMedianNanos = (double) minNormalNanos;
+    normalNanos = 2 * minNormalNanos;
   }
 
   /**
-   * Returns the latency up to which replicas count as equally fast: twice the median over all
-   * servers.
+   * Returns the latency up to which replicas count as equally fast: twice the median of the own
+   * zone, or of the other zones if that is lower.
    */
   long getNormalNanos() {
-    return (long) (2 * medianNanos);
+    return normalNanos;
   }
 
   /** Returns the expected latency of the last result of {@link #selectReplica}. */
@@ -43,17 +46,23 @@ final class ReplicaSelector {
     return selectedLatencyNanos;
   }
 
-  void recordLatency(long latencyNanos) {
-    medianNanos =
-        Math.max(
-            minNormalNanos / 2.0,
-            latencyNanos > medianNanos ? medianNanos * MEDIAN_STEP : medianNanos / MEDIAN_STEP);
+  void recordLatency(Endpoint endpoint, long latencyNanos) {
+    if (!endpoint.isCrossZone) {
+      ownZoneMedianNanos = updateMedian(ownZoneMedianNanos, latencyNanos);
+    } else {
+      otherZonesMedianNanos =
+          updateMedian(
+              Double.isFinite(otherZonesMedianNanos)
+                  ? otherZonesMedianNanos
+                  : (double) latencyNanos,
+              latencyNanos);
+    }
+    normalNanos = (long) (2 * Math.min(ownZoneMedianNanos, otherZonesMedianNanos));
   }
 
   /** Returns null if {@code lookup} has tried every usable replica. */
   @Nullable Endpoint selectReplica(KeyLookup lookup, TableView table, long nowNanos) {
     List<Replica> replicas = table.getReplicas(lookup);
-    long normalNanos = getNormalNanos();
     Endpoint best = null;
     long bestCost = Long.MAX_VALUE;
     int tieCount = 0;
@@ -63,14 +72,18 @@ final class ReplicaSelector {
       if (endpoint == null) {
         continue;
       }
-      long preference = computePreference(endpoint, normalNanos);
+      long preference = computePreference(endpoint);
       if (preference + normalNanos > bestCost
           || !endpoint.isUsable(nowNanos)
           || lookup.hasTried(endpoint)) {
         continue;
       }
       long latencyNanos = estimateLatency(endpoint, replica, lookup, nowNanos);
-      long cost = preference + latencyNanos;
+      // Zones fail as a whole, so a lookup that has lost time in one prefers another.
+      long cost =
+          preference
+              + latencyNanos
+              + Math.max(0, lookup.getLostNanos(endpoint.zone, nowNanos) - failoverNanos);
       if (cost <= bestCost) {
         tieCount = cost < bestCost ? 1 : tieCount + 1;
         bestCost = cost;
@@ -81,17 +94,36 @@ final class ReplicaSelector {
       }
     }
     probeAvoidedReplicas(replicas, best, bestCost, nowNanos);
-    return best;
+    return best == null
+            || pool.isWithinConnectionLimit(best)
+            || hasOnlyLastResorts(lookup, replicas)
+        ? best
+        : null;
+  }
+
+  private boolean hasOnlyLastResorts(KeyLookup lookup, List<Replica> replicas) {
+    return replicas.stream()
+        .map(replica -> pool.findEndpoint(replica.serverNumber()))
+        .allMatch(endpoint ->
+            endpoint == null
+                || endpoint.fallbackRank == FallbackGroups.Rank.LAST_RESORT
+                || endpoint.isDown()
+                || (lookup.lastErrorCode != null && lookup.hasTried(endpoint)));
+  }
+
+  private double updateMedian(double medianNanos, long sampleNanos) {
+    return Math.max(
+        minNormalNanos / 2.0,
+        sampleNanos > medianNanos ? medianNanos * MEDIAN_STEP : medianNanos / MEDIAN_STEP);
   }
 
   private long estimateLatency(
       Endpoint endpoint, Replica replica, KeyLookup lookup, long nowNanos) {
-    long normalNanos = getNormalNanos();
     long nanos =
         Math.max(
             normalNanos, Math.max(endpoint.latency.getNanos(), endpoint.getSilenceNanos(nowNanos)));
     if (lookup.lane != Lane.LARGE_VALUE) {
-      nanos += endpoint.getWindow(lookup.lane).getWaitNanos(nowNanos);
+      nanos += endpoint.getWindow(lookup.lane).getWaitNanos(lookup.request, nowNanos);
     }
     // One rank per call serves all replicas, so equally congested servers exchange no lookups.
     if (lookup.request.sheddingRank < endpoint.load.getShare(nowNanos)) {
@@ -101,7 +133,7 @@ final class ReplicaSelector {
     return nanos + lastChoiceLevel * (failoverNanos + 4 * normalNanos);
   }
 
-  private static long computePreference(Endpoint endpoint, long normalNanos) {
+  private long computePreference(Endpoint endpoint) {
     long zoneCost =
         switch (endpoint.fallbackRank) {
           case PRIMARY -> endpoint.isCrossZone ? normalNanos : 0;
@@ -116,13 +148,12 @@ final class ReplicaSelector {
   /** A replica that loses because of its latency estimate gets no lookups that could correct it. */
   private void probeAvoidedReplicas(
       List<Replica> replicas, @Nullable Endpoint best, long bestCost, long nowNanos) {
-    long normalNanos = getNormalNanos();
     for (int index = 0; index < replicas.size(); index++) {
       Endpoint endpoint = pool.findEndpoint(replicas.get(index).serverNumber());
       if (endpoint != null
           && endpoint != best
           && endpoint.latency.getNanos() > normalNanos
-          && computePreference(endpoint, normalNanos) + normalNanos <= bestCost) {
+          && computePreference(endpoint) + normalNanos <= bestCost) {
         endpoint.sendProbeIfDue(nowNanos);
       }
     }

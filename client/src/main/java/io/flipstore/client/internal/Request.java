@@ -66,16 +66,18 @@ final class Request<T> extends TimerQueue.Entry {
   }
 
   boolean isTooLateToStart(long nowNanos) {
-    return !isAdmitted && getRemainingNanos(nowNanos) < timeoutNanos / 4;
+    return !isAdmitted && getRemainingNanos(nowNanos) < timeoutNanos / (keys.length == 1 ? 4 : 2);
   }
 
   /**
-   * Returns the longest wait in a server's queue that is acceptable: from a quarter to half of the
-   * timeout.
+   * Returns the longest acceptable wait in a server's queue. Batches differ in it, so that all
+   * servers refuse the same ones instead of a part of each.
    */
   long getMaxWaitNanos(long nowNanos) {
-    return Math.min(
-        getRemainingNanos(nowNanos) / 2, (long) ((1 + sheddingRank) * (double) timeoutNanos / 4));
+    long nanos = getRemainingNanos(nowNanos) / 2;
+    return keys.length == 1
+        ? nanos
+        : Math.min(nanos, (long) ((1 + sheddingRank) * (double) timeoutNanos / 4));
   }
 
   void cancelLookups() {

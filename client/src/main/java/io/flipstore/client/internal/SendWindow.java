@@ -51,11 +51,22 @@ final class SendWindow extends TimerQueue.Entry {
     return isIdle() ? 0 : nowNanos - lastProgressNanos;
   }
 
-  /** Returns an estimate of the time that a new call would wait for room. */
-  long getWaitNanos(long nowNanos) {
-    return hasRoom()
-        ? 0
-        : Math.max(getStallNanos(nowNanos), -waitingCalls.getRemainingNanos(0, nowNanos));
+  boolean hasAdmittedLookups() {
+    return admittedLookups.peekOldest() != null;
+  }
+
+  /**
+   * Returns an estimate of the time that {@code call} would wait for the lookups of other calls.
+   */
+  long getWaitNanos(Request<?> call, long nowNanos) {
+    if (hasRoom()) {
+      return 0;
+    }
+    KeyLookup admitted = admittedLookups.peekOldest();
+    TimerQueue<KeyLookup> queue = admitted == null ? waitingCalls : admittedLookups;
+    return Math.max(
+        getStallNanos(nowNanos),
+        admitted != null && admitted.request == call ? 0 : -queue.getRemainingNanos(0, nowNanos));
   }
 
   void addAttempt(Attempt attempt) {

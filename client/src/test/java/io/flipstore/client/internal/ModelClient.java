@@ -156,6 +156,10 @@ final class ModelClient implements ConnectionListener {
               });
       sendRequest(() -> {
         if (model.random.nextDouble() >= server.hungShare) {
+          if (server.congestion.getSignal().getShare(model.nowNanos)
+              > endpoint.load.getShare(model.nowNanos) + 0.05) {
+            sendReply(unused -> {});
+          }
           server.admitRead(
               queuedReads.get(attempt.lane),
               new ModelServer.Read(

@@ -84,11 +84,12 @@ final class ModelServer {
         read.refusal().run();
       } else {
         isServing = true;
-        long sinceNanos = read.lane() == Lane.BATCH ? model.nowNanos : read.arrivalNanos();
+        long submitNanos = model.nowNanos;
         model.schedule(
             addStoppedTime((long) (1e9 / lookupsPerSecond)),
             () -> {
-              congestion.recordRead(model.nowNanos - sinceNanos, queuedCount > 0, model.nowNanos);
+              congestion.recordRead(
+                  read.lane(), read.arrivalNanos(), submitNanos, queuedCount > 0, model.nowNanos);
               read.answer().run();
               serveNextRead();
             });

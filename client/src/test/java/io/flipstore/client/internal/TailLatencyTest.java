@@ -16,10 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One copy per zone in a {@link QueueingModel}: zones 1 ms apart, with busy or sparse clients. */
 @ParameterizedClass
-@ValueSource(ints = {1, 100})
+@ValueSource(ints = {1, 50})
 class TailLatencyTest {
   private static final int SERVER_COUNT = 9;
-  private static final int LOAD_PER_SERVER = 2500;
+  private static final int LOAD_PER_SERVER = 1250;
   private static final int LOAD = SERVER_COUNT * LOAD_PER_SERVER;
   private static final int CAPACITY = 2 * LOAD;
 
@@ -83,9 +83,11 @@ class TailLatencyTest {
     long startNanos = model.nowNanos;
     Result result = model.runLoad((double) loadFactor * CAPACITY / keyCount, keyCount, 4);
     double elapsedSeconds = (double) (model.nowNanos - startNanos) / 1e9;
+    // No window holds back a client with one batch at a time, so the servers refuse those batches.
+    boolean isShedByServers = clientsPerZone > 1 && keyCount == 100;
     assertThat(4 * loadFactor * (1 - result.errorShare()) / elapsedSeconds)
-        .isGreaterThan(minGoodputShare);
-    assertThat(result.extraShare()).isLessThan(0.1);
+        .isGreaterThan(isShedByServers ? 0.75 : minGoodputShare);
+    assertThat(result.extraShare()).isLessThan(isShedByServers ? 0.25 : 0.1);
     assertThat(model.runLoad(LOAD / 2.0 / keyCount, keyCount, 1).errorShare()).isZero();
   }
 

@@ -15,6 +15,10 @@ public final class CongestionDetector {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final int MIN_INTERVAL_READS = 8;
   private static final double LOAD_DECREASE_FACTOR = 0.8;
+
+  /** A batch waits behind its own keys, so only a much longer wait is a sign of congestion. */
+  private static final int BATCH_WAIT_DIVISOR = 64;
+
   private static final long SERVICE_TIME_LIFETIME_NANOS = SECONDS.toNanos(1);
 
   private final LoadSignal signal = new LoadSignal();
@@ -47,7 +51,12 @@ public final class CongestionDetector {
   }
 
   /** Records a completed read; {@code isBacklogged} is whether others are waiting for a slot. */
-  public void recordRead(long latencyNanos, boolean isBacklogged, long nowNanos) {
+  public void recordRead(
+      Lane lane, long arrivalNanos, long submitNanos, boolean isBacklogged, long nowNanos) {
+    long latencyNanos =
+        nowNanos
+            - submitNanos
+            + (submitNanos - arrivalNanos) / (lane == Lane.BATCH ? BATCH_WAIT_DIVISOR : 1);
     busyNanos += Math.min(latencyNanos, nowNanos - lastCompletionNanos);
     lastCompletionNanos = nowNanos;
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);

@@ -41,7 +41,7 @@ final class Connection extends ByteToMessageDecoder {
   /** The longest time for which a revoked token still works. */
   private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
 
-  private static final long LOAD_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  private static final double MIN_REPORTED_LOAD_INCREASE = 0.05;
 
   final ReplyWriter replies;
 
@@ -58,7 +58,7 @@ final class Connection extends ByteToMessageDecoder {
   private long authorizationExpiryNanos;
   private @Nullable Future<?> clientTimeout;
   private long helloTimeoutNanos;
-  private long nextLoadReportNanos;
+  private final LoadSignal reportedLoad = new LoadSignal();
   private boolean hasSentTimedLookup;
   private @Nullable RoutingSubscriber subscriber;
   private boolean isClosed;
@@ -158,13 +158,13 @@ final class Connection extends ByteToMessageDecoder {
     return hasSentTimedLookup;
   }
 
-  /** Adds a LOAD frame to the next flush, unless the share is 0 or was just reported. */
+  /** Adds a LOAD frame to the next flush, if the share is above the one that the client knows. */
   void reportLoad(LoadSignal signal, long nowNanos) {
-    if (signal.getShare(nowNanos) > 0
+    double share = signal.getShare(nowNanos);
+    if (share > reportedLoad.getShare(nowNanos) + MIN_REPORTED_LOAD_INCREASE
         && hasSentTimedLookup
-        && nowNanos >= nextLoadReportNanos
         && !isClosed) {
-      nextLoadReportNanos = nowNanos + LOAD_REPORT_INTERVAL_NANOS;
+      reportedLoad.setShare(share, nowNanos);
       signal.writeFrame(replies.getBuffer(), nowNanos);
       replies.scheduleFlush();
     }

@@ -73,6 +73,7 @@ final class ReadScheduler implements DiskReader.Listener {
   /** Starts, queues or refuses the first read of a lookup. */
   void admitRead(DiskRead read, long nowNanos) {
     read.connection.addPendingLookup();
+    read.connection.reportLoad(congestion.getSignal(), nowNanos);
     int aheadCount =
         Long.bitCount(~freeSlotBits)
             + (read.lane == Lane.BATCH
@@ -80,7 +81,7 @@ final class ReadScheduler implements DiskReader.Listener {
                 : interactiveQueue.countReadsAhead(read.connection));
     if (congestion.predictWaitNanos(aheadCount, nowNanos) > read.maxWaitNanos
         || getQueue(read).isFull(read.connection)) {
-      read.connection.reportLoad(congestion.getSignal(), nowNanos);
+
       refuseRead(read, ErrorCode.OVERLOADED);
     } else if (hasFreeSlot(read.lane) && !isBacklogged() && read.connection.replies.hasCapacity()) {
       startRead(read, nowNanos);
@@ -131,9 +132,8 @@ final class ReadScheduler implements DiskReader.Listener {
 
   private void recordLookup(DiskRead read, long nowNanos) {
     if (read.lane != Lane.LARGE_VALUE) {
-      // A batch waits behind its own keys, which is no sign of congestion.
-      long sinceNanos = read.lane == Lane.BATCH ? read.startNanos : read.arrivalNanos;
-      congestion.recordRead(nowNanos - sinceNanos, isBacklogged(), nowNanos);
+      congestion.recordRead(
+          read.lane, read.arrivalNanos, read.startNanos, isBacklogged(), nowNanos);
     }
   }
 

@@ -42,7 +42,7 @@ final class LookupSender {
   private static final long RECHECK_DELAY_NANOS = MILLISECONDS.toNanos(1);
 
   private final ClientState state;
-  private final ConnectionPool pool;
+
   private final Router router;
   private final ReplicaSelector selector;
   private final ExtraRequestBudget budget;
@@ -57,7 +57,7 @@ final class LookupSender {
 
   LookupSender(ConnectionPool pool, Router router) {
     this.state = pool.state;
-    this.pool = pool;
+
     this.router = router;
     selector = new ReplicaSelector(pool);
     budget = new ExtraRequestBudget(state.settings.hedgeBudget());

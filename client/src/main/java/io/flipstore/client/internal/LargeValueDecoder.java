@@ -5,7 +5,6 @@ import io.flipstore.protocol.wire.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,16 @@ import org.jspecify.annotations.Nullable;
  * a thread of its own, so that small lookups do not wait for the copy.
  */
 final class LargeValueDecoder extends ByteToMessageDecoder {
-  record Value(int requestId, ByteBuffer bytes) {}
+  static final class Value {
+    final int requestId;
+    final byte[] bytes;
+    private int receivedCount;
+
+    Value(int requestId, int length) {
+      this.requestId = requestId;
+      bytes = new byte[length];
+    }
+  }
 
   private @Nullable Value current;
 
@@ -32,14 +40,13 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
       }
       current =
           new Value(
-              Frames.getRequestId(in, frameIndex),
-              ByteBuffer.allocate(in.getInt(frameIndex) - Frames.HEADER_BYTES));
+              Frames.getRequestId(in, frameIndex), in.getInt(frameIndex) - Frames.HEADER_BYTES);
       in.skipBytes(Frames.HEADER_BYTES);
     }
-    ByteBuffer bytes = current.bytes();
-    int byteCount = Math.min(in.readableBytes(), bytes.remaining());
-    in.readBytes(bytes.array(), bytes.position(), byteCount);
-    if (!bytes.position(bytes.position() + byteCount).hasRemaining()) {
+    int byteCount = Math.min(in.readableBytes(), current.bytes.length - current.receivedCount);
+    in.readBytes(current.bytes, current.receivedCount, byteCount);
+    current.receivedCount += byteCount;
+    if (current.receivedCount == current.bytes.length) {
       out.add(current);
       current = null;
     }

@@ -203,7 +203,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
       super.channelRead(context, message);
     } else if (!isClosed) {
       pool.listener.onAnswer(
-          inFlight.removeAttempt(value.requestId()), value.bytes().array(), System.nanoTime());
+          inFlight.removeAttempt(value.requestId), value.bytes, System.nanoTime());
     }
   }
 

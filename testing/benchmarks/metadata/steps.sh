@@ -33,7 +33,8 @@ start_coordinator() {
 
 # Only server-0 has the default collector and compiler. It has one event loop, which the probe observes.
 start_server() {
-  local options="-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1 -Xms16m -Xmx1g"
+  local options="-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1 -Xms16m"
+  options+=" -Xmx$((100 + 2 * table_count + 60 * table_count * group_count / server_count))m"
   options+=" -XX:+UnlockDiagnosticVMOptions -XX:ArchiveRelocationMode=0"
   (($1 > 0)) || options=-Xmx2g
   start_node "server-$1" "$options" server --id "server-$1" --zone "${zones[$1 % 3]}" \
@@ -146,6 +147,11 @@ run_start() {
 
 run_serve() {
   local index started_count=0
+  if ((host_index > 0)) && ! compgen -G "$run_directory/flipstore/lib/*.jsa" >/dev/null; then
+    # The first local cluster creates the class archive, which a host's servers share.
+    "$flipstore" local start --dir "$data_directory/local" --base-port $((base_port - 100)) --zones 1 >/dev/null 2>&1
+    "$flipstore" local stop --dir "$data_directory/local" >/dev/null
+  fi
   for ((index = 0; index < server_count; index++)); do
     [[ $(get_server_address "$index") == "$host":* ]] || continue
     start_server "$index"

@@ -2,6 +2,7 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.control.status.SwapOutcome;
 import io.flipstore.control.status.ZoneCoverage;
 import io.flipstore.control.status.ZoneStatus;
 import io.flipstore.protocol.routing.Replica;
@@ -59,6 +60,22 @@ class PlacementScenarioTest extends ScenarioFixture {
     assertThat(group.subList(1, 5))
         .extracting(this::getPendingBytes)
         .allSatisfy(bytes -> assertThat(bytes).isBetween(evenBytes * 9 / 10, evenBytes * 11 / 10));
+  }
+
+  @Test
+  void massTimeoutsDuringASwapMoveNoPartitionUntilTheServersAreLost() {
+    cluster.addServers(List.of("a"), 30);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    List<SimulatedServer> overloaded = getServersOfZone("a").subList(0, 12);
+    overloaded.forEach(
+        server -> server.pauseEndMillis = cluster.getNowMillis() + 60 * MINUTE_MILLIS);
+    long version = cluster.startSwap(TABLE, createBuild());
+    cluster.scheduler.runFor(1_000);
+    List<Set<Integer>> holders = getHolders();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(getHolders()).isEqualTo(holders);
+    assertOutcome(version, SwapOutcome.LIVE);
   }
 
   @Test

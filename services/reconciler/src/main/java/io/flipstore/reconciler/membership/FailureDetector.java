@@ -12,6 +12,9 @@ import io.flipstore.reconciler.state.ServerRecord.Availability;
  * back.
  */
 public final class FailureDetector {
+  private static final int MAX_SEPARATE_TIMEOUTS = 10;
+  private static final int MAX_SEPARATE_TIMEOUT_PERCENT = 5;
+
   /** A late server is live, but has used up half of its timeout. */
   private record ServerCounts(int liveCount, int lateCount, int unresponsiveCount) {
     ServerCounts addCounts(ServerCounts other) {
@@ -106,6 +109,21 @@ public final class FailureDetector {
           zone.name, counts.unresponsiveCount(), counts.liveCount());
     }
     zone.isReachable = isReachable;
+    int maxTimeoutCount =
+        Math.max(
+            MAX_SEPARATE_TIMEOUTS, zone.getServers().size() * MAX_SEPARATE_TIMEOUT_PERCENT / 100);
+    // Servers that stall together time out one by one, so the late ones count too.
+    int timeoutCount = counts.unresponsiveCount() + counts.lateCount();
+    if (cluster.isSoftStateRebuilt && timeoutCount > maxTimeoutCount) {
+      if (!zone.isUnstable) {
+        cluster.events.addWarning(
+            "Zone %s has %d unresponsive servers; partitions stay on them until they are lost",
+            zone.name, timeoutCount);
+      }
+      zone.lastMassTimeoutMillis = cluster.nowMillis;
+    }
+    zone.isUnstable =
+        cluster.nowMillis - zone.lastMassTimeoutMillis < 3 * cluster.timing.serverTimeoutMillis;
     if (!isReachable || counts.isMostlyLate()) {
       zone.lastUnreachableMillis = cluster.nowMillis;
     }

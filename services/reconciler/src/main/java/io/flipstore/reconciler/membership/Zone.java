@@ -22,6 +22,15 @@ public final class Zone {
 
   long lastUnreachableMillis;
 
+  /**
+   * Whether so many servers were recently unresponsive that overload is the likely cause.
+   * Reassigning their partitions would add routing changes and downloads, so only those of lost and
+   * draining servers move.
+   */
+  public boolean isUnstable;
+
+  long lastMassTimeoutMillis = Timing.DISTANT_PAST;
+
   /** When any server of the zone last asked for leases. */
   public long lastHeartbeatMillis;
 

@@ -41,7 +41,9 @@ public final class Rebalancer {
         List<Server> servers = group.getPlacementTargets();
         if (zone.isReachable && !servers.isEmpty()) {
           addMissingCopies(group);
-          balanceLoads(group, servers);
+          if (!zone.isUnstable) {
+            balanceLoads(group, servers);
+          }
         }
       }
     }

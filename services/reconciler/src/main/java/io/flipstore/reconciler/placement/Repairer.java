@@ -35,7 +35,7 @@ public final class Repairer {
     }
     int changedCount = 0;
     for (Server server : cluster.fleet.getServers()) {
-      if (server.zone.isReachable && isFaulty(server)) {
+      if (needsReassignment(server)) {
         for (Allocation allocation : server.allocations.getAll()) {
           if (changedCount < MAX_ALLOCATIONS_PER_TICK
               && allocation.placement.getRole().isServed()
@@ -153,7 +153,7 @@ public final class Repairer {
       finishHandoverIfSafe(assignment, owner);
     } else {
       assignment.handoverStartMillis = Timing.DISTANT_FUTURE;
-      if (isFaulty(candidate.server) && owner.server.zone.isReachable) {
+      if (needsReassignment(candidate.server)) {
         replaceCandidate(assignment, candidate);
       }
     }
@@ -213,6 +213,12 @@ public final class Repairer {
 
   private boolean isPenalized(Server server) {
     return cluster.nowMillis < server.progress.penaltyEndMillis;
+  }
+
+  private static boolean needsReassignment(Server server) {
+    return server.zone.isReachable
+        && isFaulty(server)
+        && !(server.zone.isUnstable && server.isExpected());
   }
 
   private static boolean isFaulty(Server server) {

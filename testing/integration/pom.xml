@@ -11,8 +11,8 @@
   <artifactId>flipstore-integration-tests</artifactId>
   <description>Tests on real processes</description>
   <properties>
-    <!-- Each test class runs a cluster: one class at a time for every five cores. -->
-    <forkCount>0.2C</forkCount>
+    <!-- Each test class runs a cluster: one class at a time for about every three cores. -->
+    <forkCount>0.3C</forkCount>
     <maven.install.skip>true</maven.install.skip>
     <maven.deploy.skip>true</maven.deploy.skip>
   </properties>

@@ -43,3 +43,23 @@ answer selects a staging version equal to its floor, which is 0. The number is -
   so one table raised the shared minimum while another had older readiness.
 - Dropping a table whose build is corrupt lets the rest of the pending version go live. That was kept: the table is
   no longer part of any version.
+
+After these fixes, 100,000 new seeds passed.
+
+## Snapshot reads
+
+A snapshot takes the version of its first answer, passes it as the minimum of the later lookups, and compares each answer with it.
+So the dispatcher has no snapshot logic, and failover to a successor is just another flip. The gateway's exact version works
+the same way.
+
+Cost against two plain lookups of cached keys on loopback, three runs each of `testing/benchmarks/snapshot/measure-snapshot` on
+an 8-core virtual machine:
+
+| Design | Blocking, median latency | Asynchronous at saturation, client CPU per chain (plain: 3.1 to 5.2 us) |
+|---|---|---|
+| Composed futures, and the dataset's name decoded from the routing for each answer | +0.3 to 0.4% | +1.0 to 1.3 us (31 to 40%) |
+| One result future, and the name cached (chosen; the two changes were not timed apart) | +0.2 to 0.5% | +0.6 to 0.9 us (16 to 22%) |
+
+The first design differed by a few lines and was not kept as a commit. In a profile of the second, the hottest method is a
+compare-and-set on references, probably because a chain still has four more futures. Checking the version inside the dispatcher's request would save two
+of them; that was not built.

@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up keys in a Flipstore cluster. Thread-safe: create one instance per process.
  *
  * <p>A lookup that starts after another lookup of the same instance has completed never returns a
- * lower version of the same table. To extend that order to another process, pass it {@link
- * LookupResult#version()} as {@code minVersion}.
+ * lower version of the same table or dataset. To extend that order to another process, pass it
+ * {@link LookupResult#version()} as {@code minVersion}.
  *
  * <p>A failed lookup throws, or completes its future with, a {@link FlipstoreException}; it is
  * never reported as an absent key. An invalid argument throws {@link IllegalArgumentException} from
@@ -125,6 +128,38 @@ public interface FlipstoreClient extends AutoCloseable {
   /** The asynchronous form of {@link #getAll(String, List, long, Duration)}. */
   CompletableFuture<List<LookupResult>> getAllAsync(
       String table, List<?> keys, long minVersion, Duration timeout);
+
+  /**
+   * Runs {@code function} so that all of its lookups read one version of {@code dataset}, and
+   * returns its result. If a flip intervenes, the result or exception of that run is discarded and
+   * the function runs again on the newer version, so it must be safe to repeat.
+   *
+   * @param dataset the name of a dataset or of one of its tables
+   * @throws VersionUnavailableException if a flip intervenes in each of 10 runs
+   */
+  default <T extends @Nullable Object> T readSnapshot(
+      String dataset, Function<Snapshot, T> function) {
+    return new Snapshot(this, dataset).runFunction(function);
+  }
+
+  /**
+   * The asynchronous form of {@link #readSnapshot}. A repeated run starts on an I/O thread, so
+   * {@code function} must not block.
+   */
+  default <T extends @Nullable Object> CompletableFuture<T> readSnapshotAsync(
+      String dataset, Function<Snapshot, ? extends CompletionStage<T>> function) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    new Snapshot(this, dataset).runFunctionAsync(function, result);
+    return result;
+  }
+
+  /**
+   * Returns the name of the dataset that {@code table} belongs to, or {@code table} if it has none
+   * or is unknown.
+   */
+  default String getDataset(String table) {
+    return table;
+  }
 
   /** Returns a snapshot of this client's counters and gauges. */
   ClientMetrics getMetrics();

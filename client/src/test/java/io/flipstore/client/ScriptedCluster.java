@@ -11,6 +11,7 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.TaggedFields;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.netty.channel.EventLoopGroup;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
@@ -88,6 +90,28 @@ final class ScriptedCluster implements AfterEachCallback {
 
   void publishVersions(long newestVersion, Map<String, Long> activeVersions) {
     Routing routing = createRouting(newestVersion, activeVersions);
+    servers.forEach(server -> server.publishRouting(routing));
+  }
+
+  /**
+   * Publishes equal versions of {@link #TABLE} and "second", in {@code dataset} unless that is
+   * empty.
+   */
+  void publishDataset(String dataset, long newestVersion, Map<String, Long> activeVersions) {
+    List<VersionRouting> versions =
+        createRouting(newestVersion, activeVersions).tables().get(TABLE).versions();
+    TaggedFields fields = TaggedFields.EMPTY.withValue(TableRouting.DATASET, dataset);
+    Routing routing =
+        new Routing(
+            CLUSTER_ID,
+            revision,
+            serverInfos,
+            transferGroups,
+            Stream.of(TABLE, "second")
+                .collect(
+                    Collectors.toMap(
+                        name -> name,
+                        name -> new TableRouting(name, activeVersions, versions, fields))));
     servers.forEach(server -> server.publishRouting(routing));
   }
 

@@ -33,7 +33,7 @@ public interface EmbeddedClient extends FlipstoreClient {
   /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */
   void awaitStartup();
 
-  /** Restores a floor that an earlier process reached. */
+  /** Restores the floor of a table or dataset that an earlier process reached. */
   void raiseFloor(String table, long version);
 
   /**

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which version of one table a client requests and which replies it delivers, so that
+ * Decides which version of one dataset a client requests and which replies it delivers, so that
  * delivered versions never decrease. Its only state is the floor, the highest delivered version.
  * Thread-safe, with no I/O and no clock.
  */
@@ -67,6 +67,14 @@ public final class VersionRule {
   public boolean tryDeliver(long version) {
     long current = floor.get();
     return version == current || floor.accumulateAndGet(version, Math::max) == version;
+  }
+
+  /**
+   * Hands the floor to {@code datasetRule}. This rule then delivers nothing, so late replies are
+   * retried.
+   */
+  public void mergeInto(VersionRule datasetRule) {
+    datasetRule.tryDeliver(floor.getAndSet(Long.MAX_VALUE));
   }
 
   private static boolean isRequestable(VersionRouting candidate, long allowedStagingVersion) {

@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.TableRouting;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,11 @@ final class ClientState {
 
   private final ConcurrentMap<String, VersionRule> versionRules = new ConcurrentHashMap<>();
 
+  /**
+   * Saves decoding the routing for each lookup. A table never leaves a dataset that it has joined.
+   */
+  private final ConcurrentMap<String, String> joinedDatasets = new ConcurrentHashMap<>();
+
   private List<EventLoop> largeValueLoops = List.of();
   private int largeValueConnectionCount;
 
@@ -46,8 +52,31 @@ final class ClientState {
     return Objects.requireNonNullElse(settings.clusterId(), routingLog.getRouting().clusterId());
   }
 
-  VersionRule getVersionRule(String table) {
-    return versionRules.computeIfAbsent(table, name -> new VersionRule());
+  /** Returns the rule of a table or dataset. */
+  VersionRule getVersionRule(String name) {
+    return versionRules.computeIfAbsent(name, unused -> new VersionRule());
+  }
+
+  /** Returns the rule of the table's dataset, which replaces the table's own once it has joined. */
+  synchronized VersionRule resolveVersionRule(TableRouting table) {
+    VersionRule rule = getVersionRule(table.getDataset());
+    VersionRule previous = versionRules.put(table.name(), rule);
+    if (previous != null && !previous.equals(rule)) {
+      previous.mergeInto(rule);
+    }
+    return rule;
+  }
+
+  String getDataset(String table) {
+    String dataset = joinedDatasets.get(table);
+    if (dataset == null) {
+      TableRouting routing = routingLog.getRouting().tables().get(table);
+      dataset = routing == null ? table : routing.getDataset();
+      if (!dataset.equals(table)) {
+        joinedDatasets.put(table, dataset);
+      }
+    }
+    return dataset;
   }
 
   boolean hasVersionRule(String table) {

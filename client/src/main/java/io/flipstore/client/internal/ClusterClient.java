@@ -159,6 +159,11 @@ public final class ClusterClient implements EmbeddedClient {
   }
 
   @Override
+  public String getDataset(String table) {
+    return state.getDataset(table);
+  }
+
+  @Override
   public ClientMetrics getMetrics() {
     return new ClientMetrics(
         state.lookupCount.sum(),

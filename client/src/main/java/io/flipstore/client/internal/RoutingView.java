@@ -48,7 +48,9 @@ final class RoutingView {
       if (tableRouting != null && tableRouting.hasPublishedVersion()) {
         table =
             new TableView(
-                tableRouting, pool.state.getVersionRule(name), pool.state.settings.zone());
+                tableRouting,
+                pool.state.resolveVersionRule(tableRouting),
+                pool.state.settings.zone());
         tables.put(name, table);
       }
     }

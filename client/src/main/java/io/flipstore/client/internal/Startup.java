@@ -89,7 +89,7 @@ final class Startup {
     if (isComplete) {
       for (TableRouting table : tables) {
         pool.state
-            .getVersionRule(table.name())
+            .resolveVersionRule(table)
             .tryDeliver(findHighestVersion(table, VersionPhase.ACTIVATED));
       }
     }

@@ -18,7 +18,7 @@ record Backend(
     boolean isVersionTokenRequired) {
 
   /** Parses a request's version token, which is null if the request has none. */
-  long parseMinVersion(@Nullable String text) {
+  VersionRange parseMinVersion(@Nullable String text) {
     if (text == null && isVersionTokenRequired) {
       throw new HttpException(
           428,
@@ -26,11 +26,23 @@ record Backend(
           "This gateway is shared: pass the highest version seen so far, or 0, as min_version (HTTP)"
               + " or with VGET or VMGET (Redis protocol)");
     }
-    if (text == null) {
-      return FlipstoreClient.ANY_VERSION;
+    return text == null
+        ? VersionRange.ANY
+        : new VersionRange(parseNumber("min_version", text), Long.MAX_VALUE);
+  }
+
+  /** Parses a request's exact version, which also serves as its version token. */
+  static VersionRange parseExactVersion(String text) {
+    long version = parseNumber("version", text);
+    if (version == 0) {
+      throw HttpException.createBadRequest("version must be at least 1");
     }
+    return new VersionRange(version, version);
+  }
+
+  private static long parseNumber(String name, String text) {
     if (text.isEmpty() || text.length() > 18 || !text.chars().allMatch(c -> c >= '0' && c <= '9')) {
-      throw HttpException.createBadRequest("min_version must be a non-negative integer");
+      throw HttpException.createBadRequest(name + " must be a non-negative integer");
     }
     return Long.parseLong(text);
   }

@@ -19,7 +19,10 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** The highest version of each table that the gateway has delivered, kept on disk. Thread-safe. */
+/**
+ * The highest version of each dataset or lone table that the gateway has delivered, kept on disk.
+ * Thread-safe.
+ */
 final class FloorStore implements AutoCloseable {
   static final String FILE_NAME = "version-floors.json";
   private static final int FORMAT_VERSION = 1;
@@ -28,7 +31,7 @@ final class FloorStore implements AutoCloseable {
   record Document(
       int formatVersion, String clusterId, @Nullable Map<String, Long> floors, long checksum) {}
 
-  private record Floor(String table, long version) {}
+  private record Floor(String dataset, long version) {}
 
   private final Path file;
   private final String clusterId;
@@ -52,14 +55,14 @@ final class FloorStore implements AutoCloseable {
     return floors;
   }
 
-  long getFloor(String table) {
-    return floors.getOrDefault(table, 0L);
+  long getFloor(String dataset) {
+    return floors.getOrDefault(dataset, 0L);
   }
 
   /** Returns a future that completes once a floor of at least {@code version} is durable. */
-  synchronized CompletableFuture<?> raiseFloor(String table, long version) {
+  synchronized CompletableFuture<?> raiseFloor(String dataset, long version) {
     return pendingWrites.computeIfAbsent(
-        new Floor(table, version),
+        new Floor(dataset, version),
         floor ->
             CompletableFuture.runAsync(() -> saveFloor(floor), writer)
                 .orTimeout(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
@@ -72,9 +75,9 @@ final class FloorStore implements AutoCloseable {
 
   private void saveFloor(Floor floor) {
     try {
-      if (floor.version() > getFloor(floor.table())) {
+      if (floor.version() > getFloor(floor.dataset())) {
         Map<String, Long> raised = new HashMap<>(floors);
-        raised.put(floor.table(), floor.version());
+        raised.put(floor.dataset(), floor.version());
         writeFloors(raised);
         floors = raised;
       }

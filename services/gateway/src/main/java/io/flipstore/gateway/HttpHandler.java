@@ -106,14 +106,12 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       if (path.startsWith(KEYS_SEGMENT, tableEnd)) {
         requireMethod(request, HttpMethod.GET);
         byte[] key = RequestTarget.decodeKey(path.substring(tableEnd + KEYS_SEGMENT.length()));
-        Supplier<LookupResult> result =
-            reply.addKey(table, key, backend.parseMinVersion(target.findMinVersion()));
+        Supplier<LookupResult> result = reply.addKey(table, key, target.parseVersions(backend));
         return () -> HttpResponses.createValueResponse(result.get());
       }
       if (path.substring(tableEnd).equals(BATCH_SEGMENT)) {
         requireMethod(request, HttpMethod.POST);
-        return prepareBatch(
-            request, table, backend.parseMinVersion(target.findMinVersion()), reply);
+        return prepareBatch(request, table, target.parseVersions(backend), reply);
       }
     }
     requireMethod(request, HttpMethod.GET);
@@ -121,7 +119,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private static Supplier<FullHttpResponse> prepareBatch(
-      FullHttpRequest request, String table, long minVersion, Reply reply) {
+      FullHttpRequest request, String table, VersionRange versions, Reply reply) {
     BatchRequest batch;
     try {
       batch = BATCH_READER.readValue(ByteBufUtil.getBytes(request.content()));
@@ -135,7 +133,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
     Encoding encoding = Objects.requireNonNullElse(batch.encoding(), Encoding.UTF8);
     List<Supplier<LookupResult>> results =
-        keys.stream().map(key -> reply.addKey(table, encoding.decodeKey(key), minVersion)).toList();
+        keys.stream().map(key -> reply.addKey(table, encoding.decodeKey(key), versions)).toList();
     return () ->
         HttpResponses.createBatchResponse(
             ResultDocument.create(

@@ -35,12 +35,13 @@ final class Reply {
   }
 
   /** Adds a key. The returned supplier may be called only by the result writer. */
-  Supplier<LookupResult> addKey(String table, byte[] key, long minVersion) {
+  Supplier<LookupResult> addKey(String table, byte[] key, VersionRange versions) {
     if (keyCount == FlipstoreClient.MAX_BATCH_KEYS) {
       throw HttpException.createBadRequest("A request may read at most " + keyCount + " keys");
     }
     TableRead read = findOrAddRead(table);
-    read.minVersion = Math.max(read.minVersion, minVersion);
+    read.minVersion = Math.max(read.minVersion, versions.minVersion());
+    read.maxVersion = Math.min(read.maxVersion, versions.maxVersion());
     int index = read.keys.size();
     read.keys.add(key);
     keyCount++;

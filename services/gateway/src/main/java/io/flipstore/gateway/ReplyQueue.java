@@ -1,6 +1,7 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.service.http.HttpException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,6 +12,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,19 +249,53 @@ final class ReplyQueue extends ChannelDuplexHandler {
         }
         return false;
       }
+      if (read.getVersion() > read.maxVersion) {
+        reply.setFailure(
+            new HttpException(
+                410,
+                "version_gone",
+                "Version %d of table '%s' has been replaced; repeat the lookups from the first"
+                    .formatted(read.maxVersion, read.table)));
+        return true;
+      }
       if (floors != null) {
-        long floor = floors.getFloor(read.table);
+        String dataset = backend.client().getDataset(read.table);
+        long datasetFloor = floors.getFloor(dataset);
+        // A table keeps the floor that it had before it joined its dataset.
+        long floor = Math.max(datasetFloor, floors.getFloor(read.table));
         if (read.getVersion() < floor) {
           restartReadsBelow(read.table, floor);
           return false;
         }
-        if (read.getVersion() > floor) {
-          suspendUntil(floors.raiseFloor(read.table, read.getVersion()), reply);
+        if (read.getVersion() > datasetFloor) {
+          suspendUntil(floors.raiseFloor(dataset, read.getVersion()), reply);
           return false;
         }
       }
     }
-    return true;
+    return reply.reads.size() <= 1 || !restartMismatchedReads(reply);
+  }
+
+  /**
+   * Repeats the reads that are older than another of the same dataset, and returns whether any was.
+   */
+  private boolean restartMismatchedReads(Reply reply) {
+    boolean hasMismatch = false;
+    for (List<TableRead> reads :
+        reply.reads.stream()
+            .collect(Collectors.groupingBy(read -> backend.client().getDataset(read.table)))
+            .values()) {
+      long newestVersion = reads.stream().mapToLong(TableRead::getVersion).max().orElseThrow();
+      for (TableRead read : reads) {
+        if (read.getVersion() < newestVersion) {
+          hasMismatch = true;
+          read.minVersion = newestVersion;
+          discardResults(read);
+          startRead(reply, read);
+        }
+      }
+    }
+    return hasMismatch;
   }
 
   private void restartReadsBelow(String table, long floor) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The undecoded path and query of an HTTP request. The path is never normalized. */
 record RequestTarget(String path, String query) {
   private static final String MIN_VERSION = "min_version";
+  private static final String VERSION = "version";
   private static final String TIMEOUT = "timeout";
 
   static RequestTarget parse(String uri) {
@@ -22,8 +23,16 @@ record RequestTarget(String path, String query) {
         : new RequestTarget(uri.substring(0, queryIndex), uri.substring(queryIndex + 1));
   }
 
-  @Nullable String findMinVersion() {
-    return findParameter(MIN_VERSION);
+  VersionRange parseVersions(Backend backend) {
+    String exactVersion = findParameter(VERSION);
+    String minVersion = findParameter(MIN_VERSION);
+    if (exactVersion != null && minVersion != null) {
+      throw new IllegalArgumentException(
+          "The query may contain " + VERSION + " or " + MIN_VERSION + ", not both");
+    }
+    return exactVersion == null
+        ? backend.parseMinVersion(minVersion)
+        : Backend.parseExactVersion(exactVersion);
   }
 
   @Nullable Duration findTimeout() {
@@ -40,10 +49,16 @@ record RequestTarget(String path, String query) {
       return null;
     }
     Map<String, List<String>> parameters = new QueryStringDecoder(query, false).parameters();
-    if (!Set.of(MIN_VERSION, TIMEOUT).containsAll(parameters.keySet())
+    if (!Set.of(MIN_VERSION, VERSION, TIMEOUT).containsAll(parameters.keySet())
         || parameters.values().stream().anyMatch(values -> values.size() > 1)) {
       throw new IllegalArgumentException(
-          "The query may contain only " + MIN_VERSION + " and " + TIMEOUT + ", once each");
+          "The query may contain only "
+              + MIN_VERSION
+              + ", "
+              + VERSION
+              + " and "
+              + TIMEOUT
+              + ", once each");
     }
     List<String> values = parameters.get(name);
     return values == null ? null : values.getFirst();

@@ -100,7 +100,7 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
       }
       case "EXEC" -> {
         transaction = null;
-        // One reply holds all keys, so the transaction reads one version of each table.
+        // One reply holds all keys, so the transaction reads one version of each dataset.
         List<Runnable> writers =
             commands.stream()
                 .map(queued -> prepareCommand(queued.getKeyword(0), queued, reply))

@@ -24,33 +24,46 @@ record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
             addKey(reply, command.words().get(1), backend.parseMinVersion(null));
         yield () -> writer.writeBytes(result.get().valueOrNull());
       }
-      case "MGET" -> {
-        List<Supplier<LookupResult>> results = addKeys(reply, command, 1, null);
-        yield () -> {
-          writer.writeArrayHeader(results.size());
-          writeValues(results);
-        };
+      case "MGET" -> prepareArray(addKeys(reply, command, 1, backend.parseMinVersion(null)));
+      case "GETAT" -> {
+        command.requireArguments(2, 2);
+        Supplier<LookupResult> result =
+            addKey(reply, command.words().get(2), Backend.parseExactVersion(command.getText(1)));
+        yield () -> writer.writeBytes(result.get().valueOrNull());
+      }
+      case "MGETAT" -> {
+        command.requireArguments(2, Integer.MAX_VALUE);
+        yield prepareArray(
+            addKeys(reply, command, 2, Backend.parseExactVersion(command.getText(1))));
       }
       case "EXISTS" -> {
-        List<Supplier<LookupResult>> results = addKeys(reply, command, 1, null);
+        List<Supplier<LookupResult>> results =
+            addKeys(reply, command, 1, backend.parseMinVersion(null));
         yield () ->
             writer.writeInteger(
                 results.stream().filter(result -> result.get().isPresent()).count());
       }
       case "VGET" -> {
         command.requireArguments(1, 2);
-        long minVersion =
+        VersionRange versions =
             backend.parseMinVersion(command.getArgumentCount() == 2 ? command.getText(2) : null);
-        Supplier<LookupResult> result = addKey(reply, command.words().get(1), minVersion);
+        Supplier<LookupResult> result = addKey(reply, command.words().get(1), versions);
         yield () -> writeVersionedValues(List.of(result));
       }
       case "VMGET" -> {
         command.requireArguments(2, Integer.MAX_VALUE);
-        if (command.words().stream().skip(2).map(RespLookupCommands::parseTable).distinct().count()
+        if (command.words().stream()
+                .skip(2)
+                .map(RespLookupCommands::parseTable)
+                .distinct()
+                .map(backend.client()::getDataset)
+                .distinct()
+                .count()
             > 1) {
-          throw new IllegalArgumentException("all keys of VMGET must be in one table");
+          throw new IllegalArgumentException("all keys of VMGET must be in one table or dataset");
         }
-        List<Supplier<LookupResult>> results = addKeys(reply, command, 2, command.getText(1));
+        List<Supplier<LookupResult>> results =
+            addKeys(reply, command, 2, backend.parseMinVersion(command.getText(1)));
         yield () -> writeVersionedValues(results);
       }
       default -> null;
@@ -58,21 +71,20 @@ record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
   }
 
   private List<Supplier<LookupResult>> addKeys(
-      Reply reply, RespCommand command, int firstKeyIndex, @Nullable String versionToken) {
+      Reply reply, RespCommand command, int firstKeyIndex, VersionRange versions) {
     command.requireArguments(firstKeyIndex, firstKeyIndex + MAX_BATCH_KEYS - 1);
-    long minVersion = backend.parseMinVersion(versionToken);
+
     List<Supplier<LookupResult>> results = new ArrayList<>();
     for (byte[] word : command.words().subList(firstKeyIndex, command.words().size())) {
-      results.add(addKey(reply, word, minVersion));
+      results.add(addKey(reply, word, versions));
     }
     return results;
   }
 
-  private Supplier<LookupResult> addKey(Reply reply, byte[] word, long minVersion) {
+  private Supplier<LookupResult> addKey(Reply reply, byte[] word, VersionRange versions) {
     String table = parseTable(word);
     session.requireReadRight(table);
-    return reply.addKey(
-        table, Arrays.copyOfRange(word, table.length() + 1, word.length), minVersion);
+    return reply.addKey(table, Arrays.copyOfRange(word, table.length() + 1, word.length), versions);
   }
 
   private static String parseTable(byte[] word) {
@@ -82,6 +94,13 @@ record RespLookupCommands(Backend backend, Session session, RespWriter writer) {
       }
     }
     throw new IllegalArgumentException("key has no table prefix: expected table:key");
+  }
+
+  private Runnable prepareArray(List<Supplier<LookupResult>> results) {
+    return () -> {
+      writer.writeArrayHeader(results.size());
+      writeValues(results);
+    };
   }
 
   private void writeVersionedValues(List<Supplier<LookupResult>> results) {

@@ -9,6 +9,9 @@ final class TableRead {
   final String table;
   final List<byte[]> keys = new ArrayList<>(1);
   long minVersion;
+
+  long maxVersion = Long.MAX_VALUE;
+
   boolean isInFlight;
 
   /** Empty until the lookup completes, and again once its results are discarded. */

@@ -26,6 +26,7 @@ paths:
           schema:
             type: string
         - $ref: "#/components/parameters/minVersion"
+        - $ref: "#/components/parameters/exactVersion"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -52,6 +53,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/table"
         - $ref: "#/components/parameters/minVersion"
+        - $ref: "#/components/parameters/exactVersion"
         - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
@@ -123,6 +125,16 @@ components:
       description: The time limit of this lookup, such as 10ms, in place of client.timeout.
       schema:
         type: string
+    exactVersion:
+      name: version
+      in: query
+      description: >-
+        The only acceptable version, in place of min_version. Once a newer version has replaced it,
+        the status is 410 and the code is version_gone.
+      schema:
+        type: integer
+        format: int64
+        minimum: 1
     minVersion:
       name: min_version
       in: query

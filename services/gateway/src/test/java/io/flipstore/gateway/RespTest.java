@@ -23,7 +23,12 @@ class RespTest {
           EXISTS t:a t:absent t:a                | :2
           VGET t:a;VGET t:absent 7               | *2 :1 $1 a *2 :7 $-1
           VMGET 3 t:a t:absent                   | *3 :3 $1 a $-1
-          VMGET 0 t:a u:a                        | -ERR all keys of VMGET must be in one table
+          VMGET 0 t:a u:a                        | -ERR all keys of VMGET must be in one table or dataset
+          VMGET 2 d.first:a d.second:b           | *3 :2 $1 a $1 b
+          GETAT 3 t:a                            | $1 a
+          MGETAT 3 d.first:a d.second:absent     | *2 $1 a $-1
+          GETAT 0 t:a                            | -ERR version must be at least 1
+          GETAT t:a 3                            | -ERR version must be a non-negative integer
           VGET t:a -1                            | -ERR min_version must be a non-negative integer
           MGET t:a down:a;GET unknown:a;GET t:a  | -UNAVAILABLE no replica -UNKNOWN_TABLE no table $1 a
           GET a                                  | -ERR key has no table prefix: expected table:key

@@ -85,6 +85,12 @@ final class ScriptedClient implements FlipstoreClient {
     throw new UnsupportedOperationException();
   }
 
+  /** The tables "d.first" and "d.second" are in dataset "d". */
+  @Override
+  public String getDataset(String table) {
+    return table.startsWith("d.") ? "d" : table;
+  }
+
   @Override
   public ClientMetrics getMetrics() {
     throw new UnsupportedOperationException();

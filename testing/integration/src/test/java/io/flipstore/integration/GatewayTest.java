@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import redis.clients.jedis.DefaultJedisClientConfig;
@@ -97,6 +98,47 @@ class GatewayTest {
         "npm ci has not been run");
     assertThat(runProgram(node, EXAMPLES.resolve("node/redis.js"), redisUrl, "people", KEY))
         .contains(expected);
+  }
+
+  @Test
+  void runsIdentityChainExamples(@TempDir Path directory) throws Exception {
+    Path cookies = directory.resolve("cookies.csv");
+    Path segments = directory.resolve("segments.csv");
+    Files.writeString(cookies, "cookie,person\nabc,17\n");
+    Files.writeString(segments, "person,segments\n17,cycling\n");
+    Path configFile = CLUSTER.getLocalCluster().getConfigFile();
+
+    runProgram(
+        "env",
+        "FLIPSTORE_CONFIG=" + configFile,
+        "PATH="
+            + TestPaths.PROJECT_DIRECTORY.resolve("tools/distribution/target/flipstore/bin")
+            + ":"
+            + TestPaths.requireProgram("jq").getParent()
+            + ":"
+            + System.getenv("PATH"),
+        EXAMPLES.resolve("identity/refresh.sh"),
+        "run-1",
+        cookies,
+        segments);
+
+    assertThat(
+            runProgram(
+                TestPaths.requireProgram("java"),
+                "-cp",
+                Commands.runFlipstore("classpath").assertSuccess().stdout().strip(),
+                EXAMPLES.resolve("java/src/main/java/example/IdentityChain.java"),
+                configFile,
+                "a",
+                "abc"))
+        .contains("version 1: abc = cycling");
+    assertThat(
+            runProgram(
+                TestPaths.requireProgram("node"),
+                EXAMPLES.resolve("node/identity-chain.js"),
+                httpUrl,
+                "abc"))
+        .contains("version 1: abc = cycling");
   }
 
   @Test

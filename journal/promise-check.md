@@ -125,3 +125,19 @@ server whose certificate has expired, and its `doctor` accepts a revoked token.
 
 **Not carried over.** The client's connection bound. The outages of 72 and 180 servers became one of 36, to fit beside other tests.
 Overload is a bandwidth limit on one zone, so it does not test the servers' load shedding.
+
+## Patches, datasets and the upgrade
+
+**Problem.** The check knew one table at a time, and none of its builds was large enough to have a patch. Its upgrades needed an old installation, so CI skipped them.
+
+| Decision | Alternative, not built | Reason |
+|---|---|---|
+| A chain is judged by its values: a person's segments are the cookie's key | Comparing the two version numbers | `MGET` reports no version, and one number can name two builds that do not match |
+| A chain waits 60 ms between its lookups, and the 20 refreshes fail unless each interface ran a chain again | More load | Without the wait, flips interrupted 1 blocking Java chain in 20 refreshes; with it, 47 to 56 asynchronous ones |
+| A patch scenario reads each server's count of saved bytes | Reading `saved_bytes` from the build | The fallback is a full download, which gives right answers too |
+| The fixture is the disks and configuration of a stopped cluster, 249 KB | Building the release in CI | Each scenario has the same private addresses, so the state needs no rewriting |
+
+**Confirming that the scenarios can fail.** With the version checks of `Snapshot` and of the gateway removed, `refuse-one-table-of-dataset` reported chains with two versions.
+With the SHA-256 check of downloads removed, `damage-patch-bases` failed.
+
+**A wrong scenario.** `restore-dataset-from-bucket` erased every server and then ran `coordinator restore` without `--force`. The refusal was the documented behaviour.

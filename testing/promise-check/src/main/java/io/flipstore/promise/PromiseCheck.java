@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Run fault scenarios on real processes, and check every answer against the promises.")
 public final class PromiseCheck implements Callable<Integer> {
-  private static final Duration SCENARIO_TIMEOUT = Duration.ofMinutes(8);
+  private static final Duration SCENARIO_TIMEOUT = Duration.ofMinutes(12);
   private static final int PROCESSES_PER_CORE = 4;
 
   /** About twice the resident memory of a process, which leaves room for other tests. */
@@ -75,7 +75,8 @@ public final class PromiseCheck implements Callable<Integer> {
   @Option(
       names = "--start-within",
       paramLabel = "SECONDS",
-      description = "Skip the scenarios that cannot start within this time. Default: no limit.")
+      description =
+          "Skip the long scenarios and those that cannot start within this time. Default: no limit.")
   private long startWithinSeconds = Long.MAX_VALUE;
 
   @Option(names = "--list", description = "Print the names of the scenarios.")
@@ -140,10 +141,6 @@ public final class PromiseCheck implements Callable<Integer> {
     Path runDirectory =
         Files.createTempDirectory(Files.createDirectories(outputDirectory), "run-")
             .toAbsolutePath();
-    String classPath =
-        new Installation(installationDirectory.toAbsolutePath()).runCommand("classpath")
-            + ":"
-            + System.getProperty("java.class.path");
     Semaphore processPermits = new Semaphore(maxProcessCount);
     List<CompletableFuture<Boolean>> results = new ArrayList<>();
     long startNanos = System.nanoTime();
@@ -153,12 +150,14 @@ public final class PromiseCheck implements Callable<Integer> {
       long remainingSeconds = startWithinSeconds - getElapsedSeconds(startNanos);
       if (scenario.getOptions().isUpgrade() && oldInstallationDirectory == null) {
         System.out.println("SKIP " + scenario.getName() + ": needs --old-installation");
+      } else if (scenario.getOptions().isLong() && startWithinSeconds != Long.MAX_VALUE) {
+        System.out.println("SKIP " + scenario.getName() + ": too long for --start-within");
       } else if (remainingSeconds <= 0
           || !processPermits.tryAcquire(processCount, remainingSeconds, TimeUnit.SECONDS)) {
         System.out.println("SKIP " + scenario.getName() + ": --start-within has passed");
       } else {
         results.add(
-            startScenario(scenario, classPath, runDirectory.resolve(scenario.getName()))
+            startScenario(scenario, runDirectory.resolve(scenario.getName()))
                 .whenComplete((_, _) -> processPermits.release(processCount)));
       }
     }
@@ -173,12 +172,18 @@ public final class PromiseCheck implements Callable<Integer> {
     return passedCount > 0 && passedCount == results.size();
   }
 
-  private CompletableFuture<Boolean> startScenario(
-      ScenarioDefinition scenario, String classPath, Path directory) throws IOException {
+  private CompletableFuture<Boolean> startScenario(ScenarioDefinition scenario, Path directory)
+      throws IOException {
     Path initialDirectory =
         scenario.getOptions().isUpgrade()
             ? requireNonNull(oldInstallationDirectory)
             : installationDirectory;
+    Path clientDirectory =
+        scenario.getOptions().usesOldClient() ? initialDirectory : installationDirectory;
+    String classPath =
+        new Installation(clientDirectory.toAbsolutePath()).runCommand("classpath")
+            + ":"
+            + System.getProperty("java.class.path");
     List<String> commandLine = new ArrayList<>(Network.getIsolationPrefix());
     commandLine.addAll(
         List.of(

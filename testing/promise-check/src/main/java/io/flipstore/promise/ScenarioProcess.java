@@ -66,17 +66,19 @@ public final class ScenarioProcess {
     if (scenario.getOptions().confinesGateways()) {
       cluster.confineGateways();
     }
-    cluster.startNodes(Cluster.ALL_NODES);
     Operator operator = new Operator(cluster, history);
-    operator.completeSwap(FIRST);
     Callers callers = new Callers(cluster, history);
-    callers.startGatewayCallers();
-    if (!scenario.getOptions().isUpgrade()) {
-      callers.startJavaCallers();
-    }
     Load load = new Load(callers, history);
     recordFailure(() -> {
-      load.expectServed(FIRST);
+      if (!scenario.getOptions().startsStopped()) {
+        cluster.startNodes(Cluster.ALL_NODES);
+        operator.completeSwap(FIRST);
+        callers.startGatewayCallers();
+        if (!scenario.getOptions().isUpgrade()) {
+          callers.startJavaCallers();
+        }
+        load.expectServed(FIRST);
+      }
       scenario.runSteps(cluster, operator, load);
     });
     recordFailure(callers::stopCallers);

@@ -25,16 +25,26 @@ class ScenariosTest {
 
   @Test
   void keepsPromises() throws Exception {
-    int defaultSeconds = Math.min(240, 45 * Runtime.getRuntime().availableProcessors());
+    int defaultSeconds = Math.min(120, 30 * Runtime.getRuntime().availableProcessors());
     runPromiseCheck(
         0,
         "--start-within=" + Integer.getInteger("flipstore.test.promise.seconds", defaultSeconds));
   }
 
   @Test
+  void opensStateOfFirstRelease() throws Exception {
+    runPromiseCheck(0, "upgrade-from-fixture");
+  }
+
+  @Test
   void detectsPlantedViolationOfEachPromise() throws Exception {
     assertThat(runPromiseCheck(1, "plant-"))
-        .contains("P1_PUBLISHED_CONTENT", "P2_SESSION_ORDER", "P3_DEADLINE", "P4_AVAILABILITY")
+        .contains(
+            "P1_PUBLISHED_CONTENT",
+            "P1_MATCHING_CHAIN",
+            "P2_SESSION_ORDER",
+            "P3_DEADLINE",
+            "P4_AVAILABILITY")
         .doesNotContain("PlantedViolations.java");
   }
 

@@ -7,17 +7,21 @@ import io.flipstore.promise.history.Answer;
 import io.flipstore.promise.history.Content;
 import io.flipstore.promise.history.Event;
 import io.flipstore.promise.history.Event.Expectation;
+import io.flipstore.promise.history.Event.Membership;
 import io.flipstore.promise.history.Event.Publication;
 import io.flipstore.promise.history.Event.Read;
 import io.flipstore.promise.history.Event.Result;
 import io.flipstore.promise.history.Event.Submission;
 import io.flipstore.promise.history.History;
+import io.flipstore.promise.history.IdentityGraph;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,11 +32,12 @@ import java.util.stream.Collectors;
 public final class Checker {
   private record TableVersion(String table, long version) {}
 
-  private record SessionTable(String session, String table) {}
+  private record SessionScope(String session, String scope) {}
 
   private final List<Read> reads;
   private final List<Submission> submissions;
   private final List<Publication> publications;
+  private final List<Membership> memberships;
   private final List<Expectation> expectations;
   private final List<Violation> violations = new ArrayList<>();
 
@@ -43,6 +48,7 @@ public final class Checker {
             .toList();
     submissions = history.getEvents(Submission.class);
     publications = history.getEvents(Publication.class);
+    memberships = history.getEvents(Membership.class);
     expectations = history.getEvents(Expectation.class);
   }
 
@@ -54,6 +60,7 @@ public final class Checker {
     checker.checkEveryCallerAnswered();
     for (Read read : checker.reads) {
       checker.checkVersionsWithinRead(read);
+      checker.checkChain(read);
       checker.checkDeadline(read, swapDeadline);
       checker.checkResult(read);
     }
@@ -119,24 +126,48 @@ public final class Checker {
 
   /** A read may not return less than any read of its session that ended before it started. */
   private void checkSessionOrder() {
-    Map<SessionTable, TreeMap<Long, Long>> floorsByEndNanos = new HashMap<>();
+    Map<SessionScope, TreeMap<Long, Long>> floorsByEndNanos = new HashMap<>();
     for (Read read : reads) {
       for (Answer answer : listVersionedAnswers(read)) {
-        TreeMap<Long, Long> floors =
-            floorsByEndNanos.computeIfAbsent(
-                new SessionTable(read.session(), answer.table()),
-                _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, 0L)));
-        long floor = requireNonNull(floors.lowerEntry(read.startNanos())).getValue();
-        if (answer.version() < floor) {
-          addViolation(
-              Rule.P2_SESSION_ORDER,
+        for (String scope : listScopes(answer.table(), read)) {
+          checkFloor(
               read,
-              "got version %d after version %d".formatted(answer.version(), floor));
-        }
-        if (answer.version() > requireNonNull(floors.lastEntry()).getValue()) {
-          floors.put(read.endNanos(), answer.version());
+              answer.version(),
+              floorsByEndNanos.computeIfAbsent(
+                  new SessionScope(read.session(), scope),
+                  _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, 0L))));
         }
       }
+    }
+  }
+
+  private void checkFloor(Read read, long version, NavigableMap<Long, Long> floorsByEndNanos) {
+    long floor = requireNonNull(floorsByEndNanos.lowerEntry(read.startNanos())).getValue();
+    if (version < floor) {
+      addViolation(
+          Rule.P2_SESSION_ORDER, read, "got version %d after version %d".formatted(version, floor));
+    }
+    if (version > requireNonNull(floorsByEndNanos.lastEntry()).getValue()) {
+      floorsByEndNanos.put(read.endNanos(), version);
+    }
+  }
+
+  /** Returns {@code table}, and the dataset that it belonged to when {@code read} started. */
+  private List<String> listScopes(String table, Read read) {
+    List<String> scopes = new ArrayList<>(List.of(table));
+    for (Membership membership : memberships) {
+      if (membership.timeNanos() < read.startNanos() && membership.tables().contains(table)) {
+        scopes.add(membership.dataset());
+      }
+    }
+    return scopes;
+  }
+
+  /** Uses only keys and values, so it does not depend on the reported version numbers. */
+  private void checkChain(Read read) {
+    List<Integer> generations = IdentityGraph.listGenerations(read.answers());
+    if (read.isAtomic() && generations.size() > 1) {
+      addViolation(Rule.P1_MATCHING_CHAIN, read, "got rows of generations " + generations);
     }
   }
 
@@ -166,8 +197,10 @@ public final class Checker {
       if (read.startNanos() > publication.endNanos() + swapDeadline.toNanos()
           && listVersionedAnswers(read).stream()
               .anyMatch(answer ->
-                  answer.table().equals(publication.content().table())
-                      && answer.version() < publication.version())) {
+                  answer.version() < publication.version()
+                      && !Collections.disjoint(
+                          listScopes(answer.table(), read),
+                          listScopes(publication.content().table(), read)))) {
         addViolation(
             Rule.P3_DEADLINE,
             read,

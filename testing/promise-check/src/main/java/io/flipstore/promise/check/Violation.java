@@ -6,6 +6,7 @@ public record Violation(Rule rule, String description) {
   public enum Rule {
     P1_PUBLISHED_CONTENT,
     P1_ONE_VERSION_PER_READ,
+    P1_MATCHING_CHAIN,
     P1_UNIQUE_NUMBERS,
     P2_SESSION_ORDER,
     P2_VERSION_TOKEN,

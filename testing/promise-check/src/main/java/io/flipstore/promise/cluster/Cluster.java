@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -117,6 +119,46 @@ public final class Cluster {
     return configuration.createHttp().fetchBody(getNode(id), "/health/ready").isPresent();
   }
 
+  /** Returns the sum of {@code flipstore_server_NAME} over the selected servers. */
+  public long sumServerMetric(String name, String... selectors) {
+    Http http = configuration.createHttp();
+    Pattern sample = Pattern.compile("(?m)^flipstore_server_" + name + "(?:\\{.*})? (\\S+)$");
+    long sum = 0;
+    for (Node server : getNodes(selectors)) {
+      Matcher matcher = sample.matcher(http.fetchBody(server, "/metrics").orElse(""));
+      expectTrue(matcher.find(), "the metric " + name + " of " + server);
+      sum += (long) Double.parseDouble(matcher.group(1));
+    }
+    return sum;
+  }
+
+  /** Writes the configuration and the disks of the stopped nodes to a tar.xz file. */
+  public void writeArchive(Path archive) {
+    Command.runProgram(
+        "tar",
+        "-cJf",
+        archive.toString(),
+        "--sparse",
+        "--sort=name",
+        "--numeric-owner",
+        "-C",
+        directory.toString(),
+        "config",
+        "disks");
+  }
+
+  /** Replaces the configuration and the disks with those of {@link #writeArchive}. */
+  public void extractArchive(Path archive) {
+    Command.runProgram(
+        "tar",
+        "-xJf",
+        archive.toString(),
+        "--recursive-unlink",
+        "--no-same-owner",
+        "-C",
+        directory.toString());
+  }
+
   /** Adds a host for a server, and does not start it. */
   public Node addServer(String id, String zone) {
     Node node = addNode(id, Role.SERVER, zone);
@@ -127,6 +169,14 @@ public final class Cluster {
   /** Makes later starts and commands use the installation under test. */
   public void upgradeInstallation() {
     installation = testedInstallation;
+  }
+
+  /** Restarts the nodes on the installation under test. Commands keep their installation. */
+  public void upgradeNodes(String... selectors) {
+    Installation commandInstallation = installation;
+    installation = testedInstallation;
+    restartNodes(selectors);
+    installation = commandInstallation;
   }
 
   /** Makes later starts and commands use the configuration of a new cluster on the same hosts. */

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 
-/** The data directory of a node. */
+/** The data directory of a node, or one of the further disks of a server. */
 public record Disk(Path directory) {
   /** Is smaller than a block of a partition file, so that every block is damaged. */
   private static final int DAMAGE_INTERVAL_BYTES = 1024;
@@ -33,10 +33,7 @@ public record Disk(Path directory) {
 
   /** Overwrites bytes throughout each matching file, and keeps its size. */
   public void damageFiles(String pattern) {
-    List<Path> files = findFiles(pattern);
-    expectTrue(!files.isEmpty(), "files that match " + pattern + " in " + directory);
-    History.logStep("damage %d files of %s".formatted(files.size(), directory.getFileName()));
-    for (Path file : files) {
+    for (Path file : selectFiles("damage", pattern)) {
       try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
         byte[] damage = "damaged!".getBytes(UTF_8);
         for (long offset = 0;
@@ -50,6 +47,28 @@ public record Disk(Path directory) {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  public void deleteFiles(String pattern) {
+    selectFiles("delete", pattern).forEach(file -> Command.runProgram("rm", file.toString()));
+  }
+
+  /** Makes every operation on a path of this disk fail, until {@link #attachDirectory}. */
+  public void detachDirectory() {
+    History.logStep("detach " + directory.getFileName());
+    Command.runProgram("mount", "-t", "tmpfs", "-o", "ro", "tmpfs", directory.toString());
+  }
+
+  public void attachDirectory() {
+    History.logStep("attach " + directory.getFileName());
+    Command.runProgram("umount", "--lazy", directory.toString());
+  }
+
+  private List<Path> selectFiles(String verb, String pattern) {
+    List<Path> files = findFiles(pattern);
+    expectTrue(!files.isEmpty(), "files that match " + pattern + " in " + directory);
+    History.logStep("%s %d files of %s".formatted(verb, files.size(), directory.getFileName()));
+    return files;
   }
 
   void eraseFiles() {

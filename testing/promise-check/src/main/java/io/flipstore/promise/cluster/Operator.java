@@ -1,25 +1,33 @@
 package io.flipstore.promise.cluster;
 
 import static io.flipstore.promise.history.Content.TABLE;
+import static io.flipstore.promise.history.IdentityGraph.DATASET;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.flipstore.promise.history.Content;
+import io.flipstore.promise.history.Event.Membership;
 import io.flipstore.promise.history.Event.Publication;
 import io.flipstore.promise.history.Event.Submission;
 import io.flipstore.promise.history.History;
+import io.flipstore.promise.history.IdentityGraph;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs {@code flipstore} commands, and records what they publish. */
 public final class Operator {
+  /** A build option that leaves the partition count to the product. */
+  public static final String INHERITED_LAYOUT = "--base=live";
+
   private static final String DEFAULT_PARTITIONS = "--partitions=8";
 
   private final Cluster cluster;
@@ -63,6 +71,25 @@ public final class Operator {
     return getBuildId(content);
   }
 
+  /** Builds {@code contents} concurrently without publishing them, and returns them. */
+  public List<Content> buildContents(List<Content> contents) {
+    contents.stream()
+        .collect(Collectors.toMap(content -> content, content -> startBuild(content)))
+        .forEach((content, build) ->
+            setBuildId(content, getResult(build).required("build_id").asText()));
+    return contents;
+  }
+
+  public void setBuildId(Content content, String buildId) {
+    buildIds.put(content, buildId);
+  }
+
+  /** Records a version that was published before the scenario began. */
+  public void recordExistingVersion(Content content, long version) {
+    history.addEvent(new Submission(content, 0));
+    history.addEvent(new Publication(content, version, 0, 0));
+  }
+
   /** Returns the id of the latest build of {@code content}. */
   public String getBuildId(Content content) {
     return requireNonNull(buildIds.get(content), content + " has no build");
@@ -101,6 +128,42 @@ public final class Operator {
         .expectSuccess();
   }
 
+  /** Makes the tables of the identity graph a dataset. */
+  public void createDataset() {
+    runCommand("dataset", "create", DATASET, IdentityGraph.PERSON_IDS, IdentityGraph.SEGMENTS);
+    history.addEvent(new Membership(DATASET, IdentityGraph.TABLES, History.getTimeNanos()));
+  }
+
+  /**
+   * Runs {@code dataset publish} on the latest builds of {@code contents}. The command may fail.
+   */
+  public Command tryPublishDataset(List<Content> contents, String... options) {
+    List<String> arguments = new ArrayList<>(List.of("dataset", "publish", DATASET));
+    contents.forEach(content -> arguments.add(content.table() + "=" + getBuildId(content)));
+    return recordCommand(contents, appendOptions(arguments, options));
+  }
+
+  /** Builds and publishes a generation of the identity graph, and returns its version. */
+  public long refreshDataset(int generation, String... options) {
+    return getResult(
+            tryPublishDataset(buildContents(IdentityGraph.listContents(generation)), options))
+        .required("version")
+        .asLong();
+  }
+
+  /** Runs a {@code dataset rollback} whose version must hold {@code expectedGeneration}. */
+  public void rollBackDatasetTo(int expectedGeneration, String... options) {
+    recordCommand(
+            IdentityGraph.listContents(expectedGeneration),
+            appendOptions(List.of("dataset", "rollback", DATASET), options))
+        .expectSuccess();
+  }
+
+  /** Returns the entry of one table in {@code status}, or a missing node. */
+  public JsonNode getTableStatus(String table) {
+    return findElement(startCommand("status").getJson().path("tables"), "name", table);
+  }
+
   /** Returns the entry of one server in {@code status}. */
   public JsonNode getServerStatus(String id) {
     return findElement(runCommand("status", "--servers").required("servers"), "id", id);
@@ -110,8 +173,9 @@ public final class Operator {
    * Returns the reported fewest replicas of a partition of {@link Content#TABLE}, or -1 if unknown.
    */
   public int getReplicaCount(String zone) {
-    JsonNode table = findElement(startCommand("status").getJson().path("tables"), "name", TABLE);
-    return findElement(table.path("coverage"), "zone", zone).path("min_replica_count").asInt(-1);
+    return findElement(getTableStatus(TABLE).path("coverage"), "zone", zone)
+        .path("min_replica_count")
+        .asInt(-1);
   }
 
   /** Returns whether a warning or an error of {@code doctor} contains a match of each regex. */
@@ -148,16 +212,26 @@ public final class Operator {
   }
 
   private Command recordCommand(Content content, List<String> arguments) {
+    return recordCommand(List.of(content), arguments);
+  }
+
+  private Command recordCommand(List<Content> contents, List<String> arguments) {
     long startNanos = History.getTimeNanos();
-    history.addEvent(new Submission(content, startNanos));
+    contents.forEach(content -> history.addEvent(new Submission(content, startNanos)));
     Command command = startCommand(arguments);
     JsonNode result = command.getJson();
     History.logStep("  " + result);
     if (result.hasNonNull("version") && !result.path("outcome").asText().equals("rejected")) {
-      history.addEvent(
-          new Publication(
-              content, result.required("version").asLong(), startNanos, History.getTimeNanos()));
-      buildIds.put(content, result.required("build_id").asText());
+      for (Content content : contents) {
+        history.addEvent(
+            new Publication(
+                content, result.required("version").asLong(), startNanos, History.getTimeNanos()));
+        JsonNode buildId =
+            contents.size() == 1
+                ? result.required("build_id")
+                : result.required("builds").required(content.table());
+        setBuildId(content, buildId.asText());
+      }
     }
     return command;
   }
@@ -167,7 +241,9 @@ public final class Operator {
         appendOptions(
             List.of(command, content.table(), writeInput(content), "--temp-dir=."), options);
     boolean hasPartitionCount =
-        Stream.of(options).anyMatch(option -> option.startsWith("--partitions"));
+        Stream.of(options)
+            .anyMatch(
+                option -> option.startsWith("--partitions") || option.equals(INHERITED_LAYOUT));
     return hasPartitionCount ? arguments : appendOptions(arguments, DEFAULT_PARTITIONS);
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public record Content(
   /** Has characters that URLs and Redis keys treat specially. */
   private static final String KEY_PREFIX = "k é/%+:";
 
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile(Pattern.quote(KEY_PREFIX) + "\\d{1,9}");
+
   public Content withTable(String newTable) {
     return new Content(newTable, generation, presentPercent, changedPercent, rowCount);
   }
@@ -58,12 +62,23 @@ public record Content(
     return KEY_PREFIX + index;
   }
 
+  static boolean isKey(String text) {
+    return KEY_PATTERN.matcher(text).matches();
+  }
+
+  static int getIndex(String key) {
+    return Integer.parseInt(key.substring(KEY_PREFIX.length()));
+  }
+
   /** Returns the value of a key from {@link #getKey}, or null if the key is absent. */
   public @Nullable String getValue(String key) {
-    int index = Integer.parseInt(key.substring(KEY_PREFIX.length()));
+    int index = getIndex(key);
     SplittableRandom random = createRowRandom(index);
     if (index >= rowCount || random.nextInt(100) >= presentPercent) {
       return null;
+    }
+    if (IdentityGraph.TABLES.contains(table)) {
+      return IdentityGraph.getValue(table, generation, index);
     }
     byte[] bytes = new byte[getValueByteCount(index)];
     random.nextBytes(bytes);

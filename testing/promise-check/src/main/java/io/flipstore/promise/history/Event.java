@@ -10,6 +10,7 @@ public sealed interface Event {
    *
    * @param session the scope of P2: a client instance, a gateway or a holder of version tokens
    * @param isAtomic whether all answers must have one version; otherwise they are in version order
+   * @param table the table, or the dataset if the request has keys of several tables
    * @param minVersion the version token, or 0
    * @param error null if the request was answered
    */
@@ -38,6 +39,9 @@ public sealed interface Event {
   /** A command that reported {@code version} as the number of {@code content}. */
   record Publication(Content content, long version, long startNanos, long endNanos)
       implements Event {}
+
+  /** From {@code timeNanos} on, {@code tables} share the version numbers of {@code dataset}. */
+  record Membership(String dataset, List<String> tables, long timeNanos) implements Event {}
 
   /** From {@code timeNanos} on, callers whose name starts with the prefix must get this result. */
   record Expectation(String callerPrefix, Result result, long timeNanos) implements Event {}

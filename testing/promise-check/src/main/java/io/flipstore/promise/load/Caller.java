@@ -14,17 +14,28 @@ import java.util.concurrent.ConcurrentHashMap;
  * Sends requests and records their results.
  *
  * @param session the scope of P2. With {@link #TOKEN_SESSION}, each request carries the highest
- *     version that the caller has seen
+ *     version that the caller has seen of its table or dataset
+ * @param datasetsByTable the dataset of each table that has one
  */
-record Caller(String name, String session, History history, Map<String, Long> versionTokens) {
+record Caller(
+    String name,
+    String session,
+    History history,
+    Map<String, String> datasetsByTable,
+    Map<String, Long> versionTokens) {
   static final String TOKEN_SESSION = "token";
 
-  Caller(String name, String session, History history) {
-    this(name, session, history, new ConcurrentHashMap<>());
+  Caller(String name, String session, History history, Map<String, String> datasetsByTable) {
+    this(name, session, history, datasetsByTable, new ConcurrentHashMap<>());
   }
 
   void sendRequest(Operation operation, String table, List<String> keys) {
-    Request request = new Request(table, keys, versionTokens.getOrDefault(table, 0L));
+    String scope = datasetsByTable.getOrDefault(table, table);
+    Request request =
+        new Request(
+            table,
+            keys,
+            Math.max(versionTokens.getOrDefault(table, 0L), versionTokens.getOrDefault(scope, 0L)));
     List<Answer> answers = List.of();
     String error = null;
     long startNanos = History.getTimeNanos();
@@ -47,7 +58,7 @@ record Caller(String name, String session, History history, Map<String, Long> ve
             history.internAnswers(answers),
             error));
     if (session.startsWith(TOKEN_SESSION)) {
-      answers.forEach(answer -> versionTokens.merge(answer.table(), answer.version(), Math::max));
+      answers.forEach(answer -> versionTokens.merge(scope, answer.version(), Math::max));
     }
   }
 }

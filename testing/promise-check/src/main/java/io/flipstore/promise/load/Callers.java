@@ -14,14 +14,17 @@ import io.flipstore.promise.cluster.Http;
 import io.flipstore.promise.cluster.Node;
 import io.flipstore.promise.history.Content;
 import io.flipstore.promise.history.History;
+import io.flipstore.promise.history.IdentityGraph;
 import io.flipstore.promise.load.Operation.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +40,8 @@ public final class Callers {
   private final Cluster cluster;
   private final History history;
   private final List<String> tables = new CopyOnWriteArrayList<>(List.of(TABLE));
+  private final Map<String, String> datasetsByTable = new ConcurrentHashMap<>();
+  private final Chains chains = new Chains();
   private final Set<String> names = new TreeSet<>();
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
   private volatile int batchKeyCount = 16;
@@ -54,28 +59,32 @@ public final class Callers {
   public void startJavaCallers() {
     List<Operation> tokenOperations = new ArrayList<>();
     for (String zone : ClusterShape.ZONES) {
-      List<Operation> operations =
-          JavaOperations.listOperations(createClientBuilder().zone(zone).build());
-      startCaller("java-" + zone, "java-" + zone, operations);
-      startCaller("java-" + zone, "java-" + zone, operations);
+      FlipstoreClient client = createClientBuilder().zone(zone).build();
+      startJavaCaller("java-" + zone, client);
+      startJavaCaller("java-" + zone, client);
       FlipstoreClient tokenClient = createClientBuilder().zone(zone).build();
       tokenOperations.addAll(
           List.of(JavaOperations.createGet(tokenClient), JavaOperations.createGetAll(tokenClient)));
     }
-    startCaller(
-        "java-no-zone",
-        "java-no-zone",
-        JavaOperations.listOperations(createClientBuilder().build()));
+    startJavaCaller("java-no-zone", createClientBuilder().build());
     startTokenCaller("java", tokenOperations);
   }
 
   public void startGatewayCallers() {
     Http http = cluster.getConfiguration().createHttp();
     for (Node gateway : cluster.getNodes("gateway")) {
+      HttpOperations httpOperations = new HttpOperations(http, gateway);
       startCaller(
-          gateway + "-http", gateway.getId(), new HttpOperations(http, gateway).listOperations());
+          gateway + "-http",
+          gateway.getId(),
+          httpOperations.listOperations(),
+          chains.listOperations(httpOperations));
+      RedisOperations redis = new RedisOperations(http, gateway);
       startCaller(
-          gateway + "-redis", gateway.getId(), new RedisOperations(http, gateway).listOperations());
+          gateway + "-redis",
+          gateway.getId(),
+          redis.listOperations(),
+          chains.listOperations(redis));
     }
   }
 
@@ -99,7 +108,7 @@ public final class Callers {
     History.logStep("send %d bulk batches from zone %s".formatted(batchCount, zone));
     List<String> keys =
         IntStream.range(firstKeyIndex, firstKeyIndex + 2000).mapToObj(Content::getKey).toList();
-    Caller caller = new Caller("bulk", "bulk-" + History.getTimeNanos(), history);
+    Caller caller = new Caller("bulk", "bulk-" + History.getTimeNanos(), history, datasetsByTable);
     try (FlipstoreClient client = createClientBuilder().zone(zone).build()) {
       Operation getAll = JavaOperations.createGetAll(client);
       Stream.generate(() -> startTask(() -> caller.sendRequest(getAll, TABLE, keys)))
@@ -120,6 +129,16 @@ public final class Callers {
     tables.add(table);
   }
 
+  /** From now on, half of the requests of each caller without tokens read both identity tables. */
+  void startChains() {
+    IdentityGraph.TABLES.forEach(table -> datasetsByTable.put(table, IdentityGraph.DATASET));
+    IdentityGraph.TABLES.forEach(this::addTable);
+  }
+
+  Map<String, Integer> getChainRerunCounts() {
+    return chains.getRerunCounts();
+  }
+
   List<String> getNames(String prefix) {
     List<String> selected = names.stream().filter(name -> name.startsWith(prefix)).toList();
     expectTrue(!selected.isEmpty(), "a caller whose name starts with " + prefix);
@@ -135,21 +154,32 @@ public final class Callers {
 
   private void startTokenCaller(String suffix, List<Operation> operations) {
     String name = Caller.TOKEN_SESSION + "-" + suffix;
-    startCaller(name, name, operations);
+    startCaller(name, name, operations, List.of());
   }
 
-  private void startCaller(String name, String session, List<Operation> operations) {
-    Caller caller = new Caller(name, session, history);
+  private void startJavaCaller(String name, FlipstoreClient client) {
+    startCaller(name, name, JavaOperations.listOperations(client), chains.listOperations(client));
+  }
+
+  private void startCaller(
+      String name,
+      String session,
+      List<Operation> tableOperations,
+      List<Operation> datasetOperations) {
+    Caller caller = new Caller(name, session, history, datasetsByTable);
     Random random = new Random(tasks.size());
     names.add(name);
     tasks.add(
         startTask(() -> {
           while (!isStopping) {
+            boolean readsDataset =
+                !datasetsByTable.isEmpty() && !datasetOperations.isEmpty() && random.nextBoolean();
+            List<Operation> operations = readsDataset ? datasetOperations : tableOperations;
             Operation operation = operations.get(random.nextInt(operations.size()));
             int keyCount = operation.kind() == Kind.SINGLE_KEY ? 1 : batchKeyCount;
             caller.sendRequest(
                 operation,
-                tables.get(random.nextInt(tables.size())),
+                readsDataset ? IdentityGraph.DATASET : tables.get(random.nextInt(tables.size())),
                 Stream.generate(() -> drawKey(random)).limit(keyCount).toList());
             sleepFor(REQUEST_INTERVAL.plus(INTERVAL_PER_KEY.multipliedBy(keyCount)));
           }

@@ -23,18 +23,27 @@ record HttpOperations(Http http, Node gateway) {
         new Operation("POST batch", Kind.BATCH, this::postBatch));
   }
 
-  private List<Answer> getKey(Request request) throws IOException {
+  List<Answer> getKey(Request request) throws IOException {
+    return getKey(request, "min_version=" + request.minVersion());
+  }
+
+  List<Answer> getKey(Request request, String query) throws IOException {
     String encodedKey = URLEncoder.encode(request.keys().getFirst(), UTF_8).replace("+", "%20");
     return request.createAnswers(
-        List.of(sendRequest(request, "keys/" + encodedKey, null)),
+        List.of(sendRequest(request, "keys/" + encodedKey + "?" + query, null)),
         Response::version,
         response -> response.status() == 200 ? response.body() : null);
   }
 
-  private List<Answer> postBatch(Request request) throws IOException {
+  List<Answer> postBatch(Request request) throws IOException {
+    return postBatch(request, "min_version=" + request.minVersion());
+  }
+
+  List<Answer> postBatch(Request request, String query) throws IOException {
     JsonNode body =
         Http.parseJson(
-            sendRequest(request, "batch", Http.formatJson(Map.of("keys", request.keys()))).body());
+            sendRequest(request, "batch?" + query, Http.formatJson(Map.of("keys", request.keys())))
+                .body());
     return request.createAnswers(
         body.required("results").valueStream().toList(),
         _ -> body.required("version").asLong(),
@@ -45,16 +54,7 @@ record HttpOperations(Http http, Node gateway) {
       throws IOException {
     Response response;
     try {
-      response =
-          http.sendRequest(
-              gateway,
-              "/v1/tables/"
-                  + request.table()
-                  + "/"
-                  + resource
-                  + "?min_version="
-                  + request.minVersion(),
-              body);
+      response = http.sendRequest(gateway, "/v1/tables/" + request.table() + "/" + resource, body);
     } catch (IOException e) {
       throw new IOException(e.toString(), e);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
+import io.flipstore.promise.history.Answer;
 import io.flipstore.promise.load.Operation.Kind;
 import io.flipstore.promise.load.Operation.Request;
 import java.io.IOException;
@@ -19,7 +20,7 @@ final class JavaOperations {
   static List<Operation> listOperations(FlipstoreClient client) {
     return List.of(
         createGet(client),
-        createOperation(
+        createLookup(
             "getAsync",
             Kind.SINGLE_KEY,
             request -> List.of(client.getAsync(request.table(), request.keys().getFirst()).join())),
@@ -27,7 +28,7 @@ final class JavaOperations {
   }
 
   static Operation createGet(FlipstoreClient client) {
-    return createOperation(
+    return createLookup(
         "get",
         Kind.SINGLE_KEY,
         request ->
@@ -35,23 +36,32 @@ final class JavaOperations {
   }
 
   static Operation createGetAll(FlipstoreClient client) {
-    return createOperation(
+    return createLookup(
         "getAll",
         Kind.BATCH,
         request -> client.getAll(request.table(), request.keys(), request.minVersion()));
   }
 
-  private static Operation createOperation(
+  static List<Answer> createAnswers(Request request, List<LookupResult> results) {
+    return request.createAnswers(
+        results,
+        LookupResult::version,
+        result -> result.isPresent() ? new String(result.value(), UTF_8) : null);
+  }
+
+  private static Operation createLookup(
       String name, Kind kind, Function<Request, List<LookupResult>> lookUp) {
+    return createOperation(name, kind, request -> createAnswers(request, lookUp.apply(request)));
+  }
+
+  /** Returns an operation that records the documented exceptions of {@code call} as errors. */
+  static Operation createOperation(String name, Kind kind, Function<Request, List<Answer>> call) {
     return new Operation(
         name,
         kind,
         request -> {
           try {
-            return request.createAnswers(
-                lookUp.apply(request),
-                LookupResult::version,
-                result -> result.isPresent() ? new String(result.value(), UTF_8) : null);
+            return call.apply(request);
           } catch (FlipstoreException | CompletionException e) {
             if ((e instanceof CompletionException ? e.getCause() : e)
                 instanceof FlipstoreException error) {

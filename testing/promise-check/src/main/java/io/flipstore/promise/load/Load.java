@@ -1,5 +1,6 @@
 package io.flipstore.promise.load;
 
+import static io.flipstore.promise.check.Conditions.expectTrue;
 import static io.flipstore.promise.check.Conditions.waitUntil;
 import static io.flipstore.promise.history.Content.TABLE;
 
@@ -8,6 +9,9 @@ import io.flipstore.promise.history.Event.Expectation;
 import io.flipstore.promise.history.Event.Read;
 import io.flipstore.promise.history.Event.Result;
 import io.flipstore.promise.history.History;
+import io.flipstore.promise.history.IdentityGraph;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -23,6 +27,7 @@ public final class Load {
   /** Enough consecutive answers to include every partition. */
   private static final int CONFIRMING_ANSWER_COUNT = 200;
 
+  private static final int CONFIRMING_CHAIN_COUNT = 5;
   private static final int CONFIRMING_ERROR_COUNT = 20;
 
   private final Callers callers;
@@ -41,6 +46,44 @@ public final class Load {
   public void addTable(Content content) {
     callers.addTable(content.table());
     expectServed(content);
+  }
+
+  /** Adds the identity graph to the load, with chained reads, and waits for {@code generation}. */
+  public void startChains(int generation) {
+    callers.startChains();
+    expectChains(generation);
+  }
+
+  public void expectChains(int generation) {
+    expectChains(generation, "java");
+    expectChains(generation, "gateway");
+  }
+
+  /** Waits until the latest chains of each caller are all from {@code generation}. */
+  public void expectChains(int generation, String callerPrefix) {
+    waitForReads(
+        callerPrefix,
+        IdentityGraph.DATASET,
+        "reads chains of generation " + generation,
+        reads ->
+            reads
+                    .takeWhile(read ->
+                        IdentityGraph.listGenerations(read.answers()).equals(List.of(generation)))
+                    .count()
+                >= CONFIRMING_CHAIN_COUNT);
+  }
+
+  /** Requires that a flip has interrupted a chain on each interface. */
+  public void expectChainReruns() {
+    Map<String, Integer> rerunCounts = callers.getChainRerunCounts();
+    History.logStep(
+        "%d reads of both tables; reruns: %s"
+            .formatted(
+                history.getEvents(Read.class).stream()
+                    .filter(read -> read.table().equals(IdentityGraph.DATASET))
+                    .count(),
+                rerunCounts));
+    expectTrue(!rerunCounts.containsValue(0), "a rerun on each interface, got " + rerunCounts);
   }
 
   public void allowErrors() {
@@ -107,13 +150,22 @@ public final class Load {
 
   /** Returns whether any caller has had an answer from this version of {@link Content#TABLE}. */
   public boolean hasReadVersion(long version) {
+    return hasReadVersion(TABLE, version);
+  }
+
+  public boolean hasReadVersion(String table, long version) {
     return history.getEvents(Read.class).stream()
         .flatMap(read -> read.answers().stream())
-        .anyMatch(answer -> answer.version() == version && answer.table().equals(TABLE));
+        .anyMatch(answer -> answer.version() == version && answer.table().equals(table));
   }
 
   public void waitForFirstFlip(long version) {
-    waitUntil("a caller reads version " + version, () -> hasReadVersion(version));
+    waitForFirstFlip(TABLE, version);
+  }
+
+  public void waitForFirstFlip(String table, long version) {
+    waitUntil(
+        "a caller reads version " + version + " of " + table, () -> hasReadVersion(table, version));
   }
 
   private void setExpectedResult(String callerPrefix, Result result) {

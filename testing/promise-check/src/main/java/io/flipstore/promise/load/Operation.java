@@ -3,6 +3,7 @@ package io.flipstore.promise.load;
 import static io.flipstore.promise.check.Conditions.expectTrue;
 
 import io.flipstore.promise.history.Answer;
+import io.flipstore.promise.history.IdentityGraph;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -22,6 +23,16 @@ record Operation(String name, Kind kind, Call call) {
 
   /** What a caller sends. {@code minVersion} is 0 without a version token. */
   record Request(String table, List<String> keys, long minVersion) {
+    /**
+     * Returns the table of the key at {@code index}. The keys of a dataset alternate between its
+     * tables.
+     */
+    String getTable(int index) {
+      return table.equals(IdentityGraph.DATASET)
+          ? IdentityGraph.TABLES.get(index % IdentityGraph.TABLES.size())
+          : table;
+    }
+
     /** Pairs each key with the result at its index. */
     <T> List<Answer> createAnswers(
         List<T> results, ToLongFunction<T> getVersion, Function<T, @Nullable String> getValue) {
@@ -29,7 +40,7 @@ record Operation(String name, Kind kind, Call call) {
       return IntStream.range(0, keys.size())
           .mapToObj(index ->
               new Answer(
-                  table,
+                  getTable(index),
                   keys.get(index),
                   getVersion.applyAsLong(results.get(index)),
                   getValue.apply(results.get(index))))

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
@@ -47,26 +48,41 @@ final class RedisOperations {
         .toList();
   }
 
-  private List<Answer> sendPipeline(Request request) throws IOException {
+  List<Answer> sendPipeline(Request request) throws IOException {
     return parsePairs(request, sendCommands(createGets(request)));
   }
 
-  private List<Answer> sendTransaction(Request request) throws IOException {
+  List<Answer> sendTransaction(Request request) throws IOException {
     List<List<String>> commands = new ArrayList<>(createGets(request));
     commands.addFirst(List.of("MULTI"));
     commands.addLast(List.of("EXEC"));
     return parsePairs(request, (List<?>) sendCommands(commands).getLast());
   }
 
-  private List<Answer> sendVersionedBatch(Request request) throws IOException {
+  List<Answer> sendVersionedBatch(Request request) throws IOException {
     List<?> reply = sendWithKeys(request, "VMGET", Long.toString(request.minVersion()));
     return request.createAnswers(
         reply.subList(1, reply.size()), _ -> (Long) reply.getFirst(), RedisOperations::decodeValue);
   }
 
-  private List<Answer> sendBatch(Request request) throws IOException {
+  List<Answer> sendBatch(Request request) throws IOException {
     return request.createAnswers(
         sendWithKeys(request, "MGET"), _ -> Answer.NO_VERSION, RedisOperations::decodeValue);
+  }
+
+  List<Answer> sendExactGet(Request request, long version) throws IOException {
+    return request.createAnswers(
+        sendCommands(
+            streamKeys(request).map(key -> List.of("GETAT", Long.toString(version), key)).toList()),
+        _ -> version,
+        RedisOperations::decodeValue);
+  }
+
+  List<Answer> sendExactBatch(Request request, long version) throws IOException {
+    return request.createAnswers(
+        sendWithKeys(request, "MGETAT", Long.toString(version)),
+        _ -> version,
+        RedisOperations::decodeValue);
   }
 
   private List<?> sendWithKeys(Request request, String... prefix) throws IOException {
@@ -112,7 +128,8 @@ final class RedisOperations {
   }
 
   private static Stream<String> streamKeys(Request request) {
-    return request.keys().stream().map(key -> request.table() + ":" + key);
+    return IntStream.range(0, request.keys().size())
+        .mapToObj(index -> request.getTable(index) + ":" + request.keys().get(index));
   }
 
   private static List<List<String>> createGets(Request request) {

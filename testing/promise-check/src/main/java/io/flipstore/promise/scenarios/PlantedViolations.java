@@ -7,6 +7,7 @@ import static io.flipstore.promise.history.Content.TABLE;
 
 import io.flipstore.promise.cluster.Cluster;
 import io.flipstore.promise.cluster.Operator;
+import io.flipstore.promise.history.IdentityGraph;
 import io.flipstore.promise.load.Load;
 import java.time.Duration;
 
@@ -22,6 +23,15 @@ record PlantedViolations(Cluster cluster, Operator operator, Load load) {
     load.expectServed(SECOND);
     cluster.killNodes("server");
     load.expectErrors(TABLE, ".");
+  }
+
+  /** Breaks the chains with a version that renumbers only one of the two tables. */
+  @Scenario
+  void plantMismatchedChain() {
+    operator.createDataset();
+    operator.refreshDataset(1, "--wait");
+    load.startChains(1);
+    operator.completeSwap(IdentityGraph.getContent(IdentityGraph.PERSON_IDS, 2));
   }
 
   /** Breaks P3 with a lease override, and P2 with a gateway that keeps no floor. */

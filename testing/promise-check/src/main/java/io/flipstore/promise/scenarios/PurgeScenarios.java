@@ -6,6 +6,7 @@ import static io.flipstore.promise.history.Content.FIRST;
 import static io.flipstore.promise.history.Content.SECOND;
 import static io.flipstore.promise.history.Content.TABLE;
 import static io.flipstore.promise.history.Content.THIRD;
+import static io.flipstore.promise.scenarios.PatchedSwaps.getSimilarContent;
 
 import io.flipstore.promise.cluster.BucketProxy;
 import io.flipstore.promise.cluster.Cluster;
@@ -14,6 +15,7 @@ import io.flipstore.promise.cluster.Operator;
 import io.flipstore.promise.load.Load;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** {@code purge --wait} may exit with 0 only when no file of the purged builds is left. */
@@ -54,6 +56,21 @@ record PurgeScenarios(Cluster cluster, Operator operator, Load load) {
         () -> operator.startCommand("decommission", "server-c-0").isSuccessful());
     Command purge = tryPurge(operator.getBuildId(FIRST));
     expectTrue(purge.getAllOutput().contains("server-c-0"), "server-c-0 to be listed: " + purge);
+  }
+
+  @Scenario
+  void purgePatchesAndTheirBase() {
+    PatchedSwaps swaps = new PatchedSwaps(cluster, operator, load);
+    operator.completeSwap(getSimilarContent(2));
+    swaps.pushWithPatches(getSimilarContent(3));
+    swaps.pushWithPatches(getSimilarContent(4));
+    operator.runCommand("purge", TABLE, "--yes", "--wait");
+    expectNoFiles(operator.getBuildId(getSimilarContent(2)));
+    expectNoFiles(operator.getBuildId(getSimilarContent(3)));
+
+    Fault.ERASE_DISK.injectFor(Duration.ZERO, cluster, "server-c");
+    cluster.waitUntilReady("server-c");
+    swaps.pushWithPatches(getSimilarContent(5));
   }
 
   private Command tryPurge(String buildId) {

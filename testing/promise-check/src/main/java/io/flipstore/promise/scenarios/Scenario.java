@@ -34,6 +34,15 @@ public @interface Scenario {
   /** Whether the cluster starts on the old installation, and without Java callers. */
   boolean isUpgrade() default false;
 
+  /** Whether the Java callers of an upgrade use the client of the old installation. */
+  boolean usesOldClient() default false;
+
+  /** Whether the method starts with no running node, no table and no caller. */
+  boolean startsStopped() default false;
+
+  /** Whether the scenario takes several minutes, and so runs only without a time limit. */
+  boolean isLong() default false;
+
   /** Whether the scenario starts before the others, and so runs even under a short time limit. */
   boolean isEssential() default false;
 }

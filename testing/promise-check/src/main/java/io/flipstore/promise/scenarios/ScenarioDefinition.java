@@ -19,6 +19,9 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
   private static final List<Class<?>> SCENARIO_CLASSES =
       List.of(
           SwapScenarios.class,
+          PatchScenarios.class,
+          DatasetScenarios.class,
+          StagingScenarios.class,
           ServerScenarios.class,
           NetworkScenarios.class,
           CoordinatorScenarios.class,
@@ -30,22 +33,29 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           SecurityScenarios.class,
           UpgradeScenarios.class);
 
-  /** Returns the essential scenarios, then those that wait for a deadline, then the others. */
+  /**
+   * Returns the long scenarios, the essential ones, those that wait for a deadline, then the
+   * others.
+   */
   public static List<ScenarioDefinition> listScenarios() {
     return SCENARIO_CLASSES.stream()
         .flatMap(ScenarioDefinition::streamDefinitions)
         .sorted(
             Comparator.comparing(
-                    (ScenarioDefinition definition) -> !definition.getOptions().isEssential())
+                    (ScenarioDefinition definition) -> !definition.getOptions().isLong())
+                .thenComparing(definition -> !definition.getOptions().isEssential())
                 .thenComparingInt(definition -> definition.getOptions().deadlineSeconds())
                 .thenComparingInt(definition -> -definition.getOptions().coordinatorCount())
                 .thenComparing(ScenarioDefinition::getName))
         .toList();
   }
 
-  /** Returns the scenarios whose names start with {@code prefix}, planted violations included. */
+  /** Returns the scenarios whose names start with {@code prefix}, unlisted ones included. */
   public static List<ScenarioDefinition> findScenarios(String prefix) {
-    return Stream.concat(listScenarios().stream(), streamDefinitions(PlantedViolations.class))
+    return Stream.concat(
+            listScenarios().stream(),
+            Stream.of(PlantedViolations.class, OldState.class)
+                .flatMap(ScenarioDefinition::streamDefinitions))
         .filter(definition -> definition.getName().startsWith(prefix))
         .toList();
   }

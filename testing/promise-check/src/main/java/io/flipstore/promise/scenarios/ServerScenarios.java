@@ -2,13 +2,20 @@ package io.flipstore.promise.scenarios;
 
 import static io.flipstore.promise.check.Conditions.expectTrue;
 import static io.flipstore.promise.check.Conditions.sleepFor;
+import static io.flipstore.promise.check.Conditions.waitUntil;
 import static io.flipstore.promise.history.Content.FIRST;
 import static io.flipstore.promise.history.Content.SECOND;
+import static io.flipstore.promise.history.Content.THIRD;
 
 import io.flipstore.promise.cluster.Cluster;
+import io.flipstore.promise.cluster.Command;
+import io.flipstore.promise.cluster.Disk;
+import io.flipstore.promise.cluster.Node;
 import io.flipstore.promise.cluster.Operator;
 import io.flipstore.promise.load.Load;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -67,6 +74,74 @@ record ServerScenarios(Cluster cluster, Operator operator, Load load) {
     load.expectServed(SECOND);
   }
 
+  /** The gateway reaches only the server with the failed disk, so its answers show the repair. */
+  @Scenario(confinesGateways = true, settings = "lookup.cache_size=0")
+  void failOneOfSeveralDisks() {
+    Node server = cluster.getNode("server-c-0");
+    List<Disk> disks =
+        Stream.of("-disk-0", "-disk-1", "-disk-2")
+            .map(suffix -> new Disk(Path.of(server.getDisk().directory() + suffix)))
+            .toList();
+    server.addSetting("server.disks=" + disks.stream().map(Disk::directory).toList());
+    load.allowErrors("gateway");
+    cluster.restartNodes(server.getId());
+    load.expectRecovery(FIRST);
+    operator.completeSwap(SECOND);
+
+    Disk failedDisk = disks.getFirst();
+    long lostBytes =
+        failedDisk.findFiles(".partition").stream().mapToLong(file -> file.toFile().length()).sum();
+    long initialBytes = cluster.sumServerMetric("downloaded_bytes_total", server.getId());
+    load.allowErrors("gateway");
+    cluster.pauseNodes(server.getId());
+    failedDisk.damageFiles(".partition");
+    failedDisk.detachDirectory();
+    cluster.resumeNodes(server.getId());
+    waitForUnavailableDisks(server, 1);
+    load.expectRecovery(SECOND);
+    long repairBytes =
+        cluster.sumServerMetric("downloaded_bytes_total", server.getId()) - initialBytes;
+    expectTrue(
+        repairBytes == lostBytes,
+        "a download of the " + lostBytes + " lost bytes, got " + repairBytes);
+    operator.completeSwap(THIRD);
+    load.expectServed(THIRD);
+
+    load.allowErrors("gateway");
+    cluster.restartNodes(server.getId());
+    load.expectRecovery(THIRD);
+    failedDisk.attachDirectory();
+    waitForUnavailableDisks(server, 0);
+    operator.rollBackTo(SECOND, "--wait");
+    load.expectServed(SECOND);
+  }
+
+  private void waitForUnavailableDisks(Node server, int expectedCount) {
+    waitUntil(
+        server + " reports " + expectedCount + " unavailable disks",
+        () -> cluster.sumServerMetric("disks_unavailable", server.getId()) == expectedCount);
+  }
+
+  /** With one group, the other replicas of the slow server's partitions are in other zones. */
+  @Scenario(serversPerGroup = 2)
+  void swapWithSlowServer() {
+    cluster.limitBandwidth(100, "server-c-0");
+    operator.completeSwap(SECOND);
+    load.getCallers().sendBulkBatches("c", 4, 0);
+    load.expectServed(SECOND);
+    cluster.healNetwork();
+
+    Command wait = operator.watchVersion(operator.startSwap(THIRD));
+    waitUntil(
+        "the swap ends",
+        () -> {
+          Fault.PAUSE.injectFor(Duration.ofMillis(400), cluster, "server-c-0");
+          return !wait.isRunning();
+        });
+    wait.expectSuccess();
+    load.expectServed(THIRD);
+  }
+
   @Scenario
   void startServerWithDuplicateId() {
     cluster.addServer("duplicate", "c").copyIdentity(cluster.getNode("server-c-0"));
@@ -116,25 +191,12 @@ record ServerScenarios(Cluster cluster, Operator operator, Load load) {
       long version = operator.startSwap(FIRST.withGeneration(generation));
       sleepFor(Duration.ofMillis(random.nextInt(1500)));
       Duration faultDuration = Duration.ofMillis(random.nextInt(1000, 8000));
-      switch (generation % 3) {
-        case 0 ->
-            injectFault(
-                () -> cluster.killNodes(ids), faultDuration, () -> cluster.launchNodes(ids));
-        case 1 ->
-            injectFault(
-                () -> cluster.pauseNodes(ids), faultDuration, () -> cluster.resumeNodes(ids));
-        default ->
-            injectFault(() -> cluster.isolateNodes(ids), faultDuration, cluster::healNetwork);
-      }
+      List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATE)
+          .get(generation % 3)
+          .injectFor(faultDuration, cluster, ids);
       cluster.waitUntilReady(ids);
       operator.watchVersion(version).expectSuccess();
       load.expectServed(FIRST.withGeneration(generation));
     }
-  }
-
-  private static void injectFault(Runnable startFault, Duration duration, Runnable endFault) {
-    startFault.run();
-    sleepFor(duration);
-    endFault.run();
   }
 }

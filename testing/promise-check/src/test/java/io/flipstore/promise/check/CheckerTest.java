@@ -6,17 +6,22 @@ import static io.flipstore.promise.history.Content.OTHER;
 import static io.flipstore.promise.history.Content.SECOND;
 import static io.flipstore.promise.history.Content.TABLE;
 import static io.flipstore.promise.history.Content.THIRD;
+import static io.flipstore.promise.history.IdentityGraph.PERSON_IDS;
+import static io.flipstore.promise.history.IdentityGraph.SEGMENTS;
+import static io.flipstore.promise.history.IdentityGraph.getContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.promise.check.Violation.Rule;
 import io.flipstore.promise.history.Answer;
 import io.flipstore.promise.history.Content;
 import io.flipstore.promise.history.Event.Expectation;
+import io.flipstore.promise.history.Event.Membership;
 import io.flipstore.promise.history.Event.Publication;
 import io.flipstore.promise.history.Event.Read;
 import io.flipstore.promise.history.Event.Result;
 import io.flipstore.promise.history.Event.Submission;
 import io.flipstore.promise.history.History;
+import io.flipstore.promise.history.IdentityGraph;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -140,6 +145,38 @@ class CheckerTest {
   }
 
   @Test
+  void detectsMismatchedChainWithoutVersions() {
+    addIdentityVersions();
+    Answer personId = createAnswer(getContent(PERSON_IDS, 1), Answer.NO_VERSION);
+    addRead("client", 200, personId, createAnswer(getContent(SEGMENTS, 1), Answer.NO_VERSION));
+    assertViolations();
+    addRead("client", 300, personId, createAnswer(getContent(SEGMENTS, 2), Answer.NO_VERSION));
+    assertViolations(Rule.P1_MATCHING_CHAIN);
+  }
+
+  @Test
+  void detectsLowerVersionOfAnotherTableOnlyAfterJoin() {
+    addIdentityVersions();
+    history.addEvent(new Membership(IdentityGraph.DATASET, IdentityGraph.TABLES, 350));
+    addRead("client", 200, createAnswer(getContent(PERSON_IDS, 2), 2));
+    addRead("client", 300, createAnswer(getContent(SEGMENTS, 1), 1));
+    addRead("client", 400, createAnswer(getContent(PERSON_IDS, 2), 2));
+    assertViolations();
+    addRead("client", 500, createAnswer(getContent(SEGMENTS, 1), 1));
+    assertViolations(Rule.P2_SESSION_ORDER);
+  }
+
+  @Test
+  void detectsOldVersionOfUnnamedTableAfterDeadlineOfDataset() {
+    addIdentityVersions();
+    addPublication(getContent(PERSON_IDS, 2), 3, 200);
+    addRead("client", 1211, createAnswer(getContent(SEGMENTS, 2), 2));
+    assertViolations();
+    history.addEvent(new Membership(IdentityGraph.DATASET, IdentityGraph.TABLES, 0));
+    assertViolations(Rule.P3_DEADLINE);
+  }
+
+  @Test
   void detectsReusedNumber() {
     addPublication(THIRD, 2, 200);
     assertViolations(Rule.P1_UNIQUE_NUMBERS);
@@ -245,6 +282,11 @@ class CheckerTest {
   private void assertViolations(Rule... expected) {
     assertThat(Checker.findViolations(history, DEADLINE).stream().map(Violation::rule).distinct())
         .containsExactly(expected);
+  }
+
+  private void addIdentityVersions() {
+    IdentityGraph.listContents(1).forEach(content -> addPublication(content, 1, 0));
+    IdentityGraph.listContents(2).forEach(content -> addPublication(content, 2, 100));
   }
 
   private void addPublication(Content content, long version, long startNanos) {

@@ -16,13 +16,14 @@ public record DailyTraffic(
     long bucketUploadBytes,
     long bucketDownloadBytes,
     long maxCrossZoneBytes) {
+  // A line just above the measured patch sizes of 50-byte records, from 0 to 40% changed.
   private static final double MIN_PATCH_FRACTION = 0.01;
-  private static final double PATCH_BYTES_PER_CHANGED_BYTE = 1.125;
+  private static final double PATCH_BYTES_PER_CHANGED_BYTE = 0.66;
 
   /** The builder discards larger patches. */
   private static final double MAX_PATCH_FRACTION = 0.5;
 
-  private static final double HEDGE_FRACTION = 0.05;
+  private static final double HEDGE_FRACTION = 0.04;
 
   /** The IP, TCP, TLS and frame headers of a request, its reply and one acknowledgement. */
   private static final int LOOKUP_OVERHEAD_BYTES = 250;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives new replica groups their copies, and moves partitions from full servers to empty ones. */
 public final class Rebalancer {
   private static final long INTERVAL_MILLIS = 1_000;
+  private static final int MAX_MOVES_PER_GROUP_AND_RUN = 1_000;
   private static final double MAX_LOAD_RATIO = 1.08;
   private static final double MIN_LOAD_RATIO = 0.85;
 
@@ -82,7 +83,7 @@ public final class Rebalancer {
       }
     }
     int moveCount = 0;
-    while (!sources.isEmpty() && !targets.isEmpty()) {
+    while (moveCount < MAX_MOVES_PER_GROUP_AND_RUN && !sources.isEmpty() && !targets.isEmpty()) {
       Server source = sources.remove();
       PartitionAssignment assignment = findMove(source, targets.element(), meanBytes);
       if (assignment != null) {

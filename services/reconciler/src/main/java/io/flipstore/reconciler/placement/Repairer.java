@@ -6,7 +6,10 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ public final class Repairer {
   /** Bounds the duration of a tick and the size of its commit. */
   private static final int MAX_ALLOCATIONS_PER_TICK = 40;
 
+  private static final int MAX_HANDOVERS_PER_TICK = 2_000;
+
+  private final Queue<GroupCopy> unresolvedCopies = new ArrayDeque<>();
   private final Cluster cluster;
 
   public Repairer(Cluster cluster) {
@@ -28,11 +34,7 @@ public final class Repairer {
   }
 
   public void repairAssignments() {
-    for (Placement placement : cluster.placements.values()) {
-      for (GroupCopy copy : placement.getCopies()) {
-        copy.getHandovers().forEach(this::resolveCandidate);
-      }
-    }
+    resolveCandidates();
     int changedCount = 0;
     for (Server server : cluster.fleet.getServers()) {
       if (needsReassignment(server)) {
@@ -66,6 +68,21 @@ public final class Repairer {
                     server -> server.allocations.getProjectedCount(owner.placement.buildId))
                 .thenComparingLong(server -> server.allocations.getLoadBytes()))
         .orElse(null);
+  }
+
+  /** Continues where the previous tick stopped. */
+  private void resolveCandidates() {
+    if (unresolvedCopies.isEmpty()) {
+      cluster
+          .placements
+          .values()
+          .forEach(placement -> unresolvedCopies.addAll(placement.getCopies()));
+    }
+    for (int count = 0; count < MAX_HANDOVERS_PER_TICK && !unresolvedCopies.isEmpty(); ) {
+      List<PartitionAssignment> handovers = unresolvedCopies.remove().getHandovers();
+      handovers.forEach(this::resolveCandidate);
+      count += handovers.size();
+    }
   }
 
   /** Returns whether it added any. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class FlipstoreClientBuilder {
   private final Map<String, Object> overrides = new HashMap<>();
   private @Nullable Path configFile;
+  private @Nullable LookupListener lookupListener;
 
   FlipstoreClientBuilder() {}
 
@@ -117,6 +118,12 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.warm_up", isEnabled);
   }
 
+  /** Sets the receiver of the latency and results of every call. */
+  public FlipstoreClientBuilder lookupListener(LookupListener listener) {
+    lookupListener = Objects.requireNonNull(listener, "listener");
+    return this;
+  }
+
   /**
    * Connects to the cluster and returns once the client has routing.
    *
@@ -126,7 +133,9 @@ public final class FlipstoreClientBuilder {
    */
   public FlipstoreClient build() {
     ClientSettings settings = SettingsParser.parseFile(configFile, overrides);
-    return ClusterClient.connect(settings);
+    ClusterClient client = ClusterClient.connect(settings);
+    client.setLookupListener(lookupListener);
+    return client;
   }
 
   private FlipstoreClientBuilder setOverride(String name, Object value) {

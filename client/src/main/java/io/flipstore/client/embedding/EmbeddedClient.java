@@ -3,8 +3,10 @@ package io.flipstore.client.embedding;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.protocol.net.Transport;
+import io.flipstore.protocol.wire.LookupHistogram;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose owner controls its start and its version floors. Thread-safe. */
@@ -32,6 +34,9 @@ public interface EmbeddedClient extends FlipstoreClient {
 
   /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */
   void awaitStartup();
+
+  /** Returns a copy of each table's counts since the client started. */
+  Map<String, LookupHistogram> getLookupHistograms();
 
   /** Restores the floor of a table or dataset that an earlier process reached. */
   void raiseFloor(String table, long version);

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.LookupListener;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.RoutingLog;
@@ -30,6 +31,8 @@ final class ClientState {
    * cluster under the same id.
    */
   volatile @Nullable String revisionConflict;
+
+  volatile @Nullable LookupListener lookupListener;
 
   private final ConcurrentMap<String, VersionRule> versionRules = new ConcurrentHashMap<>();
 

@@ -6,15 +6,19 @@ import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupInterruptedException;
+import io.flipstore.client.LookupListener;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.LookupTimeoutException;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.wire.LookupHistogram;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -156,6 +160,19 @@ public final class ClusterClient implements EmbeddedClient {
       copies[index] = copyKey(elements[index]);
     }
     return submitRequest(table, copies, minVersion, timeout, RESULT_LIST);
+  }
+
+  public void setLookupListener(@Nullable LookupListener listener) {
+    state.lookupListener = listener;
+  }
+
+  @Override
+  public Map<String, LookupHistogram> getLookupHistograms() {
+    Map<String, LookupHistogram> totals = new HashMap<>();
+    for (IoWorker worker : workers) {
+      worker.getRecorder().addTotalsTo(totals);
+    }
+    return totals;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.Subscription;
 
 /**
@@ -32,6 +33,11 @@ interface Connection {
   void writeSubscribe(Subscription subscription, long nowNanos);
 
   void writeUnsubscribe();
+
+  boolean acceptsReports();
+
+  /** Returns the number of bytes written. */
+  int writeReport(LookupReport report);
 
   /** Repeats the handshake if the token has been rotated since the last one. */
   void refreshToken();

@@ -29,6 +29,7 @@ final class Dispatcher implements LookupSender.Router {
   private static final long MAX_BATCH_BYTES =
       Math.max(Limits.MAX_VALUE_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
+  final LookupRecorder recorder;
   private final ClientState state;
   private final ConnectionPool pool;
   private final RoutingView routing;
@@ -45,6 +46,7 @@ final class Dispatcher implements LookupSender.Router {
   Dispatcher(ConnectionPool pool, AtomicInteger pendingKeyCount) {
     this.state = pool.state;
     this.pool = pool;
+    recorder = new LookupRecorder(state);
     this.pendingKeyCount = pendingKeyCount;
     routing = new RoutingView(pool);
     sender = new LookupSender(pool, this);
@@ -117,6 +119,7 @@ final class Dispatcher implements LookupSender.Router {
     } else if (state.floorMode == FloorMode.NONE
         || Objects.requireNonNull(request.versionRule).tryDeliver(lookup.version)) {
       releaseRequest(request);
+      recorder.recordSuccess(request, nowNanos);
       request.completeFuture();
     } else {
       routeRequest(request, nowNanos);
@@ -183,6 +186,7 @@ final class Dispatcher implements LookupSender.Router {
     requestsAwaitingRouting.remove(request);
     state.errorCount.add(request.keys.length);
     releaseRequest(request);
+    recorder.recordFailure(request, failure);
     request.future.completeExceptionally(failure);
   }
 

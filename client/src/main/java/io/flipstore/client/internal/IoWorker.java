@@ -50,6 +50,7 @@ final class IoWorker implements ConnectionListener {
 
   private final Dispatcher dispatcher;
   private final RoutingSubscription subscription;
+  private final ReportSender reports;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
   private boolean hasStarted;
@@ -63,6 +64,7 @@ final class IoWorker implements ConnectionListener {
 
     dispatcher = new Dispatcher(pool, pendingKeyCount);
     subscription = new RoutingSubscription(pool);
+    reports = new ReportSender(pool, dispatcher.recorder);
   }
 
   void start() {
@@ -76,6 +78,10 @@ final class IoWorker implements ConnectionListener {
   /** Returns a future that fails at the bootstrap timeout; the worker keeps trying after that. */
   CompletableFuture<@Nullable Void> getStartupResult() {
     return startupResult;
+  }
+
+  LookupRecorder getRecorder() {
+    return dispatcher.recorder;
   }
 
   EventLoop getEventLoop() {
@@ -123,6 +129,8 @@ final class IoWorker implements ConnectionListener {
         () -> {
           rejectSubmissions();
           dispatcher.failAllRequests();
+          reports.sendReport(System.nanoTime());
+          pool.flushConnections();
           pool.listEndpoints().forEach(Endpoint::close);
           connectionCount = 0;
           cancelTimer();
@@ -210,6 +218,7 @@ final class IoWorker implements ConnectionListener {
     pendingKeyCount.addAndGet(-request.keys.length);
     state.errorCount.add(request.keys.length);
     state.lookupCount.add(request.keys.length);
+    dispatcher.recorder.recordFailure(request, failure);
     request.future.completeExceptionally(failure);
   }
 
@@ -288,6 +297,7 @@ final class IoWorker implements ConnectionListener {
     if (dispatcher.isAwaitingRouting()) {
       subscription.addExtraSources(nowNanos);
     }
+    reports.sendReportIfDue(nowNanos);
     connectionCount = pool.maintainConnections(nowNanos);
     readinessFailure =
         connectionCount == 0

@@ -8,6 +8,7 @@ import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
@@ -45,6 +46,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   private boolean isConnected;
   private boolean isEstablished;
   private boolean isGoingAway;
+  private boolean acceptsReports;
   private boolean isClosed;
   private boolean isAwaitingInput = true;
   private long awaitingSinceNanos;
@@ -144,6 +146,19 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   @Override
   public void writeUnsubscribe() {
     Frames.writeHeader(getOutput(), FrameType.UNSUBSCRIBE, Frames.CONNECTION_REQUEST_ID, 0);
+  }
+
+  @Override
+  public boolean acceptsReports() {
+    return acceptsReports;
+  }
+
+  @Override
+  public int writeReport(LookupReport report) {
+    ByteBuf out = getOutput();
+    int startIndex = out.writerIndex();
+    report.writeFrames(out);
+    return out.writerIndex() - startIndex;
   }
 
   @Override
@@ -297,6 +312,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
 
   private void handleHelloReply(HelloReply reply) {
     serverClusterId = reply.clusterId();
+    acceptsReports = reply.acceptsReports();
     checkClusterId();
     isEstablished = true;
     endpoint.recordHandshake();

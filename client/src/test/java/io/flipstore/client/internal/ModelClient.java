@@ -5,6 +5,7 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.Lane;
+import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -248,6 +249,16 @@ final class ModelClient implements ConnectionListener {
 
     @Override
     public void writeUnsubscribe() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean acceptsReports() {
+      return false;
+    }
+
+    @Override
+    public int writeReport(LookupReport report) {
       throw new UnsupportedOperationException();
     }
 

@@ -1,17 +1,29 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.ClientMetrics;
-import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.service.CallbackMetrics;
+import io.flipstore.service.LookupMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Exports the metrics of the gateway's client to Prometheus. */
-record GatewayMetrics(PrometheusRegistry registry, FlipstoreClient client) {
+record GatewayMetrics(PrometheusRegistry registry, EmbeddedClient client) {
   private static final String PREFIX = "flipstore_gateway_";
 
   void registerAll(IntSupplier callerConnectionCount) {
+    registry.register(
+        new LookupMetrics(
+            PREFIX,
+            () ->
+                client.getLookupHistograms().entrySet().stream()
+                    .collect(
+                        Collectors.toMap(
+                            entry -> Labels.of("table", entry.getKey()), Map.Entry::getValue))));
     addCounter("lookups", "Keys looked up", ClientMetrics::lookupCount);
     addCounter("lookup_errors", "Lookups that failed", ClientMetrics::errorCount);
     addCounter("hedges", "Extra requests for unanswered lookups", ClientMetrics::hedgeCount);

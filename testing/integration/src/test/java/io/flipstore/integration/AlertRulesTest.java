@@ -7,6 +7,7 @@ import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.integration.support.TestPaths;
 import io.flipstore.local.LocalNode;
+import io.flipstore.service.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +19,30 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class AlertRulesTest {
   private static final Path RULES_FILE =
       TestPaths.PROJECT_DIRECTORY.resolve("deploy/prometheus/alerts.yaml");
+
+  private static final Path DASHBOARD_FILE =
+      TestPaths.PROJECT_DIRECTORY.resolve("deploy/grafana/flipstore.json");
+
+  @Test
+  void dashboardQueriesAreValid(@TempDir Path directory) throws Exception {
+    List<Map<String, String>> rules =
+        Json.MAPPER.readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr").stream()
+            .map(
+                query -> Map.of("record", "query", "expr", query.replace("$__rate_interval", "1m")))
+            .toList();
+    Path file =
+        Files.write(
+            directory.resolve("rules.yaml"),
+            Json.toBytes(Map.of("groups", List.of(Map.of("name", "dashboard", "rules", rules)))));
+    assertThat(rules).isNotEmpty();
+    Commands.runProgram(TestPaths.requireProgram("promtool"), "check", "rules", "--lint=none", file)
+        .assertSuccess();
+  }
 
   @Test
   void rulesPassPromtoolTests() throws Exception {
@@ -43,11 +64,14 @@ class AlertRulesTest {
   }
 
   @Test
-  void rulesUseOnlyExportedMetrics() throws Exception {
-    List<String> usedMetrics = findMatches("flipstore_\\w+", Files.readString(RULES_FILE));
+  void rulesAndDashboardUseOnlyExportedMetrics() throws Exception {
+    List<String> usedMetrics =
+        findMatches(
+            "flipstore_\\w+", Files.readString(RULES_FILE) + Files.readString(DASHBOARD_FILE));
     try (TestCluster cluster =
         TestCluster.start("alerts", options -> options.tlsEnabled(true).gatewaysEnabled(true))) {
       cluster.pushTable("t", Map.of("k", "1"));
+      cluster.runInProcess("get t k").assertSuccess();
       Set<String> exportedMetrics = new HashSet<>();
       for (LocalNode node : cluster.getLocalCluster().getNodes()) {
         exportedMetrics.addAll(fetchMetricNames(cluster, node.id()));

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.flipstore.integration.support.TestPaths;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -61,6 +62,16 @@ final class Browser implements AutoCloseable {
         .atMost(Duration.ofSeconds(60))
         .untilAsserted(
             () -> assertThat(findElements(selector).getFirst().getText()).contains(expectedTexts));
+  }
+
+  String getText(String selector) {
+    return findElements(selector).getFirst().getText();
+  }
+
+  void emulatePhone() {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 700, "deviceScaleFactor", 1, "mobile", true));
   }
 
   @Override

@@ -77,7 +77,11 @@ public final class LookupHistogram {
   }
 
   public long getCallCount() {
-    return LongStream.of(callCounts).sum();
+    long total = 0;
+    for (long count : callCounts) {
+      total += count;
+    }
+    return total;
   }
 
   public long getTotalMicros() {

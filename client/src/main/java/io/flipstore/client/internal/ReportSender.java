@@ -1,0 +1,88 @@
+package io.flipstore.client.internal;
+
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.wire.LookupHistogram;
+import io.flipstore.protocol.wire.LookupReport;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a {@link LookupRecorder}'s counts to one server. Confined to one event loop.
+ *
+ * <p>All clients of a zone choose among the same few servers. Those merge the reports, so the load
+ * on the coordinators depends on neither the number of clients nor that of servers.
+ */
+final class ReportSender {
+  private static final int COLLECTOR_COUNT = 4;
+  private static final long TARGET_BYTES_PER_SECOND = 1_000;
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * A report has no acknowledgement, so it is kept rather than sent to a server that may be dead.
+   */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final ConnectionPool pool;
+  private final LookupRecorder recorder;
+  private final String zone;
+  private final int hashMultiplier =
+      0x9E3779B9 * (1 + 2 * ThreadLocalRandom.current().nextInt(COLLECTOR_COUNT));
+  private long lastReportNanos = System.nanoTime();
+  private long intervalNanos;
+
+  ReportSender(ConnectionPool pool, LookupRecorder recorder) {
+    this.pool = pool;
+    this.recorder = recorder;
+    String name = pool.state.settings.zone();
+    zone = name != null && Limits.isValidName(name) ? name : "";
+  }
+
+  void sendReportIfDue(long nowNanos) {
+    if (nowNanos - lastReportNanos >= intervalNanos) {
+      sendReport(nowNanos);
+    }
+  }
+
+  /** Keeps the counts while no server answers. Discards them if only older releases do. */
+  void sendReport(long nowNanos) {
+    Connection collector = findCollector(nowNanos);
+    if (collector == null) {
+      return;
+    }
+    Map<String, LookupHistogram> counts = recorder.drainCounts();
+    if (!counts.isEmpty() && collector.acceptsReports()) {
+      long sizeBytes = collector.writeReport(new LookupReport(zone, counts));
+      lastReportNanos = nowNanos;
+      intervalNanos =
+          Math.min(
+              MAX_INTERVAL_NANOS, TimeUnit.SECONDS.toNanos(sizeBytes) / TARGET_BYTES_PER_SECOND);
+    }
+  }
+
+  private @Nullable Connection findCollector(long nowNanos) {
+    Connection best = null;
+    long bestRank = Long.MAX_VALUE;
+    for (Endpoint endpoint : pool.listEndpoints()) {
+      Connection connection = endpoint.getConnection();
+      if (connection != null
+          && connection.isEstablished()
+          && connection.getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS) {
+        long penalty =
+            (connection.acceptsReports() ? 0L : 4L)
+                + (endpoint.isInRotation() ? 0L : 2L)
+                + (endpoint.isCrossZone ? 1L : 0L);
+        // Rendezvous hashing: clients with the same multiplier agree on the server.
+        long rank =
+            (penalty << Integer.SIZE)
+                | Integer.toUnsignedLong(endpoint.address.hashCode() * hashMultiplier);
+        if (rank < bestRank) {
+          bestRank = rank;
+          best = connection;
+        }
+      }
+    }
+    return best;
+  }
+}

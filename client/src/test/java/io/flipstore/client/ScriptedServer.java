@@ -10,6 +10,7 @@ import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.netty.bootstrap.ServerBootstrap;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A lookup server on loopback whose replies a test controls. */
@@ -82,11 +84,13 @@ final class ScriptedServer {
   }
 
   final AtomicInteger lookupCount = new AtomicInteger();
+  final AtomicLong reportedCallCount = new AtomicLong();
   final AtomicInteger refusedConnectionCount = new AtomicInteger();
   volatile Consumer<Lookup> lookupHandler = Lookup::sendAnswer;
   volatile String clusterId = ScriptedCluster.CLUSTER_ID;
   volatile Set<String> acceptedTokens = Set.of("");
   volatile int routingAgeMillis;
+  volatile boolean acceptsReports;
   volatile boolean isPushEnabled = true;
 
   /** Whether the server discards its input and sends nothing. */
@@ -218,8 +222,13 @@ final class ScriptedServer {
         return;
       }
       switch (type) {
-        case HELLO -> sendFrame(new HelloReply(clusterId, "server")::writeFrame);
+        case HELLO -> sendFrame(new HelloReply(clusterId, "server", acceptsReports)::writeFrame);
         case PING -> sendFrame(out -> Frames.writeHeader(out, FrameType.PONG, requestId, 0));
+        case REPORT ->
+            LookupReport.readPayload(Frames.slicePayload(frame, 0))
+                .tables()
+                .values()
+                .forEach(counts -> reportedCallCount.addAndGet(counts.getCallCount()));
         case UNSUBSCRIBE -> isSubscribed = false;
         case SUBSCRIBE -> {
           isSubscribed = true;

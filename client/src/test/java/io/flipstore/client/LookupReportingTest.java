@@ -1,0 +1,58 @@
+package io.flipstore.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class LookupReportingTest {
+  @RegisterExtension final ScriptedCluster cluster = new ScriptedCluster();
+
+  @Test
+  void clientsOfAZoneReportToAtMostFourOfItsServers() {
+    cluster.startServers("a", "a", "a", "a", "a", "a", "a", "a", "a", "a", "a", "a", "b", "b");
+    cluster.servers.forEach(server -> server.acceptsReports = true);
+    for (int index = 0; index < 40; index++) {
+      cluster.connectClient().get(ScriptedCluster.TABLE, "key");
+    }
+
+    ScriptedCluster.waitUntil(() -> LongStream.of(getReportedCounts()).sum() == 40);
+    assertThat(LongStream.of(getReportedCounts()).filter(count -> count > 0))
+        .hasSizeLessThanOrEqualTo(4);
+    assertThat(getReportedCounts()).endsWith(0, 0);
+  }
+
+  @Test
+  void serversOfAnOlderReleaseReceiveNoReports() {
+    cluster.startServers("a", "a", "b");
+    cluster.servers.get(2).acceptsReports = true;
+    FlipstoreClient client = cluster.connectClient();
+    cluster.waitForConnections(client);
+    client.get(ScriptedCluster.TABLE, "key");
+
+    ScriptedCluster.waitUntil(() -> LongStream.of(getReportedCounts()).sum() > 0);
+    assertThat(getReportedCounts()).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void failuresDuringAnOutageAreReportedAfterIt() {
+    cluster.startServers("a");
+    ScriptedServer server = cluster.servers.get(0);
+    server.acceptsReports = true;
+    FlipstoreClient client = cluster.connectClient();
+    server.simulateCrash();
+    assertThatThrownBy(() -> client.get(ScriptedCluster.TABLE, "key"))
+        .isInstanceOf(UnavailableException.class);
+    ScriptedCluster.waitUntil(() -> client.getMetrics().connectionCount() == 0);
+
+    server.isRefusing = false;
+
+    ScriptedCluster.waitUntil(() -> server.reportedCallCount.get() == 1);
+  }
+
+  private long[] getReportedCounts() {
+    return cluster.servers.stream().mapToLong(server -> server.reportedCallCount.get()).toArray();
+  }
+}

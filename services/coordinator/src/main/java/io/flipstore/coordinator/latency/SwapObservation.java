@@ -49,14 +49,21 @@ final class SwapObservation {
         before, (isFinished || completed.findWorst() == null ? all : completed).findWorst());
   }
 
+  /** Uses the incomplete window, whose percentiles vary more, only if there is no other. */
   private static @Nullable WorstLatency findBaseline(
       List<ZoneHistory> histories, long publishedAtMillis) {
+    WorstLatency complete = findWorst(histories, publishedAtMillis - LatencyPoint.WINDOW_MILLIS);
+    return complete != null ? complete : findWorst(histories, publishedAtMillis);
+  }
+
+  private static @Nullable WorstLatency findWorst(
+      List<ZoneHistory> histories, long lastStartAtMillis) {
     WorstWindows windows = new WorstWindows(null);
     for (ZoneHistory history : histories) {
       history.lastHour().stream()
           .filter(point ->
-              point.startAtMillis() < publishedAtMillis
-                  && point.startAtMillis() >= publishedAtMillis - BASELINE_MILLIS)
+              point.startAtMillis() <= lastStartAtMillis
+                  && point.startAtMillis() > lastStartAtMillis - BASELINE_MILLIS)
           .forEach(point -> windows.addWindow(history.zone(), point));
     }
     return windows.findWorst();

@@ -39,7 +39,11 @@ export function createPlot(metric, data) {
   const lines = data.lines.map(({ zone, className, points }) => {
     const segments = points.map((point, index) => {
       const gapMillis = point.start_at_millis - (points[index - 1]?.start_at_millis ?? 0);
-      const position = `${getX(point.start_at_millis).toFixed(1)} ${getY(metric.getValue(point)).toFixed(1)}`;
+      const middleMillis = Math.min(
+        point.start_at_millis + data.intervalMillis / 2,
+        data.endMillis,
+      );
+      const position = `${getX(middleMillis).toFixed(1)} ${getY(metric.getValue(point)).toFixed(1)}`;
       // "h0" draws a dot for a point without neighbours.
       return gapMillis < 2 * data.intervalMillis ? `L${position}` : `M${position}h0`;
     });

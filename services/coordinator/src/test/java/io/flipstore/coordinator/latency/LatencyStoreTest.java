@@ -69,6 +69,8 @@ class LatencyStoreTest {
   void swapKeepsItsWorstWindowAcrossALeaderChange() {
     addWindows(1, 200);
     addWindows(6, 3);
+    store.addReport(new LookupReport("a", Map.of("t", createHistogram(100, 8, 0))));
+    nowMillis += 1_000;
     long publishedAtMillis = nowMillis;
     SwapObservation first =
         new SwapObservation(store.getHistory("t"), publishedAtMillis, null, nowMillis);

@@ -9,7 +9,7 @@ public interface LookupListener {
   /**
    * Reports one call, before its future completes. The three counts add up to its number of keys.
    *
-   * @param table always a table that the cluster has had, so it is safe as a metric's label
+   * @param table always a table of the cluster, so it is safe as a metric's label
    * @param latencyNanos the time from the call until its result or failure, retries included
    */
   void onLookup(String table, long latencyNanos, int hitCount, int absentCount, int errorCount);

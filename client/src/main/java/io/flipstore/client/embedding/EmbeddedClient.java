@@ -35,7 +35,7 @@ public interface EmbeddedClient extends FlipstoreClient {
   /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */
   void awaitStartup();
 
-  /** Returns a copy of each table's counts since the client started. */
+  /** Returns a copy of each table's totals, which the client keeps from the first call on. */
   Map<String, LookupHistogram> getLookupHistograms();
 
   /** Restores the floor of a table or dataset that an earlier process reached. */

@@ -8,6 +8,7 @@ import io.flipstore.protocol.wire.LookupHistogram;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -15,18 +16,15 @@ import org.slf4j.LoggerFactory;
  * only for a scrape or a rejected call.
  */
 final class LookupRecorder {
-  private static final class TableCounts {
-    final LookupHistogram reported = new LookupHistogram();
-    LookupHistogram unreported = new LookupHistogram();
-  }
-
-  private final Map<String, TableCounts> countsByTable = new HashMap<>();
-
   /** Takes the calls to unknown tables, whose names are unbounded, and those of the warm-up. */
-  private final TableCounts discardedCounts = new TableCounts();
+  private final LookupHistogram discardedCounts = new LookupHistogram();
 
   private final AtomicBoolean hasListenerFailed = new AtomicBoolean();
   private final ClientState state;
+  private Map<String, LookupHistogram> unreported = new HashMap<>();
+
+  /** Null until totals are first requested, so that most clients retain nothing per table. */
+  private @Nullable Map<String, LookupHistogram> reported;
 
   LookupRecorder(ClientState state) {
     this.state = state;
@@ -49,35 +47,38 @@ final class LookupRecorder {
 
   /** Returns, by table, the counts since the previous call. */
   synchronized Map<String, LookupHistogram> drainCounts() {
-    Map<String, LookupHistogram> drained = new HashMap<>();
-    countsByTable.forEach((table, counts) -> {
-      if (counts.unreported.getCallCount() > 0) {
-        drained.put(table, counts.unreported);
-        counts.reported.addCounts(counts.unreported);
-        counts.unreported = new LookupHistogram();
-      }
-    });
+    Map<String, LookupHistogram> drained = unreported;
+    unreported = new HashMap<>();
+    if (reported != null) {
+      addCounts(drained, reported);
+    }
     return drained;
   }
 
   synchronized void addTotalsTo(Map<String, LookupHistogram> totals) {
-    countsByTable.forEach((table, counts) -> {
-      counts.reported.addTo(totals, table);
-      counts.unreported.addTo(totals, table);
-    });
+    if (reported == null) {
+      reported = new HashMap<>();
+    }
+    addCounts(reported, totals);
+    addCounts(unreported, totals);
+  }
+
+  private static void addCounts(
+      Map<String, LookupHistogram> source, Map<String, LookupHistogram> target) {
+    source.forEach((table, counts) -> counts.addTo(target, table));
   }
 
   private void recordCall(
       String table, long latencyNanos, int hitCount, int absentCount, int errorCount) {
-    TableCounts counts;
+    LookupHistogram counts;
     synchronized (this) {
-      counts = countsByTable.get(table);
+      counts = unreported.get(table);
       if (counts == null && state.routingLog.getRouting().tables().containsKey(table)) {
-        counts = new TableCounts();
-        countsByTable.put(table, counts);
+        counts = new LookupHistogram();
+        unreported.put(table, counts);
       }
       (counts == null ? discardedCounts : counts)
-          .unreported.recordCall(latencyNanos, hitCount, absentCount, errorCount);
+          .recordCall(latencyNanos, hitCount, absentCount, errorCount);
     }
     LookupListener listener = state.lookupListener;
     try {

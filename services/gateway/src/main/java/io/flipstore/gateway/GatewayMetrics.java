@@ -16,6 +16,7 @@ record GatewayMetrics(PrometheusRegistry registry, EmbeddedClient client) {
   private static final String PREFIX = "flipstore_gateway_";
 
   void registerAll(IntSupplier callerConnectionCount) {
+    client.getLookupHistograms(); // Starts the totals.
     registry.register(
         new LookupMetrics(
             PREFIX,

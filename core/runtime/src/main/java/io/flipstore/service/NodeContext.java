@@ -38,6 +38,7 @@ public final class NodeContext implements AutoCloseable {
       throws IOException {
     this.id = Limits.checkName("node id", id);
     this.dataDirectory = Files.createDirectories(dataDirectory).toAbsolutePath();
+    FilePermissions.restrictAccess(dataDirectory);
     this.configuration = configuration;
     this.isInsecure = isInsecure;
     certificate =

@@ -11,7 +11,9 @@ import io.flipstore.service.http.ServiceClient;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -61,5 +63,13 @@ class NodeContextTest {
     ServiceClient client = new ServiceClient(Configuration.createEmpty());
     return new String(
         client.sendRequest("GET", address, path, null, Duration.ofSeconds(30)), UTF_8);
+  }
+
+  @Test
+  void closesDataDirectoryToOtherUsers(@TempDir Path dataDirectory) throws Exception {
+    Files.setPosixFilePermissions(dataDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    new NodeContext("node", dataDirectory, Configuration.createEmpty(), false).close();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dataDirectory)))
+        .isEqualTo("rwx------");
   }
 }

@@ -3,20 +3,16 @@ package io.flipstore.server.storage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.service.AtomicFiles;
 import io.flipstore.service.Errors;
+import io.flipstore.service.FilePermissions;
 import io.flipstore.service.Json;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -38,12 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory {
   private static final int FORMAT_VERSION = 1;
 
-  private static final Set<PosixFilePermission> OWNER_ONLY =
-      PosixFilePermissions.fromString("rwx------");
-
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-
-  private static final RepeatedErrorLog ERRORS = new RepeatedErrorLog(LOG);
 
   record StoredIdentity(int formatVersion, String clusterId, String serverId, long diskId) {}
 
@@ -80,8 +71,8 @@ public final class DataDirectory {
     checkIdentity("cluster id", clusterId, identity.clusterId());
     checkIdentity("server id", serverId, identity.serverId());
     createDirectory(getTablesDirectory());
-    restrictAccess(getTablesDirectory());
-    restrictAccess(root);
+    FilePermissions.restrictAccess(getTablesDirectory());
+    FilePermissions.restrictAccess(root);
     return identity.diskId();
   }
 
@@ -157,19 +148,6 @@ public final class DataDirectory {
     }
   }
 
-  /** Removes the permissions of the group and of others, which release 0.1.0 left to the umask. */
-  public static void restrictAccess(Path path) throws IOException {
-    Set<PosixFilePermission> permissions = new HashSet<>(Files.getPosixFilePermissions(path));
-    try {
-      if (permissions.retainAll(OWNER_ONLY)) {
-        Files.setPosixFilePermissions(path, permissions);
-      }
-    } catch (FileSystemException e) {
-      // A mount point may belong to another user.
-      ERRORS.warn("Cannot restrict the permissions of a path", e);
-    }
-  }
-
   private Path getTablesDirectory() {
     return root.resolve("tables");
   }
@@ -206,7 +184,8 @@ public final class DataDirectory {
     if (!Files.isDirectory(directory)) {
       Path parent = Objects.requireNonNull(directory.getParent());
       createDirectory(parent);
-      Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+      Files.createDirectory(
+          directory, PosixFilePermissions.asFileAttribute(FilePermissions.OWNER_ONLY));
       AtomicFiles.syncPath(parent);
     }
   }

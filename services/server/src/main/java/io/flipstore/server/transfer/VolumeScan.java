@@ -2,9 +2,9 @@ package io.flipstore.server.transfer;
 
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
-import io.flipstore.server.storage.DataDirectory;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
+import io.flipstore.service.FilePermissions;
 import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,7 +96,7 @@ final class VolumeScan extends Transfer {
       if (key != null && key.isManifest()) {
         manifest = ManifestDownload.decodeManifest(Files.readAllBytes(path), key);
       } else if (key != null) {
-        DataDirectory.restrictAccess(path);
+        FilePermissions.restrictAccess(path);
         partition = opener.openPartition(volume, key);
       }
     } catch (IOException e) {

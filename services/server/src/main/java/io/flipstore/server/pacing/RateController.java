@@ -20,7 +20,9 @@ final class RateController {
   /** Clients see about 1.5 times this much, and their p90 is to stay under 2 ms. */
   static final long MAX_ADDED_NANOS = 700_000;
 
-  private static final double MAX_ADDED_FRACTION = 0.15;
+  /** A high baseline comes from stalls, and its p90 is only known to within a factor of two. */
+  private static final double MAX_ADDED_FRACTION = 1;
+
   private static final double SLOW_FRACTION = 0.1;
 
   /** With no slow read the rate doubles in 140 ms. With only slow reads it halves in 15 ms. */
@@ -31,6 +33,9 @@ final class RateController {
 
   /** Bounds the effect of one read where there are few. */
   private static final double MAX_STEP = 0.1;
+
+  /** Bounds the effect of one stall of the machine, whose reads all end in one interval. */
+  private static final double MAX_DECREASE = 0.1;
 
   /** A rate far above what the source delivers would take long to come down. */
   private static final double MAX_RATE_OVER_THROUGHPUT = 2;
@@ -95,7 +100,7 @@ final class RateController {
             : step * (SLOW_FRACTION * readCount - slowCount);
     bytesPerSecond =
         Math.clamp(
-            bytesPerSecond * Math.exp(change),
+            bytesPerSecond * Math.exp(Math.max(change, -MAX_DECREASE)),
             (double) MIN_BYTES_PER_SECOND,
             Math.max(bytesPerSecond, MAX_RATE_OVER_THROUGHPUT * throughput));
   }

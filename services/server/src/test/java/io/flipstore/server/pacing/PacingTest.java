@@ -10,7 +10,9 @@ import io.flipstore.server.lookup.LatencyHistogram;
 import io.flipstore.service.Configuration;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,7 +111,7 @@ class PacingTest {
   @Test
   void onlyAdaptivePacingReactsToSlowReads() throws IOException {
     assertThat(measureRateAfterSlowReads("fixed")).isEqualTo(160_000_000);
-    assertThat(measureRateAfterSlowReads("adaptive")).isEqualTo(40_000_000);
+    assertThat(measureRateAfterSlowReads("adaptive")).isLessThan(150_000_000);
   }
 
   private static long measureRateAfterSlowReads(String pacing) throws IOException {
@@ -129,5 +131,37 @@ class PacingTest {
           pacer.setRequiredRate(0);
         });
     return pacer.getBytesPerSecond();
+  }
+
+  /**
+   * The machine is stopped for 30% of the time, for 8 ms on average, whatever the transfer does.
+   */
+  @Test
+  void stallsOfTheMachineLeaveMostOfTheRate() {
+    long sourceRate = 300_000_000;
+    Random random = new Random(1);
+    long totalNanos = 0;
+    long totalBytes = 0;
+    long unpacedBytes = 0;
+    while (totalNanos < SECONDS.toNanos(60)) {
+      int stalledIntervals = random.nextInt(10) == 0 ? (int) (4.5 * random.nextExponential()) : 0;
+      long[] readCounts = countReads(300);
+      for (int interval = 1; interval <= stalledIntervals; interval++) {
+        long[] delayedCounts = countReads(2000 * interval);
+        Arrays.setAll(readCounts, bucket -> readCounts[bucket] + delayedCounts[bucket]);
+      }
+      long durationNanos = (1 + stalledIntervals) * INTERVAL_NANOS;
+      if (totalNanos < SECONDS.toNanos(2)
+          || totalNanos % SECONDS.toNanos(1) < MILLISECONDS.toNanos(20)) {
+        controller.addIdleInterval(readCounts, durationNanos);
+      } else {
+        long byteCount = Math.min(controller.getBytesPerSecond(), sourceRate) / 500;
+        controller.addTransferInterval(readCounts, byteCount, durationNanos);
+        totalBytes += byteCount;
+        unpacedBytes += sourceRate / 500;
+      }
+      totalNanos += durationNanos;
+    }
+    assertThat(totalBytes).isGreaterThan(unpacedBytes * 8 / 10);
   }
 }

@@ -10,7 +10,6 @@ import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -95,11 +94,10 @@ class FailoverTest {
             builder.minHedgeDelay(SHORT_DELAY).failoverDelay(SHORT_DELAY).hedgeBudget(0));
 
     // With a fixed failover delay, every lookup would go to all three servers.
-    waitUntil(() -> {
-      long hedgeCount = client.getMetrics().hedgeCount();
-      assertLookupsSucceed(client, 5);
-      return client.getMetrics().hedgeCount() == hedgeCount;
-    });
+    assertLookupsSucceed(client, 10);
+    long hedgeCount = client.getMetrics().hedgeCount();
+    assertLookupsSucceed(client, 30);
+    assertThat(client.getMetrics().hedgeCount() - hedgeCount).isLessThanOrEqualTo(4);
   }
 
   @Test
@@ -187,20 +185,16 @@ class FailoverTest {
   }
 
   @Test
-  void adaptsHedgeDelayToLargeBatches() {
-    cluster.setLookupHandlers(lookup -> lookup.sendAnswerAfter(4));
-    FlipstoreClient client =
-        cluster.connectClient(builder -> builder.minHedgeDelay(Duration.ofMillis(1)));
-    List<String> keys = Collections.nCopies(100, "key");
-
-    // With a fixed delay below the servers' latency, every batch spends the tokens that it adds.
-    waitUntil(() -> {
-      long hedgeCount = client.getMetrics().hedgeCount();
-      for (int index = 0; index < 10; index++) {
-        assertThat(client.getAll(TABLE, keys)).hasSameSizeAs(keys);
-      }
-      return client.getMetrics().hedgeCount() == hedgeCount;
-    });
+  void endsOneCallAtItsOwnTimeout() {
+    cluster.setLookupHandlers(lookup -> {});
+    FlipstoreClient client = connectToAllServers();
+    CompletableFuture<LookupResult> earlier = client.getAsync(TABLE, "earlier");
+    assertThatThrownBy(() -> client.get(TABLE, "key", Duration.ofMillis(10)))
+        .isInstanceOf(LookupTimeoutException.class)
+        .hasMessageContaining("exceeded the timeout of 10 ms");
+    assertThat(earlier).isNotDone();
+    assertThatThrownBy(() -> client.get(TABLE, "key", Duration.ZERO))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

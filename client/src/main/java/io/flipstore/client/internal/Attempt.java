@@ -18,6 +18,9 @@ final class Attempt extends TimerQueue.Entry {
 
   int requestId;
 
+  /** The longest acceptable wait in the queue of the server. */
+  long maxWaitNanos;
+
   /** Whether the same server may be asked again: on a new connection, or in another lane. */
   boolean isRepeatable;
 
@@ -32,13 +35,21 @@ final class Attempt extends TimerQueue.Entry {
   }
 
   /**
-   * Returns whether no reply is expected any more. A server admits only what it expects to answer
-   * in half of the remaining time.
+   * Returns whether no reply is expected any more: the server is unusable, or has passed over this
+   * read for most of its time.
    */
   boolean isLost(long nowNanos) {
     return !endpoint.isUsable(nowNanos)
         || (lane != Lane.LARGE_VALUE
-            && nowNanos - sentNanos > lookup.request.getRemainingNanos(sentNanos) / 3 * 2);
+            && nowNanos - sentNanos > lookup.request.getRemainingNanos(sentNanos) / 3 * 2
+            && (window.hasReplyToLaterAttempt(this)
+                || window.getStallNanos(nowNanos) > (nowNanos - sentNanos) / 8));
+  }
+
+  /** Returns whether a whole batch may fail because this key has used half of its time. */
+  boolean isAtRisk(long nowNanos) {
+    return lane == Lane.BATCH
+        && nowNanos - sentNanos > lookup.request.getRemainingNanos(sentNanos) / 2;
   }
 
   /** Returns the part of its wait that the client's own lookups do not explain. */

@@ -181,7 +181,7 @@ final class Dispatcher implements LookupSender.Router {
 
   @Override
   public void failRequest(Request<?> request, FlipstoreException failure) {
-    sender.recordFailure(request);
+    sender.recordFailure(request, failure);
     request.cancelLookups();
     requestsAwaitingRouting.remove(request);
     state.errorCount.add(request.keys.length);

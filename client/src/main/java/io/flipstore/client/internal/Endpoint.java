@@ -71,8 +71,8 @@ final class Endpoint {
         Math.max(MIN_UNRESPONSIVE_NANOS, pool.state.settings.timeout().toNanos() * 9 / 20);
     latency = new LatencyEstimate(nowNanos);
     interactiveWindow = new SendWindow(this, /* minSize= */ 1, /* maxSize= */ 512, nowNanos);
-    batchWindow = new SendWindow(this, /* minSize= */ 64, /* maxSize= */ 512, nowNanos);
-    largeValueWindow = new SendWindow(this, /* minSize= */ 32, /* maxSize= */ 32, nowNanos);
+    batchWindow = new SendWindow(this, /* minSize= */ 48, /* maxSize= */ 512, nowNanos);
+    largeValueWindow = new SendWindow(this, /* minSize= */ 8, /* maxSize= */ 8, nowNanos);
     lastUseNanos = nowNanos;
     lastProbeNanos = nowNanos;
   }
@@ -112,12 +112,13 @@ final class Endpoint {
   void sendProbeIfDue(long nowNanos) {
     long elapsedNanos = nowNanos - lastProbeNanos;
     long silenceNanos = getSilenceNanos(nowNanos);
-    // An unanswered lookup is a probe too, until it is so old that a queue could be mistaken for a
-    // dead server.
+    // A ping tells a queue from a dead server. A congested one gets it only before it would become
+    // unusable.
     boolean isDue =
         silenceNanos == 0
             ? elapsedNanos >= probeIntervalNanos
-            : silenceNanos > unresponsiveNanos / 2 && elapsedNanos > silenceNanos;
+            : (!isCongested(nowNanos) || silenceNanos > unresponsiveNanos / 2)
+                && elapsedNanos > silenceNanos;
     if (isDue && connection != null) {
       lastProbeNanos = nowNanos;
       probeIntervalNanos =

@@ -63,9 +63,11 @@ final class KeyLookup extends TimerQueue.Entry {
     if (lastEndpoint == null || !lastEndpoint.zone.equals(zone)) {
       return 0;
     }
-    return Math.max(
-        lastEndpoint.getSilenceNanos(nowNanos),
-        lastAttempt == null ? 0 : nowNanos - lastAttempt.sentNanos);
+    return isRefusedAsOverloaded()
+        ? request.timeoutNanos / 4
+        : Math.max(
+            lastEndpoint.getSilenceNanos(nowNanos),
+            lastAttempt == null ? 0 : nowNanos - lastAttempt.sentNanos);
   }
 
   boolean hasTried(Endpoint endpoint) {

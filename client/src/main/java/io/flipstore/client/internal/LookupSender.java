@@ -1,8 +1,11 @@
 package io.flipstore.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.client.FlipstoreException;
+import io.flipstore.client.LookupTimeoutException;
+import io.flipstore.client.OverloadedException;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.Lane;
 import java.util.Objects;
@@ -39,6 +42,12 @@ final class LookupSender {
   /** The latency that windows aim for at a congested server. */
   private static final long MAX_CONGESTED_LATENCY_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final long MAX_SHEDDING_NANOS = SECONDS.toNanos(1);
+
+  // A large batch is admitted in slices, between which the event loop serves other calls.
+  private static final int SLICE_KEYS = 256;
+  private static final long SLICE_INTERVAL_NANOS = 50_000;
+
   private static final long RECHECK_DELAY_NANOS = MILLISECONDS.toNanos(1);
 
   private final ClientState state;
@@ -50,9 +59,12 @@ final class LookupSender {
   private final long maxHedgeDelayNanos;
   private final HedgeTimers sentLookups = new HedgeTimers();
   private final TimerQueue<KeyLookup> unroutableLookups = new TimerQueue<>();
+  private final TimerQueue<KeyLookup> nextSlices = new TimerQueue<>();
   private final TimerQueue<SendWindow> fullWindows = new TimerQueue<>();
 
   private long lastAnswerNanos;
+  private boolean hasFailedCall;
+  private long sheddingEndNanos;
   private int hedgesSinceAnswer;
 
   LookupSender(ConnectionPool pool, Router router) {
@@ -94,6 +106,9 @@ final class LookupSender {
         && attempt.endpoint.latency.recordReply(attempt.sentNanos, latencyNanos, nowNanos)) {
       selector.recordLatency(attempt.endpoint, latencyNanos);
     }
+    if (attempt.lane == Lane.BATCH) {
+      attempt.window.limitToRoundTrip(latencyNanos);
+    }
     long timeoutNanos = attempt.lookup.request.timeoutNanos;
     long targetNanos =
         attempt.endpoint.isCongested(nowNanos)
@@ -114,8 +129,22 @@ final class LookupSender {
     }
   }
 
-  void recordFailure(Request<?> request) {
+  void recordFailure(Request<?> request, FlipstoreException failure) {
     budget.chargeFailedRetries(request.overloadRetryCount);
+    if (failure instanceof LookupTimeoutException || failure instanceof OverloadedException) {
+      hasFailedCall = true;
+      sheddingEndNanos =
+          request.startNanos
+              + request.timeoutNanos
+              + Math.min(20 * request.timeoutNanos, MAX_SHEDDING_NANOS);
+    }
+  }
+
+  /**
+   * Until a call fails, a backlog may be a burst that ends in time, so nothing is given up early.
+   */
+  private boolean isShedding(long nowNanos) {
+    return hasFailedCall && nowNanos - sheddingEndNanos < 0;
   }
 
   /** Gives the slot of {@code attempt} to the lookups that wait for it. */
@@ -131,6 +160,12 @@ final class LookupSender {
     TableView table = lookup.isDone ? null : router.findTableOrReroute(lookup, nowNanos);
     if (table != null && lookup.inFlightCount == 0) {
       lookup.cancelTimer();
+      // A sole replica is asked again, this time to wait for the whole timeout.
+      attempt.isRepeatable |=
+          lookup.isRefusedAsOverloaded()
+              && lookup.attemptCount == 1
+              && !isShedding(nowNanos)
+              && selector.selectReplica(lookup, table, nowNanos) == null;
       if (lookup.isRefusedAsOverloaded() && !budget.isRetryAllowed()) {
         router.handleNoReplica(lookup, table, nowNanos);
       } else if (routeLookup(lookup, table, nowNanos)) {
@@ -144,13 +179,22 @@ final class LookupSender {
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
   long getNanosToNextTimer(long nowNanos) {
     return Math.min(
-        sentLookups.getRemainingNanos(getHedgeDelayNanos(), nowNanos),
+        Math.min(
+            sentLookups.getRemainingNanos(getHedgeDelayNanos(), nowNanos),
+            nextSlices.getRemainingNanos(SLICE_INTERVAL_NANOS, nowNanos)),
         Math.min(
             fullWindows.getRemainingNanos(getHedgeDelayNanos(), nowNanos),
             unroutableLookups.getRemainingNanos(RECHECK_DELAY_NANOS, nowNanos)));
   }
 
   void expireTimers(long nowNanos) {
+    for (KeyLookup first;
+        (first = nextSlices.pollExpired(SLICE_INTERVAL_NANOS, nowNanos)) != null; ) {
+      TableView table = router.findTableOrReroute(first, nowNanos);
+      if (table != null) {
+        routeSlice(first.request.lookups, first.keyIndex, table, nowNanos);
+      }
+    }
     for (KeyLookup lookup;
         (lookup = sentLookups.pollExpired(getHedgeDelayNanos(), nowNanos)) != null; ) {
       hedgeLookup(lookup, nowNanos);
@@ -158,7 +202,7 @@ final class LookupSender {
     for (SendWindow window;
         (window = fullWindows.pollExpired(getHedgeDelayNanos(), nowNanos)) != null; ) {
       while (tryMoveNextLookup(window, nowNanos)) {}
-      if (window.peekLookup(nowNanos) != null) {
+      if (window.peekLookup(isShedding(nowNanos), nowNanos) != null) {
         fullWindows.startTimer(window, nowNanos);
       }
     }
@@ -191,7 +235,16 @@ final class LookupSender {
 
   private void admitLookups(Request<?> request, TableView table, long nowNanos) {
     request.isAdmitted = true;
-    for (KeyLookup lookup : request.lookups) {
+    routeSlice(request.lookups, 0, table, nowNanos);
+  }
+
+  private void routeSlice(KeyLookup[] lookups, int startIndex, TableView table, long nowNanos) {
+    int endIndex = Math.min(lookups.length, startIndex + SLICE_KEYS);
+    if (endIndex < lookups.length) {
+      nextSlices.startTimer(lookups[endIndex], nowNanos);
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      KeyLookup lookup = lookups[index];
       // A failed write of the earlier keys may have ended the request, or started it again.
       if (!lookup.isDone) {
         routeLookup(lookup, table, nowNanos);
@@ -219,12 +272,12 @@ final class LookupSender {
    * Chooses the replica of the window's next lookup again, and returns false if it stays queued.
    */
   private boolean tryMoveNextLookup(SendWindow window, long nowNanos) {
-    KeyLookup lookup = window.peekLookup(nowNanos);
+    KeyLookup lookup = window.peekLookup(isShedding(nowNanos), nowNanos);
     if (lookup == null) {
       return false;
     }
     Request<?> request = lookup.request;
-    if (request.isTooLateToStart(nowNanos)) {
+    if (isShedding(nowNanos) && request.isTooLateToStart(nowNanos)) {
       router.failRequest(request, Failures.createNotAdmitted(request));
       return true;
     }
@@ -264,7 +317,8 @@ final class LookupSender {
         getHedgeDelayNanos(),
         nowNanos);
     boolean isLost = attempt.isLost(nowNanos);
-    long overdueNanos = isLost ? Long.MAX_VALUE : attempt.getOverdueNanos(nowNanos);
+    boolean isAtRisk = attempt.isAtRisk(nowNanos);
+    long overdueNanos = isLost || isAtRisk ? Long.MAX_VALUE : attempt.getOverdueNanos(nowNanos);
     if (nowNanos - attempt.sentNanos > failoverNanos) {
       attempt.endpoint.sendProbeIfDue(nowNanos);
     }
@@ -282,6 +336,9 @@ final class LookupSender {
     } else if (overdueNanos > selector.getSelectedLatencyNanos() - selector.getNormalNanos()
         && next.getWindow(lookup.lane).hasRoom()
         && (isLost
+            || (isAtRisk
+                && nowNanos - attempt.sentNanos
+                    > FAILOVER_FACTOR * selector.getSelectedLatencyNanos())
             || (lookup.lane != Lane.LARGE_VALUE
                 && (hasFailed(attempt.window, nowNanos)
                     || (!next.isCongested(nowNanos) && budget.tryAcquireHedge()))))) {
@@ -296,7 +353,10 @@ final class LookupSender {
    * the replica that was selected last needs.
    */
   private boolean hasFailed(SendWindow window, long nowNanos) {
-    long stallNanos = window.getStallNanos(nowNanos);
+    long stallNanos =
+        window.hasRoom()
+            ? window.endpoint.getSilenceNanos(nowNanos)
+            : window.getStallNanos(nowNanos);
     // While no server answers at all, a few requests are enough to find one that does.
     boolean isWorthTrying =
         hedgesSinceAnswer < MAX_UNANSWERED_FAILOVERS || nowNanos - lastAnswerNanos < stallNanos / 2;
@@ -321,6 +381,10 @@ final class LookupSender {
     }
     Attempt attempt = new Attempt(lookup, window, nowNanos);
     lookup.request.isAdmitted = true;
+    attempt.maxWaitNanos =
+        lookup.isRefusedAsOverloaded() && !isShedding(nowNanos)
+            ? lookup.request.getRemainingNanos(nowNanos)
+            : lookup.request.getMaxWaitNanos(nowNanos);
     lookup.lastAttempt = attempt;
     lookup.attemptCount++;
     lookup.inFlightCount++;

@@ -108,7 +108,9 @@ final class ReplicaSelector {
             endpoint == null
                 || endpoint.fallbackRank == FallbackGroups.Rank.LAST_RESORT
                 || endpoint.isDown()
-                || (lookup.lastErrorCode != null && lookup.hasTried(endpoint)));
+                || (lookup.lastErrorCode != null
+                    && !lookup.isRefusedAsOverloaded()
+                    && lookup.hasTried(endpoint)));
   }
 
   private double updateMedian(double medianNanos, long sampleNanos) {
@@ -152,6 +154,7 @@ final class ReplicaSelector {
       Endpoint endpoint = pool.findEndpoint(replicas.get(index).serverNumber());
       if (endpoint != null
           && endpoint != best
+          && endpoint.getSilenceNanos(nowNanos) == 0
           && endpoint.latency.getNanos() > normalNanos
           && computePreference(endpoint) + normalNanos <= bestCost) {
         endpoint.sendProbeIfDue(nowNanos);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class SendWindow extends TimerQueue.Entry {
   private static final double INCREASE_PER_REPLY = 0.5;
   private static final double DECREASE_FACTOR = 0.75;
+  private static final long NANOS_PER_BATCH_KEY = 10_000;
 
   /** Reads on a hung disk get no reply, and must not close the window for good. */
   private static final long MAX_SLOT_NANOS = SECONDS.toNanos(1);
@@ -26,7 +27,9 @@ final class SendWindow extends TimerQueue.Entry {
   private final TimerQueue<KeyLookup> waitingCalls = new TimerQueue<>();
 
   private double size;
+  private long lastRepliedSendNanos;
   private int inFlightCount;
+  private long sizeLimit = Long.MAX_VALUE;
   private long lastProgressNanos;
   private long lastDecreaseNanos;
 
@@ -35,11 +38,12 @@ final class SendWindow extends TimerQueue.Entry {
     this.minSize = minSize;
     this.maxSize = maxSize;
     size = maxSize;
+    lastRepliedSendNanos = nowNanos;
     lastDecreaseNanos = nowNanos;
   }
 
   boolean hasRoom() {
-    return inFlightCount + 1 <= size;
+    return inFlightCount + 1 <= Math.min(size, sizeLimit);
   }
 
   boolean isIdle() {
@@ -76,7 +80,20 @@ final class SendWindow extends TimerQueue.Entry {
     inFlight.startTimer(attempt, attempt.sentNanos);
   }
 
+  boolean hasReplyToLaterAttempt(Attempt attempt) {
+    return lastRepliedSendNanos - attempt.sentNanos > 0;
+  }
+
+  /**
+   * Keeps no more in flight than the shortest round trip needs, since small lookups wait behind the
+   * replies.
+   */
+  void limitToRoundTrip(long latencyNanos) {
+    sizeLimit = Math.max(minSize, Math.min(sizeLimit, latencyNanos / NANOS_PER_BATCH_KEY));
+  }
+
   void removeAttempt(Attempt attempt, long nowNanos) {
+    lastRepliedSendNanos = attempt.sentNanos;
     lastProgressNanos = nowNanos;
     if (attempt.isQueued()) {
       attempt.cancelTimer();
@@ -107,19 +124,21 @@ final class SendWindow extends TimerQueue.Entry {
   }
 
   /**
-   * Returns the lookup whose turn it is. Admitted calls finish first. The others start in order,
-   * but newest first once the oldest has used a quarter of its timeout: under overload, some calls
-   * then succeed quickly instead of all failing late. A call that is too late to start is returned
-   * at once.
+   * Returns the lookup whose turn it is. Admitted calls finish first, and the others start in
+   * order. If {@code isShedding}, the newest starts once the oldest has used a quarter of its
+   * timeout, so that some calls succeed instead of all failing late, and a call that is too late to
+   * start is returned at once.
    */
-  @Nullable KeyLookup peekLookup(long nowNanos) {
+  @Nullable KeyLookup peekLookup(boolean isShedding, long nowNanos) {
     KeyLookup admitted = admittedLookups.peekOldest();
     KeyLookup oldest = waitingCalls.peekOldest();
     if (admitted != null || oldest == null) {
       return admitted;
     }
     Request<?> call = oldest.request;
-    return nowNanos - call.startNanos < call.timeoutNanos / 4 || call.isTooLateToStart(nowNanos)
+    return !isShedding
+            || nowNanos - call.startNanos < call.timeoutNanos / 4
+            || call.isTooLateToStart(nowNanos)
         ? oldest
         : waitingCalls.peekNewest();
   }

@@ -120,7 +120,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
           lookup.buildId,
           key,
           lookup.request.getRemainingNanos(attempt.sentNanos),
-          lookup.request.getMaxWaitNanos(attempt.sentNanos),
+          attempt.maxWaitNanos,
           attempt.lane);
     }
     expectInput(attempt.sentNanos);

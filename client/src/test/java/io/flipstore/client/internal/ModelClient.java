@@ -34,7 +34,7 @@ final class ModelClient implements ConnectionListener {
   int maxConnectionCount;
 
   private final QueueingModel model;
-  private final ConnectionPool pool;
+  final ConnectionPool pool;
   private final Dispatcher dispatcher;
   private long timerNanos = Long.MAX_VALUE;
 
@@ -169,7 +169,7 @@ final class ModelClient implements ConnectionListener {
                   attempt.lane,
                   answer,
                   refusal),
-              request.getMaxWaitNanos(attempt.sentNanos));
+              attempt.maxWaitNanos);
         }
       });
     }
@@ -198,7 +198,10 @@ final class ModelClient implements ConnectionListener {
       model.schedule(
           Math.max(0, blockedUntilNanos - model.nowNanos)
               + getOneWayNanos()
-              + server.replyDelayNanos,
+              + server.replyDelayNanos
+              + (server.meanJitterNanos == 0
+                  ? 0
+                  : (long) (model.random.nextExponential() * (double) server.meanJitterNanos)),
           () -> {
             if (!server.isSilent && equals(endpoint.getConnection())) {
               awaitingSinceNanos = Long.MAX_VALUE;

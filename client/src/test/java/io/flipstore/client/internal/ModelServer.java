@@ -37,6 +37,8 @@ final class ModelServer {
 
   long cycleNanos = 1;
   long pausedUntilNanos;
+  long diskBusyUntilNanos;
+  long meanJitterNanos;
   long requestCount;
 
   private final QueueingModel model;
@@ -86,7 +88,8 @@ final class ModelServer {
         isServing = true;
         long submitNanos = model.nowNanos;
         model.schedule(
-            addStoppedTime((long) (1e9 / lookupsPerSecond)),
+            addStoppedTime(
+                (long) (1e9 / lookupsPerSecond) + Math.max(0, diskBusyUntilNanos - model.nowNanos)),
             () -> {
               congestion.recordRead(
                   read.lane(), read.arrivalNanos(), submitNanos, queuedCount > 0, model.nowNanos);

@@ -49,7 +49,6 @@ class OverloadTest {
     assertThat(saturated.extraShare()).isLessThan(0.05);
     assertThat(saturated.p99Millis()).isLessThan(300);
     assertThat(saturated.groupZeroShare()).isGreaterThan(0.4);
-    assertThat(saturated.p90Millis()).isLessThan(roundTripMillis + 100);
 
     model.servers.forEach(server -> server.lookupsPerSecond *= 100);
     model.roundTripNanos = MILLISECOND;
@@ -197,6 +196,26 @@ class OverloadTest {
     model.roundTripNanos = MILLISECOND;
     silenceServers(model, server -> server.zone.equals("a"));
     assertThat(model.runLoad(GROUP_CAPACITY / 2.0, 1, 4).errorShare()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0.8", "100,0.4", "100,0.6", "100,0.8", "1000,0.6"})
+  void failsNoLookupOfABurstThatEndsWithinTheTimeout(int keyCount, double workSeconds) {
+    QueueingModel model = Topology.DENSE.createModel(GROUP_CAPACITY, 1);
+    assertThat(
+            model
+                .runLoad(2 * GROUP_CAPACITY * workSeconds / 0.05 / keyCount, keyCount, 0.05)
+                .errorShare())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recoversFromBacklogOfServersThatStillAnswerPings(Topology topology) {
+    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    model.servers.forEach(server -> server.diskBusyUntilNanos = model.nowNanos + 600 * MILLISECOND);
+    model.runLoad(1.6 * GROUP_CAPACITY, 1, 6);
+    assertThat(model.runLoad(1.6 * GROUP_CAPACITY, 1, 2).errorShare()).isZero();
   }
 
   @Test

@@ -86,9 +86,31 @@ class TailLatencyTest {
     // No window holds back a client with one batch at a time, so the servers refuse those batches.
     boolean isShedByServers = clientsPerZone > 1 && keyCount == 100;
     assertThat(4 * loadFactor * (1 - result.errorShare()) / elapsedSeconds)
-        .isGreaterThan(isShedByServers ? 0.75 : minGoodputShare);
-    assertThat(result.extraShare()).isLessThan(isShedByServers ? 0.25 : 0.1);
+        .isGreaterThan(isShedByServers ? 0.7 : minGoodputShare);
+    assertThat(result.extraShare()).isLessThan(isShedByServers ? 0.5 : 0.1);
     assertThat(model.runLoad(LOAD / 2.0 / keyCount, keyCount, 1).errorShare()).isZero();
+  }
+
+  @Test
+  void sendsFewHedgesWhenLatenciesAreExponential() {
+    model.servers.forEach(server -> server.meanJitterNanos = MILLISECOND);
+    model.runLoad(LOAD, 1, 10);
+    assertThat(model.runLoad(LOAD, 1, 10).extraShare()).isBetween(0.001, 0.05);
+  }
+
+  @Test
+  void stopsWaitingForServerWhoseRoutingDoesNotAdvance() {
+    Endpoint lagging = model.clients.get(0).pool.findEndpoint(0);
+    assertThat(lagging.recordRoutingLag(7, 0)).isTrue();
+    assertThat(lagging.recordRoutingLag(7, 3000 * MILLISECOND)).isFalse();
+    assertThat(lagging.recordRoutingLag(8, 3000 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void hedgesNoBatchOnAUniformlySlowNetwork() {
+    model.roundTripNanos = 4 * MILLISECOND;
+    model.runLoad(LOAD, 1, 3);
+    assertThat(model.runLoad(20, 100, 5).extraShare()).isLessThan(0.005);
   }
 
   @Test

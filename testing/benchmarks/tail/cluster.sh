@@ -3,7 +3,6 @@
 # routed through the delay line of that number.
 
 declare -A zone_group_ids=([a]=61001 [b]=61002 [c]=61003)
-faulty_server=server-a-0
 all_cores=$(taskset -cp $$ | sed 's/.*: //')
 directory=
 trap 'stop_cluster; remove_disk_limit; stop_child_processes $$' EXIT

@@ -43,7 +43,7 @@ final class SendWindow extends TimerQueue.Entry {
   }
 
   boolean hasRoom() {
-    return inFlightCount + 1 <= Math.min(size, sizeLimit);
+    return inFlightCount + 1 <= Math.min(size, (double) sizeLimit);
   }
 
   boolean isIdle() {

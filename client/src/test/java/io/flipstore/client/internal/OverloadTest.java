@@ -41,7 +41,7 @@ class OverloadTest {
 
   @ParameterizedTest
   @CsvSource({"SPARSE,1", "SPARSE,30", "DENSE,1", "DENSE,30"})
-  void spillsToTransferringGroupWhileTheOtherIsSaturated(Topology topology, int roundTripMillis) {
+  void sendsToTransferringGroupWhileTheOtherIsSaturated(Topology topology, int roundTripMillis) {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, roundTripMillis);
     model.startTransfer();
     Result saturated = model.runLoad(1.7 * GROUP_CAPACITY, 1, 5);
@@ -112,7 +112,7 @@ class OverloadTest {
 
   @ParameterizedTest
   @CsvSource({"SPARSE,1,0.15", "SPARSE,300,0.5", "DENSE,1,0.5", "DENSE,300,0.15"})
-  void spillsToOtherZonesWhileItsZoneIsSaturated(
+  void sendsToOtherZonesWhileItsZoneIsSaturated(
       Topology topology, int keyCount, double capacityShare) {
     QueueingModel model = topology.createModel(100.0 * GROUP_CAPACITY, 1);
     List<ModelServer> zoneServers = model.findServers(server -> server.zone.equals("a"));

@@ -1,6 +1,7 @@
 package io.flipstore.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -45,6 +46,35 @@ class ReplyQueueTest {
     try (FloorStore reloaded = new FloorStore(directory, "cluster")) {
       assertThat(reloaded.getFloors()).isEqualTo(Map.of("t", 2L));
     }
+  }
+
+  @Test
+  void holdsBackABatchWhileTheClientHasItsLimitOfKeys() throws Exception {
+    gateway.client.callHandler = calls::add;
+    String batch =
+        GatewayFixture.encodeCommands("EXISTS" + " t:a".repeat(LookupThrottle.MAX_PENDING_KEYS));
+    // The gateway has two event loops, so the third connection shares one.
+    try (Socket first = GatewayFixture.sendText(gateway.respPort, batch);
+        Socket second = GatewayFixture.sendText(gateway.respPort, batch);
+        Socket third = GatewayFixture.sendText(gateway.respPort, batch)) {
+      List<ScriptedClient.Call> started = List.of(calls.take(), calls.take());
+      assertThat(calls.poll(300, MILLISECONDS)).isNull();
+      started.forEach(call -> call.completeAt(1));
+      calls.take().completeAt(1);
+      for (Socket socket : List.of(first, second, third)) {
+        assertThat(GatewayFixture.readReplies(socket)).isEqualTo(":2048\r\n");
+      }
+    }
+  }
+
+  @Test
+  void passesTheTimeoutOfAnHttpRequestToTheClient() throws IOException {
+    String request = "GET /v1/tables/t/keys/a?timeout=%s HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    assertThat(GatewayFixture.exchangeText(gateway.httpPort, request.formatted("7ms")))
+        .startsWith("HTTP/1.1 200");
+    assertThat(gateway.client.lastTimeout).hasMillis(7);
+    assertThat(GatewayFixture.exchangeText(gateway.httpPort, request.formatted("soon")))
+        .startsWith("HTTP/1.1 400");
   }
 
   @Test

@@ -72,3 +72,9 @@ Not between these machines. With no cap on the link, swap p99 over steady p99 wa
 before the swap. The network there is a tunnel that uses the server's cores. On one machine, a patch moved more bytes through the disk than a full
 download and had half its p90 (1.0 against 2.2, unpaced). So the layered format, which saves only writes, was not built.
 Writes do limit the staging rate: these disks give no 1.4 GB/s beside the reads of a base.
+
+## What is left
+
+With both controllers and the tolerance of stalls, four swaps on the uncapped link staged 136, 146, 111 and 137 MB/s, at 2.7, 1.7, 2.3 and 2.3 times the
+steady p99. That is no better than the three runs above, and may be worse: those were not alternated with these. On such machines the goals
+conflict, since only the run at 40 MB/s came near 1.15 times. The default favors the swap time, and `transfer_rate` gives the other choice.

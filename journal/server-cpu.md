@@ -38,13 +38,15 @@ Wrong guesses: that system calls mattered (entering the kernel is under 1%), and
 0.2 ms collects three lookups, and the timer costs what the saved wake-ups did. An echo server alone costs 22 at this rate.
 
 A lower fixed `lookup.threads` would give the same gain, but would cap bursts at one core. The scaler adds loops after 6 ms of long
-cycles. On a noisy host, pauses trigger it too, and the cost then returns to that of four loops for about a second.
+cycles. On a noisy host, pauses trigger it too. There it alternated between one and four loops, gained nothing (73 against 76),
+and raised p99 from 3.6 to 5.3 ms; at saturation it lost a tenth of the throughput. So a shrink that ends in saturation now doubles the
+delay before the next, up to 32 s. That change was not compared on a noisy host.
 
 ## A stall with deferred task work
 
-On the 32-core machine, a closed loop fell to about 100 lookups/s with 1 s latencies in three of three runs of `e10d9ec`. Two other
-machines never showed it. One second is the loop's longest wait in epoll, which suggests that a deferred completion did not wake it.
-The ring now uses `COOP_TASKRUN`.
+On Linux 6.18, a closed loop fell below 600 lookups/s, with 1 s latencies, in six of six runs of `e10d9ec`. A completion deferred by
+`DEFER_TASKRUN` does not wake a thread in epoll there, although it did on the Linux 7.3 machines where all tests had passed. With
+`COOP_TASKRUN`, none of three runs stalled.
 
 ## Replies under a backlog
 
@@ -63,3 +65,9 @@ The loop and the disk then took turns, at 53,000 lookups/s against 83,000 before
 | Uniform over 40 million | 495 to 540; 1.4% | 969 to 1,166; 0.4% |
 
 Ours stays: it takes half the time, and holds over three times the entries.
+
+## The client
+
+`measure-client-cpu` counts the time in `getAsync` and the event loop's CPU. At 25,000 lookups/s the loop spent 77% in the kernel: 45%
+sending, half of which wakes the server on loopback, and 16% sleeping and waking. No Java method reached 1%. Leaving the timer armed,
+instead of cancelling it after each reply, gained nothing, so the client is unchanged.

@@ -1,6 +1,7 @@
 package io.flipstore.server.lookup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Decides how many event loops serve connections. Waking an idle loop costs more CPU than a lookup
@@ -12,13 +13,25 @@ final class LoopScaler {
   /** The time in which connections reach the added loops. */
   private static final long MIN_GROWTH_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final long SHRINK_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MIN_SHRINK_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_SHRINK_DELAY_NANOS = SECONDS.toNanos(32);
+
+  /**
+   * Saturation this soon after a shrink doubles the delay, because each such cycle delays lookups.
+   */
+  private static final long PREMATURE_SHRINK_NANOS = SECONDS.toNanos(2);
+
   private static final double MAX_BUSY_SHARE = 0.9;
 
   private final int maxCount;
   private volatile int activeCount = 1;
   private volatile long saturationNanos;
   private long growthNanos;
+  private long shrinkNanos;
+  private long shrinkDelayNanos = MIN_SHRINK_DELAY_NANOS;
+
+  /** Whether the last change removed loops. */
+  private boolean hasShrunk;
 
   LoopScaler(int maxCount, long nowNanos) {
     this.maxCount = maxCount;
@@ -39,13 +52,23 @@ final class LoopScaler {
 
   /** Records how many loops were busy on average in the last interval. */
   synchronized void recordLoad(double busyLoopCount, long nowNanos) {
-    if (nowNanos - saturationNanos >= SHRINK_DELAY_NANOS) {
-      activeCount = Math.clamp((long) Math.ceil(busyLoopCount / MAX_BUSY_SHARE), 1, activeCount);
+    int neededCount = Math.max(1, (int) Math.ceil(busyLoopCount / MAX_BUSY_SHARE));
+    if (nowNanos - saturationNanos >= shrinkDelayNanos && neededCount < activeCount) {
+      activeCount = neededCount;
+      shrinkNanos = nowNanos;
+      hasShrunk = true;
     }
   }
 
   private synchronized void addLoops(long nowNanos) {
     if (nowNanos - growthNanos >= MIN_GROWTH_INTERVAL_NANOS) {
+      if (hasShrunk) {
+        shrinkDelayNanos =
+            nowNanos - shrinkNanos < PREMATURE_SHRINK_NANOS
+                ? Math.min(2 * shrinkDelayNanos, MAX_SHRINK_DELAY_NANOS)
+                : MIN_SHRINK_DELAY_NANOS;
+      }
+      hasShrunk = false;
       growthNanos = nowNanos;
       activeCount = Math.min(maxCount, activeCount * GROWTH_FACTOR);
     }

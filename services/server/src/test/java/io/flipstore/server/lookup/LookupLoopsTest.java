@@ -155,8 +155,10 @@ class LookupLoopsTest {
       }
       long nowNanos = System.nanoTime();
       for (int step = 1; !clients.stream().allMatch(Future::isDone); step++) {
-        server.getScaler().recordSaturation(nowNanos + SECONDS.toNanos(2L * step));
-        server.getScaler().recordLoad(step % LOOP_COUNT, nowNanos + SECONDS.toNanos(2L * step + 1));
+        server.getScaler().recordSaturation(nowNanos + SECONDS.toNanos(100L * step));
+        server
+            .getScaler()
+            .recordLoad(step % LOOP_COUNT, nowNanos + SECONDS.toNanos(100L * step + 50));
         routingLog.publish(new Routing("cluster", step, Map.of(), Map.of(), Map.of()));
         server.confirmRouting(BootClock.readNanos());
         Thread.sleep(2);

@@ -34,6 +34,19 @@ class LoopScalerTest {
     assertThat(scaler.getActiveCount()).isEqualTo(1);
   }
 
+  @Test
+  void loadThatSaturatesFewerLoopsIsMovedBackEverLessOften() {
+    int shrinkCount = 0;
+    for (; nowNanos < MILLISECONDS.toNanos(100_000); nowNanos += MILLISECONDS.toNanos(250)) {
+      scaler.recordLoad(0.8, nowNanos);
+      if (scaler.getActiveCount() == 1) {
+        shrinkCount++;
+        runCycles(12, 500);
+      }
+    }
+    assertThat(shrinkCount).isBetween(8, 10);
+  }
+
   private void runCycles(int count, long cycleMicros) {
     for (int cycle = 0; cycle < count; cycle++) {
       nowNanos += cycleMicros * 1000;

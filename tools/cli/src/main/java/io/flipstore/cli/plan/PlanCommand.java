@@ -21,7 +21,6 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false)
 final class PlanCommand implements Callable<Integer> {
-  private static final String DEFAULT_STAGING_RATE = "500MB";
 
   @Option(
       names = "--keys",
@@ -87,16 +86,14 @@ final class PlanCommand implements Callable<Integer> {
       names = "--transfer-rate",
       paramLabel = "SIZE",
       defaultValue = "100MB",
-      description = "Sustained download rate of one server, per second.")
+      description = "Sustained download rate of one server, per second. Patches need less of it.")
   private ByteSize transferRate;
 
   @Option(
       names = "--staging-rate",
       paramLabel = "SIZE",
       description =
-          "Rate at which one server writes new files, per second. By default "
-              + DEFAULT_STAGING_RATE
-              + ", or --transfer-rate if that is higher.")
+          "Rate at which one server writes new files, per second. By default, --transfer-rate.")
   private @Nullable ByteSize stagingRate;
 
   @Option(
@@ -186,7 +183,7 @@ final class PlanCommand implements Callable<Integer> {
         checkPositive("--server-rate", serverRate),
         checkPositive("--transfer-rate", transferRate.bytes()),
         stagingRate == null
-            ? Math.max(transferRate.bytes(), ByteSize.parse(DEFAULT_STAGING_RATE).bytes())
+            ? transferRate.bytes()
             : checkPositive("--staging-rate", stagingRate.bytes()),
         deadline,
         serverCount,

@@ -1,0 +1,37 @@
+# Metadata at the partition counts of 20 TB
+
+## Problem
+
+200 tables of 2,048 partitions, in three versions and six copies, are 7.4 million replicas. On synthetic state of that size the
+leader took 3.6 s to encode its state, the routing exceeded the 16 MiB frame, and a snapshot held a lookup loop for 26 to 140 ms.
+
+## Routing that can gain fields
+
+Replacing the positional codec with tagged fields would have broken every deployed client. The released reader ignores bytes after
+an update, so the fields went into a trailer instead. They stay encoded, which lets a server relay fields that it does not know.
+
+## What changed
+
+These landed together in 9ff6d65 and were not timed one by one. The gains are arithmetic.
+
+| Change | Before | After |
+|---|---|---|
+| Replica lists stay in their wire encoding, shared by a table's equal versions | About 70 bytes per partition | 10 to 19 |
+| The leader keeps arrays, and an object only for a partition in a handover | Over 100 bytes per replica | About 20 |
+| One binary document per group's copy | A repair rewrote gzip JSON of every copy and size | 2 to 4 KB per build |
+| Heartbeats carry changed builds only | Every held partition, as JSON | None when settled |
+| Large pushes are offered, then sent in 32 KiB fragments | Up to 12 downloads per start, 16 MiB at most | One, of any size |
+
+Encoding a version as a delta from its sibling would shrink snapshots two to three times, but needs a second layout. Not built.
+
+## What the runs found
+
+- **Overload fed itself.** 1,002 server processes on five 8-core, 32 GiB machines did not finish the first publish of 20 tables. The
+  hosts ran out of CPU, then of memory. In four minutes the leader saw 8,659 timeouts and logged 38,522 reassignments, each a routing
+  change for every server and more downloads. A zone in which many servers time out now keeps its assignments. That is tested in the
+  simulation; the run was not repeated.
+- **Long ticks.** With 200 tables on 30 servers, stragglers caused tens of thousands of handovers, and 16 ticks of one swap took over
+  2 s. No profile caught one. Handovers and moves per tick are now bounded; ticks of 0.25 to 2 s remain just after a failover.
+- **The leader's CPU is not mostly decisions.** While 200 tables were published, its own thread used 0.22 cores, and its other
+  threads 0.9, most of it for one HEAD request per partition.
+- The first swap was refused, because builders on several hosts had finished generation 2 before generation 1.

@@ -110,13 +110,14 @@ record PatchScenarios(Cluster cluster, Operator operator, Load load, PatchedSwap
     expectTrue(getPatchFailureCount("server") == 0, "no rejected patch");
   }
 
-  /** Leaves a missing, a corrupt, an empty and a substituted patch, and four intact ones. */
+  /** Leaves a missing, a corrupt, an empty and a substituted patch, and at least one intact one. */
   private void damagePatchFiles(String buildId) throws IOException {
     Disk bucket = cluster.getDisk("blob-service");
     List<Path> patches = bucket.findFiles(buildId + "/*.patch");
-    expectTrue(patches.size() == 8, "8 patches, found " + patches);
-    bucket.deleteFiles(buildId + "/00000.patch");
-    bucket.damageFiles(buildId + "/00001.patch");
+    // A partition whose alphabets change has no patch, which depends on the hash seed.
+    expectTrue(patches.size() >= 5, "at least 5 patches, found " + patches);
+    bucket.deleteFiles(buildId + "/" + patches.get(0).getFileName());
+    bucket.damageFiles(buildId + "/" + patches.get(1).getFileName());
     Files.write(patches.get(2), new byte[0]);
     Files.write(patches.get(3), Files.readAllBytes(patches.get(4)));
   }

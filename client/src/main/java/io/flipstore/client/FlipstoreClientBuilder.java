@@ -77,7 +77,10 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.max_hedge_delay", delay);
   }
 
-  /** Sets the maximum ratio of hedges to lookups. The default is 0.04; 0 disables hedging. */
+  /**
+   * Sets the budget for hedges per answer. A hedge that wins quickly costs a fifth. The default is
+   * 0.04; 0 disables hedging.
+   */
   public FlipstoreClientBuilder hedgeBudget(double ratio) {
     return setOverride("client.hedge_budget", ratio);
   }

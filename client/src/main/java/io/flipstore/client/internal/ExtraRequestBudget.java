@@ -13,6 +13,8 @@ final class ExtraRequestBudget {
   /** Keeps retries possible when hedging is disabled. */
   private static final double MIN_TOKENS_PER_ANSWER = 0.01;
 
+  private static final double HEDGE_REFUND = 0.8;
+
   private final double hedgeRatio;
   private double tokens = MAX_TOKENS / 2;
 
@@ -38,6 +40,14 @@ final class ExtraRequestBudget {
     }
     tokens--;
     return true;
+  }
+
+  /**
+   * Returns most of the token of a hedge that won quickly, so that a server that stalls often
+   * cannot empty the bucket.
+   */
+  void refundHedge() {
+    tokens = Math.min(MAX_TOKENS, tokens + HEDGE_REFUND);
   }
 
   boolean isRetryAllowed() {

@@ -100,6 +100,13 @@ final class LookupSender {
   void recordAnswer(Attempt attempt, long nowNanos) {
     long latencyNanos = nowNanos - attempt.sentNanos;
     budget.recordAnswer();
+    if (attempt.previous != null
+        && attempt.lookup.inFlightCount > 1
+        && !attempt.lookup.isDone
+        && latencyNanos < maxHedgeDelayNanos / 2
+        && attempt.endpoint.load.getShare(nowNanos) == 0) {
+      budget.refundHedge();
+    }
     lastAnswerNanos = nowNanos;
     hedgesSinceAnswer = 0;
     if (attempt.isLatencySample

@@ -14,6 +14,11 @@ public final class CongestionDetector {
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(1);
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final int MIN_INTERVAL_READS = 8;
+
+  // A throttled device alternates between full speed and none, so its fastest read shows nothing.
+  private static final long STALLED_READ_NANOS = 4 * TARGET_NANOS;
+  private static final int READS_PER_STALLED_READ = 8;
+
   private static final double LOAD_DECREASE_FACTOR = 0.8;
 
   /** A batch waits behind its own keys, so only a much longer wait is a sign of congestion. */
@@ -27,6 +32,8 @@ public final class CongestionDetector {
   private long startNanos;
   private long busyNanos;
   private int readCount;
+  private int stalledReadCount;
+  private boolean wasLastIntervalStalled;
   private long minLatencyNanos = Long.MAX_VALUE;
   private boolean wasAlwaysBacklogged = true;
   private long lastCompletionNanos;
@@ -60,6 +67,7 @@ public final class CongestionDetector {
     busyNanos += Math.min(latencyNanos, nowNanos - lastCompletionNanos);
     lastCompletionNanos = nowNanos;
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    stalledReadCount += latencyNanos > STALLED_READ_NANOS ? 1 : 0;
     wasAlwaysBacklogged &= isBacklogged;
     if (++readCount >= MIN_INTERVAL_READS && nowNanos - startNanos >= MIN_INTERVAL_NANOS) {
       finishInterval(nowNanos);
@@ -67,7 +75,10 @@ public final class CongestionDetector {
   }
 
   private void finishInterval(long nowNanos) {
-    boolean isCongested = minLatencyNanos > TARGET_NANOS;
+    boolean isStalled = stalledReadCount * READS_PER_STALLED_READ > readCount;
+    boolean isCongested = minLatencyNanos > TARGET_NANOS || (isStalled && wasLastIntervalStalled);
+    wasLastIntervalStalled = isStalled;
+    stalledReadCount = 0;
     if (isCongested) {
       signal.setShare(1 - (1 - signal.getShare(nowNanos)) * LOAD_DECREASE_FACTOR, nowNanos);
     }

@@ -109,8 +109,10 @@ class TailLatencyTest {
   @Test
   void hedgesNoBatchOnAUniformlySlowNetwork() {
     model.roundTripNanos = 4 * MILLISECOND;
+    // Batches that queue behind each other would be hedged rightly.
+    model.servers.forEach(server -> server.lookupsPerSecond *= 100);
     model.runLoad(LOAD, 1, 3);
-    assertThat(model.runLoad(20, 100, 5).extraShare()).isLessThan(0.005);
+    assertThat(model.runLoad(20, 100, 5).extraShare()).isZero();
   }
 
   @Test

@@ -40,7 +40,8 @@ Wrong guesses: that system calls mattered (entering the kernel is under 1%), and
 A lower fixed `lookup.threads` would give the same gain, but would cap bursts at one core. The scaler adds loops after 6 ms of long
 cycles. On a noisy host, pauses trigger it too. There it alternated between one and four loops, gained nothing (73 against 76),
 and raised p99 from 3.6 to 5.3 ms; at saturation it lost a tenth of the throughput. So a shrink that ends in saturation now doubles the
-delay before the next, up to 32 s. That change was not compared on a noisy host.
+delay before the next, up to 32 s. With it, a still noisier host cost 67 to 95 right after saturation; there was no
+alternating comparison.
 
 ## A stall with deferred task work
 
@@ -53,6 +54,12 @@ On Linux 6.18, a closed loop fell below 600 lookups/s, with 1 s latencies, in si
 Netty's ring ran up to 128 rounds of completions before the flush tasks, which batched replies by accident. With one flush per cycle,
 pipeline 16 rose from 13.7 to 16 to 18. A reply that has already queued for 2 ms may now wait 1 ms more for others: 13.7.
 The loop and the disk then took turns, at 53,000 lookups/s against 83,000 before, so reads are also submitted whenever 16 are queued.
+
+## Peers
+
+Medians of three rounds of `compare-peers`, on a noisy host: 25.1 at saturation, against 19.6 for echo plus fio and 50.2 for Kvrocks.
+The quarter of the profile outside the kernel is flat; its largest parts are cache misses in the block index and the record cache.
+Cached lookups equal Valkey's (12.8 against 13.0), and the echo's 10.6 leaves little room.
 
 ## The record cache against Caffeine
 

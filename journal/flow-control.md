@@ -29,3 +29,5 @@ wait limit costs nothing without overload (it refused bursts that would have end
 
 Open: sparse clients with batches have no window that binds, so servers shed them, at about 75% goodput. Small keys beside 16 MiB values still have a p99 of
 70 to 120 ms; the cause was not profiled. Without netem, `measure-tail` delays packets in a user-space process, which competes with the cluster for cores.
+
+At 4,000 lookups/s per server, 2,001 clients still lost lookups (slow disk 16,264; kill 6,369). Without the 1 ms delay line, on a quieter host, they lost none, with p99 7.5 (no fault), 4.9 and 11.6 ms. So the delay line is the probable cause, which is not proven.

@@ -90,8 +90,8 @@ final class Endpoint {
   }
 
   /**
-   * Returns whether a lookup may be sent, which excludes a server that has been silent for almost
-   * half of the timeout.
+   * Returns whether a lookup may be sent, which excludes a server that has been unresponsive for
+   * almost half of the timeout.
    */
   boolean isUsable(long nowNanos) {
     return !isDown
@@ -219,7 +219,7 @@ final class Endpoint {
     }
   }
 
-  /** Closes a silent or unused connection, and pings an idle one. */
+  /** Closes a unresponsive or unused connection, and pings an idle one. */
   void maintainConnection(long nowNanos) {
     for (Lane lane : Lane.values()) {
       getWindow(lane).expireAttempts(nowNanos);

@@ -266,7 +266,7 @@ final class LookupSender {
   private boolean routeLookup(KeyLookup lookup, TableView table, long nowNanos) {
     Endpoint endpoint = selector.selectReplica(lookup, table, nowNanos);
     if (endpoint == null) {
-      // After a pause of this process, servers look silent until the event loop has read its
+      // After a pause of this process, servers look unresponsive until the event loop has read its
       // sockets.
       unroutableLookups.startTimer(lookup, nowNanos);
       return false;

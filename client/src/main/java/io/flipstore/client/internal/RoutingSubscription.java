@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the routing current by subscribing to two servers, and replaces a source that closes, falls
- * silent or has lost contact with the coordinators. Confined to one event loop.
+ * unresponsive or has lost contact with the coordinators. Confined to one event loop.
  */
 final class RoutingSubscription {
   private static final int SOURCE_COUNT = 2;

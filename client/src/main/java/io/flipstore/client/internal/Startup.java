@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when a new client may start. It asks several servers for routing and starts from the
  * highest revision: as soon as all have replied and one is in contact with the coordinators, or
- * after a bounded wait for silent or stale ones. Confined to one event loop.
+ * after a bounded wait for unresponsive or stale ones. Confined to one event loop.
  *
  * <p>With {@link FloorMode#ACROSS_RESTARTS} the wait is unbounded: the routing must name every
  * version that an earlier process can have delivered, and the floors start from those.

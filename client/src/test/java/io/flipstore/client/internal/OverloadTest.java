@@ -122,7 +122,8 @@ class OverloadTest {
 
     zoneServers.forEach(server -> server.lookupsPerSecond *= 1000);
     model.runLoad(6000, 1, 25);
-    // Above zero, because the model never reconnects to a server that was silent for too long.
+    // Above zero, because the model never reconnects to a server that was unresponsive for too
+    // long.
     assertThat(model.runLoad(2000, 1, 2).crossZoneShare()).isLessThan(0.01);
   }
 

@@ -59,7 +59,7 @@ class TailLatencyTest {
     assertThat(result.p90Millis()).isLessThan(2);
     assertThat(result.p99Millis()).isLessThan(5);
 
-    // The model never reconnects to a server that was silent.
+    // The model never reconnects to a server that was unresponsive.
     if (fault != Fault.SILENCE) {
       setFault(fault, false);
       model.runLoad(LOAD / 3.0, 1, 2);

@@ -1,0 +1,407 @@
+# Measurements before one copy per zone
+
+These runs used two replica groups per zone, fixed pacing and no patches. Each names its commit. They are the "before" of the entries
+on patches, pacing and replica choice; docs/performance.md has the current figures.
+
+## Performance
+
+Every figure is measured, on shared AMD EPYC virtual machines whose speed drifts by up to a factor of two. Compare figures only
+within one run. Every answer was checked; no run on this page had a wrong answer, a version regression or a failed lookup.
+Latencies are in ms, from the intended send time. A *worst window* is the highest value of any 10 seconds and zone.
+Records have a 16-byte key and a 34-byte value, and 30% of lookups are for absent keys.
+
+| Measured elsewhere | Page |
+|---|---|
+| Client and gateway cost | Java client, gateway |
+| 2 billion keys, up to 1,000 nodes | Scale, many servers on one machine |
+
+### Swaps on separate machines
+
+Scenario `dense.sh` of the benchmark scripts with `--keys 120000000`, commit `2772f48`: 12 servers with 4 cores and
+their own disks, in three zones, under 21,000 lookups/s. A server holds 3 GB per version, in 360 MB of memory and no page cache.
+Each run swaps twice in a row, except the last, which swaps once. A TCP echo ran between the same machines at the same time.
+
+**The limits of 2 ms at p90 and 5 ms at p99 are not met here.** The network is a tunnel on which the echo alone misses them.
+
+| Run | Uniform | Zipf | Uniform | Uniform, 2 servers killed and 1 paused mid-swap |
+|---|---|---|---|---|
+| Worst swap window, p90 / p99 | 7.7 / 12.6 | 6.7 / 11.1 | 7.4 / 34.0 | 8.5 / 13.6 |
+| The echo's worst swap window | 7.4 / 11.9 | 6.3 / 10.8 | 7.6 / 33.3 | 9.4 / 13.9 |
+| Worst steady window | 7.7 / 11.6 | 7.2 / 10.7 | 5.9 / 12.9 | 5.9 / 10.8 |
+| Swap p99 over steady p99 | 1.08x | 1.04x | 2.63x | 1.27x |
+| Whole run: p99, and the echo's | 9.41, 9.15 | 8.51, 8.45 | 9.28, 9.92 | 10.05, 11.39 |
+| Extra requests from hedging | 2.5% | 2.4% | 2.5% | 1.8% |
+| Cross-zone answers | 0.000% | 0.000% | 0.004% | 0.001% |
+| MB/s per transferring server, median | 136 | 132 | 132 | 130 |
+| Publish to retired | 54, 52 s | 53, 57 s | 71, 59 s | 88 s |
+
+![Lookups and the echo through two swaps on separate machines](../docs/images/swap-latency-dense.svg)
+
+About 200 further machines joined the same network around the time of the third run. Extrapolated from the swaps without a fault,
+70 GB per server takes 20 to 27 minutes on this network, which gave an unpaced download 148 MB/s.
+
+### Swaps on one machine
+
+These machines have 32 cores and one disk, so no lookup can avoid a writing disk.
+
+#### Two servers under a memory limit
+
+`testing/benchmarks/compare-swap-settings DIRECTORY CGROUP VARIANT...` at commit `d6ee9d0`, three alternating runs. Two servers, one per replica
+group, each hold 2 GB per version and share a limit of 960 MiB, page cache included. They answer 3,400 uniform lookups/s through one swap
+and its deletion. The worst steady window had a p99 of 1.2 to 3.3 ms. Hedging added at most 2.4% of requests.
+
+| Variant | Worst swap window, p90 | p99 | MB/s while transferring | Publish to retired, s |
+|---|---|---|---|---|
+| `default`: 160 MB/s | **3.1**, 1.1, 1.3 | **10.2**, 3.2, 3.2 | 157, 160, 157 | 39, 31, 31 |
+| `rate-400MB` | 1.0, 1.0, 1.6 | 2.5, 2.8, 3.7 | 396, 385, 395 | 15, 16, 16 |
+| `rate-800MB` | 1.1, 1.1, 1.5 | 2.9, 3.0, 3.7 | 754, 730, 653 | 10, 11, 11 |
+| `adaptive-2GB`: no turns | 1.0, 1.3, 1.5 | 2.6, 3.3, 3.7 | 562, 493, 470 | 7, 8, 8 |
+| `fixed-2GB`: no turns, no backoff | 1.1, **5.2**, 1.5 | 2.6, **7.0**, 3.6 | 583, 172, 473 | 7, 16, 8 |
+| `no-hedging` | 0.9, 1.0, 1.2 | 3.3, 2.9, 3.6 | 160, 160, 160 | 30, 31, 31 |
+| `g1`: servers on G1 | 1.0, 0.8, 1.2 | 3.1, 2.2, 3.2 | 160, 160, 157 | 30, 30, 31 |
+| `control`: unpaced, buffered, no turns, no hedging | **3.9, 13, 17** | **18, 44, 48** | 1,020, 780, 799 | 6, 6, 6 |
+
+Bold figures miss a limit. In the two paced runs that did, transfers were also unusually slow, which suggests a slow period of the virtual disk.
+Extrapolated from `rate-400MB`, 70 GB per server takes about 6 minutes, the two groups downloading one after the other. The default rate
+needs about 15, and leaves room on a slower network or disk.
+
+The variants `pause` and `kill` stop the server that takes the lookups, during a swap at 400 MB/s. One run each at `03a8ae4` had a
+worst p99 of 1.6 and 1.7 ms, and no failed lookup.
+
+#### With cores that do not halt
+
+On a virtual machine, waking an idle core waits for the host's scheduler. That is most of the tail while the disk keeps up, for an echo too.
+`testing/benchmarks/poll-idle-cores` keeps the cores awake with idle-priority loops, which occupy all their spare time.
+
+```
+testing/benchmarks/poll-idle-cores 8 bin/flipstore bench swap --zones 1 --servers-per-zone 2 --keys 16000000 --steps 2,3 --steady 8s \
+  --echo 6s --rate 3400 --distribution uniform --server-java-option=-XX:ActiveProcessorCount=4
+testing/benchmarks/poll-idle-cores 16 bin/flipstore bench swap --keys 50000000 --rate 20000 --steps 2,3 --steady 10s --plot latency.svg
+```
+
+| Measure | 2 servers, `03a8ae4` | 12 servers, `03a8ae4` | 12 servers, another machine, `f9d147b` |
+|---|---|---|---|
+| Worst swap window, p90 | 0.42, 0.78 | 0.96 | **5.6, 5.0, 4.7** |
+| Worst swap window, p99 | 0.83, 2.2 | 3.1 | **17.5, 9.6, 9.1** |
+| Worst steady window, p99 | 0.57, 1.6 | 1.8 | 1.2, 0.41, 0.39 |
+| Whole run, p99 | 0.68, 1.5 | 2.4 | 6.0, 5.6, 6.3 |
+| Echo before the load, p99 | 0.33, 0.30 | 0.34 | 0.28, 0.24, 0.20 |
+| MB/s per transferring server | 159, 160 | 103 | 86, 130, 138 |
+
+With 12 servers, six write to the one disk at once. The slow windows of the last column came late in each swap, probably when that disk saturated.
+
+#### Against the baseline
+
+```
+bin/flipstore bench swap --servers-per-zone 2 --keys 20000000 --rate 6000 --steps 2,3 --steady 10s --echo 0s
+```
+
+The tag `baseline` (`b06cec4`) and commit `7e8bba0` alternated three times on each of eight 8-core virtual machines. The figures are the median and range
+of 23 and 24 runs; one baseline run had not ended with the series. No lookup failed. **The medians differ by far less than the runs do.**
+
+| Measure | `baseline` | `7e8bba0` |
+|---|---|---|
+| Worst swap window, p90 | 1.8 (0.45 to 34) | 1.8 (0.36 to 3.8) |
+| Worst swap window, p99 | 4.9 (2.0 to 123) | 4.4 (1.6 to 7.8) |
+| Whole run, p99 | 3.3 (1.3 to 37) | 3.3 (0.80 to 5.3) |
+| MB/s per transferring server | 157 (84 to 160) | 157 (109 to 160) |
+
+The spread follows the CPU time that the hypervisor withholds (steal time, in the run's worst 10 s). Over 127 runs each, of the baseline and of
+commits `f804841` to `7e8bba0`, the worst swap window's p99 was:
+
+| Steal time | `baseline`: runs; median; highest | Later commits |
+|---|---|---|
+| Under 5% | 61; 3.9; 123 | 63; 3.4; 5.5 |
+| 5 to 20% | 54; 5.8; 8.3 | 44; 5.6; 8.0 |
+| 20% or more | 12; 8.0; 15 | 20; 9.1; 18 |
+
+`bin/flipstore bench swap --keys 50000000 --rate 20000` has 12 servers on one 32-core machine, two swaps and a rollback.
+The baseline and commit `03a8ae4` ran alternately. **Both miss the limits, and the worst window of `03a8ae4` was worse in two runs of three.**
+The cause of that difference was not isolated. The disk takes about 800 MB/s of writes beside the reads.
+
+| Measure | `baseline` | `03a8ae4` |
+|---|---|---|
+| Worst swap window, p90 | 4.8, 3.8, 5.0 | 5.9, 5.0, 5.9 |
+| Worst swap window, p99 | 9.5, 9.3, 9.0 | 38, 8.7, 14 |
+| Worst steady window, p99 | 1.8, 5.9, 1.6 | 1.3, 1.5, 1.5 |
+| Whole run, p50 | 0.35, 0.33, 0.33 | 0.34, 0.32, 0.34 |
+| Whole run, p99 | 5.1, 5.3, 6.2 | 7.2, 5.4, 5.7 |
+| Echo before the load, p99 | 1.7, 1.8, 1.4 | 1.4, 1.3, 1.5 |
+| MB/s per transferring server, median | 151, 131, 81 | 146, 135, 137 |
+| Publish to retired; rollback | 24 to 51 s; 1.1 s | 23 to 33 s; 1.1 s |
+
+The baseline's checker counts most of the deletion after a swap as steady time.
+
+#### Other workloads
+
+Commit `2772f48` on two 8-core machines, three alternating runs each:
+
+```
+bin/flipstore bench swap --zones 1 --servers-per-zone 2 --keys 10000000 --steps 2 --steady 10s --warm-up 8s \
+  --echo 0s --rate 3400 --distribution uniform
+```
+
+| Change to the command | p50, median run | p99 of the worst swap window |
+|---|---|---|
+| None | 0.40 | 6.1, 2.0, 1.6 |
+| TLS and tokens: `--tls` | 0.45 | 1.8, 1.7, 5.3 |
+| Packed hexadecimal text: `--shape hex` | 0.40 | 1.3, 1.7, 3.3 |
+| 9-byte records: `--shape tiny` | 0.39 | 1.0, 2.0, 1.2 |
+| Values up to 1 MiB among small ones: `--shape mixed` | 0.40 | 1.3, 1.9, 1.6 |
+| Second machine. Eight hot keys: `--distribution hot` | 0.21 | 1.4, 0.6, 0.9 |
+| Bursts: `--burst-factor 2` | 0.30 | 3.0, 0.9, 0.8 |
+| `getAll` of 10: `--batch-size 10 --rate 340` | 0.59 | 2.7, 1.2, 1.0 |
+| `getAll` of 1,000: `--batch-size 1000 --rate 10` | 11.6 | 40, 39, 27 |
+
+A `getAll` costs one disk read per uncached key; the client page has later figures. One TLS run had a p99.9 of 36 ms, of unknown cause.
+
+### Lookups per server CPU-second
+
+`DISK_KEYS=30000000 testing/benchmarks/compare-peers DIRECTORY CGROUP`: one server at a time, 50 loopback connections, uniform keys. Flipstore has
+one event loop. It and Kvrocks each have a 128 MiB cache and a limit of 512 MiB, page cache included. Figures are in thousands, one per run.
+
+| Server | Three 8-core machines, `2772f48` | Two runs on 32 cores, `03a8ae4` |
+|---|---|---|
+| **From disk:** Flipstore | 42, 40, 42 | 40, 36 |
+| Kvrocks 2.14 | 11, 12, 13 | 15, 11 |
+| **From disk, pipeline 16:** Flipstore | 66, 73, 66 | 67, 62 |
+| Kvrocks | 15, 13, 20 | 17, 14 |
+| **Cached:** Flipstore | 85, 97, 93 | 95, 78 |
+| Valkey 9.1 | 94, 77, 75 | 106, 93 |
+| Echo server | 89, 95, 87 | 102, 94 |
+| **Cached, pipeline 16:** Flipstore | 769, 719, 683 | 917, 813 |
+| Valkey | 703, 687, 599 | 769, 662 |
+| Echo server | | 1,256, 1,323 |
+| **The same with Zipf keys:** Flipstore | | 867, 779 |
+| Valkey | | 736, 737 |
+
+Most of a cached lookup's time is the kernel's TCP code and waiting for memory. At pipeline 16 even the echo reaches only 1.6 to 2.0 times Valkey's rate.
+
+On 32 cores fio made 127,000 and 106,000 reads/s with four jobs. Flipstore, with four event loops and no cache, reached 86% and 91% of
+that at pipeline 16. Without pipelining it reached 52% and 45%, with at most 50 reads in flight against fio's 200.
+
+#### Voldemort
+
+Commit `24069b0` and Voldemort 1.10.26 ran alternately on 32 cores, with the load of `bench server-cpu` and no pipelining. Each was pinned to one core
+and limited to 448 MiB. Voldemort used its NIO connector and native protocol, interpolation search, and a patch that turns read-ahead off.
+Its driver is not in this repository. Its rate was still rising over the three runs, so the ratios may be somewhat high.
+
+| Thousands of lookups per CPU-second | Flipstore | Voldemort |
+|---|---|---|
+| 20 million keys, from disk | 49, 49, 52 | 18, 18, 19 |
+| 200,000 keys, warm | 94, 91, 87 | 63, 67, 70 |
+
+Hank and Venice were not run.
+
+## Scale
+
+Every figure here is measured, in a single run. The machines are small virtual machines whose network is a tunnel that uses
+their own cores; their speeds differ by up to a factor of two. On that network a plain TCP echo already misses the limits of
+2 ms at p90 and 5 ms at p99, so **no run here meets them**. Read each latency beside the echo, which ran at the same time
+between the same machines.
+
+All runs use 20 tables of unequal size, 50-byte records, three zones with two replica groups each, 1-core servers, no TLS,
+and Zipf lookups of which 30% are for absent keys. Every answer is checked. **No run had a wrong answer or a version regression.**
+Latencies are the highest value of any 10-second window and zone, in ms.
+
+### 466 machines: the complete procedure
+
+Commit `1165370`, default settings, servers on G1: 396 servers, 3 coordinators, 21 blob hosts and 45 load hosts (4 cores each), and a
+publisher. The tables hold 2 billion keys, or 101 GB per generation. Building three generations took 96 s, and the first publish 121 s.
+
+500,000 lookups/s then ran for 367 s, through two swaps of all tables. The second had the faults below.
+
+| Measure | Goal | Swap | Swap with faults |
+|---|---|---|---|
+| Wrong answers, regressions, errors, of 197 million answers | 0, 0, under 0.01% | 0, 0, 0 | 0, 0, 0 |
+| Coverage samples in which a zone lacked a partition, of 272 | 0 | 0 | 0 |
+| Slowest table, publish to retired | 10 min | 116 s | 119 s |
+| Worst window, p90; the echo's | 2 | **17**; 18 | **14**; 16 |
+| Worst window, p99; the echo's | 5 | **51**; 48 | **56**; 54 |
+| A flip reaches 99% of the 45 clients, slowest table | 2 s | 0.41 s | 0.45 s |
+| New leader after SIGKILL | 10 s | | 0.8 s |
+| Servers declared unavailable | | 0 | The 4 that were killed or paused |
+| Leader's cores, highest 10 s | 1 | **1.02** | 0.93 before the failover; then **1.9**, falling below 1 after 60 s |
+
+Without a swap, the worst window had a p90 of 16 and a p99 of 60, so **the swaps did not raise the worst p99**. Over the whole run, p50, p90
+and p99 were 2.9, 10.3 and 32, against the echo's 2.8, 9.7 and 33. Hedges added 3.7% of requests, and under 0.001% of answers crossed zones.
+A transferring server downloaded at a median of 41 MB/s, since the blob hosts set the pace. That is below the 100 MB/s of
+the smaller runs.
+
+![Lookups and the echo through two swaps on 396 servers](../docs/images/swap-latency-fleet.svg)
+
+New load processes then raised the rate every 10 s, without a swap and with two servers still dead. **None of 94 million lookups failed.**
+
+| Lookups/s | p50 | p90 | p99 | Echo p90 | Echo p99 |
+|---|---|---|---|---|---|
+| 500,000 | 3.7 | 12 | 31 | 11 | 30 |
+| 750,000 | 9.2 | 22 | 41 | 21 | 39 |
+| 1,000,000 | 16 | 29 | 49 | 27 | 45 |
+| 1,250,000 | 20 | 35 | 61 | 32 | 56 |
+| 1,500,000 | 22 | 41 | 73 | 38 | 69 |
+| 1,750,000 | 24 | 47 | 90 | 43 | 84 |
+| 2,000,000 | 28 | 54 | 114 | 49 | 109 |
+
+### 1,000 machines: steady load only
+
+Commit `eb29663`: 906 servers, 3 coordinators (8 cores), 30 blob hosts, 60 load hosts and a publisher (4 cores each), with the same tables.
+**Its swap did not complete.** That commit has the two defects in the table, whose fixes have run on 466 machines but not on 1,000.
+
+| Step | Result |
+|---|---|
+| 906 servers join | 21 s |
+| First publish, 608 GB | 216 s, including a simultaneous SIGKILL and restart of 896 servers to turn `server.prefer_peers` on |
+| 500,000 lookups/s with that commit's client defaults | **71% failed** in a retry storm |
+| The same for 100 s with `client.failover_delay=500ms` | No error. p90 21 and p99 42, against the echo's 20 and 41; p99 81 and 86 while further load processes started |
+| Raising the load, with that setting | No error up to 1.4 million lookups/s; 0.03% at 1.7 million and 1.6% at 2 million, where the echo's p99 was 4,915 |
+| Swap of all tables, with faults | **5 of 20 tables were live after 280 s**, when the run ended. One slow blob host held back the others |
+| Leader killed | New leader after 3.4 s. Only the 10 killed or paused servers were declared unavailable |
+| A flip reaches 99% of clients | 0.8-1.0 s |
+| Leader's CPU use during the swap | 1.1-1.5 cores |
+| Zone coverage | Two tables lost it in one zone, for 53 and 121 s, when servers of both groups failed together. No lookup failed then |
+
+### Too few servers
+
+Commit `e88862d` swapped the same tables on 147 servers in 309 s. At 500,000 lookups/s, steady load had no error, but **42% of
+lookups failed once the swap started**. At 250,000, none did. During a swap one group takes all lookups of its zone, which was 6,800 a second
+for each 1-core server. Clients now spill to the transferring group, which has not been measured at that size.
+Size a fleet so that one group per zone carries the peak.
+
+### Peers against the blob store
+
+Commit `43474c1`: 81 servers and 6 blob hosts, with 180 million keys and 45,000 lookups/s. No lookup failed.
+
+| Phase | Slowest table, publish to retired | p90 | p99 | Echo p99 |
+|---|---|---|---|---|
+| Steady | | 9.3 | 22 | 21 |
+| Swap from the blob hosts | 39 s | 11 | 28 | 46 |
+| Swap with faults | 69 s | 9.3 | 30 | 38 |
+| Swap with `server.prefer_peers`, just after a restart | 40 s | 16 | 41 | |
+
+With `prefer_peers`, peers supplied 65% of the bytes. The swap was no faster, because the blob hosts were not its limit.
+
+### Running it
+
+Use `testing/benchmarks/multi-host/scenarios/fleet.sh` as described in benchmarks.md, with the
+`builder` role on the load hosts:
+
+```
+step start
+step build 1,2,3; step wait build
+step publish 1; step wait publish
+step load 500000 START 1h; step echo 18000 START 1h
+step publish 2; step wait publish
+step publish 3; step inject-faults FAULT_START; step wait publish
+step stop load echo
+step load 500000 START 70s --rate-increase 5556; step echo 18000 START 70s   # the increase is per load host
+```
+
+`inject-faults` makes one blob host serve corrupt files and stalls another, each for 35 s. It also kills the coordinator
+leader, kills 0.5% of the servers, and pauses 0.5% for 60 s (at least one of each).
+
+## Scale on one machine
+
+Single runs on 32 AMD EPYC cores with 126 GiB and one disk. performance.md covers latency, and
+scale.md separate machines. Commit `c7bf866` applied a flip before storing it. Servers now store it
+first, so flips may take longer than in that commit.
+
+### A swap of 20 tables under 500,000 lookups/s
+
+```sh
+testing/benchmarks/measure-local-swap 500000 40000000
+```
+
+Commit `c7bf866`: 12 servers in three zones, 40 million 50-byte records in 20 tables of unequal size, and one open-loop load
+process per zone, with Zipf keys of which 30% are absent. **The files are in the page cache** (`lookup.direct_io` and
+`server.direct_io` are off), because one disk cannot do the reads of 12 servers. So this shows the rate, not reads from disk.
+
+All 20 tables were live 20 s after their publish, at a median of 148 MB/s per transferring server. Of 37 million checked
+answers none was wrong, and no lookup failed. **One of the three swap windows missed the p99 limit of 5 ms.**
+
+| 10-second windows, highest zone, ms | p50 | p90 | p99 |
+|---|---|---|---|
+| Worst steady window | 0.23 | 0.88 | 3.0 |
+| First swap window | 0.24 | 1.7 | **7.4** |
+| Worst later swap window | 0.21 | 0.39 | 2.6 |
+
+### Many servers and clients
+
+```sh
+testing/benchmarks/measure-local-scale SERVERS_PER_ZONE CLIENTS_PER_ZONE [BASE_PORT [LOAD_OPTION...]]   # needs curl, jq and taskset
+```
+
+The script starts three zones of real server processes and Java client instances that each check 10 lookups a second. It swaps
+a table twice, kills the leader, pauses the next leader, then kills every node and starts all of them at once. The table has
+30,000 keys and 3 partitions for each server of a zone. It measures the control plane, and **no run meets the latency limits**.
+
+Each dimension meets the goals alone. **999 servers with 2,000 clients miss two of them**, on this machine's saturated cores.
+
+| Arguments | Goal | `50 667` | `333 50` | `333 667` |
+|---|---|---|---|---|
+| Servers; clients | | 150; 2,004 | 999; 150 | 999; 2,025 |
+| Leader CPU, steady, mean cores | under 1 | 0.08 | 0.21 | 0.30 |
+| Leader CPU, two swaps | under 1 | 0.38, 0.28 | 0.41, 0.40 | 0.50, 0.37 |
+| Leader CPU, 15 s after each failover | under 1 | 0.43, 0.55 | 0.71, 0.79 | 0.77, 0.89 |
+| A flip reaches 99% of clients, two swaps | 2 s | 0.7, 1.6 s | 1.8, 1.8 s | **2.4, 2.7 s** |
+| Failover after SIGKILL; after SIGSTOP | 10 s | 1.0; 2.8 s | 3.0; 3.4 s | 2.9; 3.8 s |
+| Servers declared dead within 15 s of a failover | 0 | 0 | 0 | 0 |
+| Wrong answers and regressions | 0 | 0 of 2.0 million | 0 of 0.2 million | 0 of 8.7 million |
+| Failed lookups before the full restart | | 0.003% | 0.25% | 1.3% |
+| Full restart: until all servers serve; bytes downloaded | No storm | not run | 88 s; 0 | 222 s; 16 MB of 3 GB |
+| Full restart: until the last failed lookup | | not run | not measured | **313 s** |
+| Memory used on the machine | | | 72 GiB | 98 GiB; 107 after the restart |
+
+The first two columns were recorded in commit `d723740`, with all processes on all cores. The last is of commit `27fd38e`, with 3 cores for the
+coordinators and the blob service, 10 for the clients and 19 for the servers, and `--set client.ping_interval=10m`. At the default interval its
+680,000 nearly idle connections would carry three times as many pings as lookups.
+
+- The flip time runs from a zone's activation to the first lookup that the new version answered, so it includes the client's
+  wait for its next lookup, about 0.5 s at p99.
+- With 1,000 JVMs on so few cores, little code is compiled and none is cached. A lookup costs a server about 0.5 ms and a heartbeat
+  2.5 ms, so steady load takes 20 cores. When all servers download, over 1,000 threads are runnable. Lookups then time out,
+  hundreds of servers are marked as stragglers, and some miss their heartbeats: the run logged 512 such warnings.
+- The full restart is bound by starting 999 JVMs; the leader averaged 0.42 cores until all served. Clients
+  limit their reconnects, but must complete at least 680,000 handshakes. Failed lookups fell below 1% about
+  60 s after all servers served, and ended after 91 s.
+
+With 333 servers in its zone, a client held 335 connections and at most 2.2 MB of live heap, and the 27 clients of one process
+shared 3 threads. client.md gives the bounds.
+
+### The leader with 1,000 servers and 20 swaps
+
+Commit `c7bf866`: three real coordinators, and a test process, not in this repository, that sends the heartbeats of 1,000
+servers over HTTP. 20 tables of 1,024 partitions swap at once, with a status request every second.
+
+| Measure | Result |
+|---|---|
+| Leader's cores in the first three 10-second windows of the swaps (goal: under 1) | **1.06**, 0.88, 0.63 |
+| Leader's cores after the swaps | 0.43 |
+| Routing sent to all servers during the downloads | 46 MB/s |
+| Routing sent to all servers after a failover with no swap running | 2 MB; whole snapshots are 657 MB |
+
+## Gateway
+
+`testing/benchmarks/measure-client` uses the data and machine of the client's measurements. The gateway has one thread.
+In run 3, other virtual machines competed for the host's processors.
+
+| Lookups per gateway CPU-second, 50 connections with 16 in flight each | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Redis protocol | 295,000 | 275,000 | 113,000 |
+| HTTP | 174,000 | 176,000 | 86,000 |
+
+**The gateway misses its goal of adding at most 0.2 ms at p99**, and so does a minimal TCP relay on the same machine.
+The figures below are medians of six 5-second windows of one run. All paths ran at the same time on loopback, each with
+`bench load --rate 10000` on cached keys and 64 connections per gateway. `testing/benchmarks/measure-gateway-latency` runs them in turn, without the relay.
+
+| Path | p50, ms | p99, ms | Added at p99, ms (range of the windows) |
+|---|---|---|---|
+| Java client | 0.20 | 1.05 | |
+| Redis protocol | 0.33 | 1.98 | 0.89 (0.49-1.05) |
+| Redis protocol, `busy_poll=1ms` | 0.25 | 1.59 | 0.41 (0.02-0.85) |
+| HTTP | 0.35 | 1.86 | 0.73 (0.62-1.63) |
+| TCP echo | 0.18 | 0.91 | |
+| TCP echo through an epoll relay in C | 0.28 | 1.30 | 0.36 (0.22-1.18) |
+
+A lookup never changes threads in the gateway. The extra process adds two thread wake-ups, which polling removes, and
+two socket writes. Without pipelining a lookup costs about 60 µs of CPU on this virtual machine, most of it in the kernel,
+so the thread is 60% busy at this rate and lookups also queue.

@@ -64,11 +64,11 @@ class FailoverTest {
   }
 
   @Test
-  void hedgesWithinZoneAndEjectsSilentServer() {
+  void hedgesWithinZoneAndEjectsUnresponsiveServer() {
     FlipstoreClient client =
         cluster.connectClient(builder -> builder.minHedgeDelay(Duration.ofMillis(100)));
     cluster.waitForConnections(client);
-    preferred.isSilent = true;
+    preferred.isUnresponsive = true;
     assertLookupsSucceed(client, 200);
     assertThat(client.getMetrics().hedgeCount()).isPositive();
     assertThat(preferred.lookupCount.get()).isLessThan(10);
@@ -76,12 +76,12 @@ class FailoverTest {
   }
 
   @Test
-  void crossesZonesWithoutHedgeBudgetWhenZoneIsSilent() {
+  void crossesZonesWithoutHedgeBudgetWhenZoneIsUnresponsive() {
     FlipstoreClient client =
         cluster.connectClient(builder ->
             builder.minHedgeDelay(SHORT_DELAY).failoverDelay(SHORT_DELAY).hedgeBudget(0));
-    preferred.isSilent = true;
-    cluster.servers.get(1).isSilent = true;
+    preferred.isUnresponsive = true;
+    cluster.servers.get(1).isUnresponsive = true;
     assertLookupsSucceed(client, 100);
     assertThat(client.getMetrics().crossZoneAnswerCount()).isEqualTo(100);
   }

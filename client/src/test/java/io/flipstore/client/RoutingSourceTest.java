@@ -38,8 +38,8 @@ class RoutingSourceTest {
   }
 
   @Test
-  void startsWhenMostBootstrapServersAreSilent() {
-    cluster.servers.subList(1, 4).forEach(server -> server.isSilent = true);
+  void startsWhenMostBootstrapServersAreUnresponsive() {
+    cluster.servers.subList(1, 4).forEach(server -> server.isUnresponsive = true);
     assertThat(cluster.connectClient().get(TABLE, "key").version()).isEqualTo(1);
   }
 
@@ -53,12 +53,12 @@ class RoutingSourceTest {
   }
 
   @Test
-  void replacesSilentAndStaleSources() {
+  void replacesUnresponsiveAndStaleSources() {
     FlipstoreClient client = cluster.connectClient();
     waitUntil(() -> cluster.servers.stream().filter(ScriptedServer::hasSubscriber).count() == 2);
     List<ScriptedServer> sources =
         cluster.servers.stream().filter(ScriptedServer::hasSubscriber).toList();
-    sources.get(0).isSilent = true;
+    sources.get(0).isUnresponsive = true;
     sources.get(1).routingAgeMillis = 60_000;
     Routing routing = cluster.createRouting(2, Map.of("a", 2L));
     cluster.servers.stream()

@@ -94,7 +94,7 @@ final class ScriptedServer {
   volatile boolean isPushEnabled = true;
 
   /** Whether the server discards its input and sends nothing. */
-  volatile boolean isSilent;
+  volatile boolean isUnresponsive;
 
   /** Whether the server closes each new connection. */
   volatile boolean isRefusing;
@@ -246,7 +246,7 @@ final class ScriptedServer {
     }
 
     void pushRouting() {
-      if (isSubscribed && !isSilent) {
+      if (isSubscribed && !isUnresponsive) {
         List<byte[]> updates = routingLog.getUpdatesSince(revision);
         long current = routingLog.getRouting().revision();
         revision = Math.max(revision, current);
@@ -255,7 +255,7 @@ final class ScriptedServer {
     }
 
     void sendFrame(Consumer<ByteBuf> writer) {
-      if (!isSilent) {
+      if (!isUnresponsive) {
         ByteBuf out = channel.alloc().buffer();
         writer.accept(out);
         channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

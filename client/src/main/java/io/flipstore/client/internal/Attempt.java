@@ -58,7 +58,7 @@ final class Attempt extends TimerQueue.Entry {
     return switch (lane) {
       case INTERACTIVE -> elapsedNanos;
       case BATCH -> Math.min(elapsedNanos, window.getStallNanos(nowNanos));
-      case LARGE_VALUE -> Math.min(elapsedNanos, endpoint.getSilenceNanos(nowNanos));
+      case LARGE_VALUE -> Math.min(elapsedNanos, endpoint.getReplyWaitNanos(nowNanos));
     };
   }
 }

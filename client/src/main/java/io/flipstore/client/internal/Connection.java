@@ -21,7 +21,7 @@ interface Connection {
   boolean isFull();
 
   /** Returns the time since the first request that no input has followed, or 0 if there is none. */
-  long getSilenceNanos(long nowNanos);
+  long getReplyWaitNanos(long nowNanos);
 
   long getNanosSinceInput(long nowNanos);
 

@@ -16,7 +16,7 @@ final class Endpoint {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MIN_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MIN_REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -85,8 +85,8 @@ final class Endpoint {
     };
   }
 
-  long getSilenceNanos(long nowNanos) {
-    return connection == null ? 0 : connection.getSilenceNanos(nowNanos);
+  long getReplyWaitNanos(long nowNanos) {
+    return connection == null ? 0 : connection.getReplyWaitNanos(nowNanos);
   }
 
   /**
@@ -96,7 +96,7 @@ final class Endpoint {
   boolean isUsable(long nowNanos) {
     return !isDown
         && (connection == null || !connection.isFull())
-        && getSilenceNanos(nowNanos) < unresponsiveNanos;
+        && getReplyWaitNanos(nowNanos) < unresponsiveNanos;
   }
 
   /** Returns whether the server asks for less than half of its lookups. */
@@ -111,14 +111,14 @@ final class Endpoint {
   /** Measures the latency with a ping. The interval doubles while probes follow each other. */
   void sendProbeIfDue(long nowNanos) {
     long elapsedNanos = nowNanos - lastProbeNanos;
-    long silenceNanos = getSilenceNanos(nowNanos);
+    long replyWaitNanos = getReplyWaitNanos(nowNanos);
     // A ping tells a queue from a dead server. A congested one gets it only before it would become
     // unusable.
     boolean isDue =
-        silenceNanos == 0
+        replyWaitNanos == 0
             ? elapsedNanos >= probeIntervalNanos
-            : (!isCongested(nowNanos) || silenceNanos > unresponsiveNanos / 2)
-                && elapsedNanos > silenceNanos;
+            : (!isCongested(nowNanos) || replyWaitNanos > unresponsiveNanos / 2)
+                && elapsedNanos > replyWaitNanos;
     if (isDue && connection != null) {
       lastProbeNanos = nowNanos;
       probeIntervalNanos =
@@ -231,20 +231,20 @@ final class Endpoint {
     if (current == null) {
       return;
     }
-    long silenceNanos = current.getSilenceNanos(nowNanos);
+    long replyWaitNanos = current.getReplyWaitNanos(nowNanos);
     long timeoutNanos =
         current.isEstablished()
-            ? Math.max(MIN_SILENCE_TIMEOUT_NANOS, pool.state.settings.timeout().toNanos())
+            ? Math.max(MIN_REPLY_TIMEOUT_NANOS, pool.state.settings.timeout().toNanos())
             : HANDSHAKE_TIMEOUT_NANOS;
     long idleTimeoutNanos = fallbackRank == Rank.LAST_RESORT ? timeoutNanos : IDLE_TIMEOUT_NANOS;
-    if (silenceNanos > timeoutNanos) {
+    if (replyWaitNanos > timeoutNanos) {
       isDown = true;
-      current.close("no reply for " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
+      current.close("no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms");
     } else if (!isPreconnected && nowNanos - lastUseNanos > idleTimeoutNanos) {
       current.close("connection was idle");
     } else {
       current.refreshToken();
-      if (silenceNanos == 0 && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
+      if (replyWaitNanos == 0 && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
         current.writePing(nowNanos);
       }
     }

@@ -66,7 +66,7 @@ final class KeyLookup extends TimerQueue.Entry {
     return isRefusedAsOverloaded()
         ? request.timeoutNanos / 4
         : Math.max(
-            lastEndpoint.getSilenceNanos(nowNanos),
+            lastEndpoint.getReplyWaitNanos(nowNanos),
             lastAttempt == null ? 0 : nowNanos - lastAttempt.sentNanos);
   }
 

@@ -362,7 +362,7 @@ final class LookupSender {
   private boolean hasFailed(SendWindow window, long nowNanos) {
     long stallNanos =
         window.hasRoom()
-            ? window.endpoint.getSilenceNanos(nowNanos)
+            ? window.endpoint.getReplyWaitNanos(nowNanos)
             : window.getStallNanos(nowNanos);
     // While no server answers at all, a few requests are enough to find one that does.
     boolean isWorthTrying =

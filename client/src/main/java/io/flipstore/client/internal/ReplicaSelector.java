@@ -123,7 +123,8 @@ final class ReplicaSelector {
       Endpoint endpoint, Replica replica, KeyLookup lookup, long nowNanos) {
     long nanos =
         Math.max(
-            normalNanos, Math.max(endpoint.latency.getNanos(), endpoint.getSilenceNanos(nowNanos)));
+            normalNanos,
+            Math.max(endpoint.latency.getNanos(), endpoint.getReplyWaitNanos(nowNanos)));
     if (lookup.lane != Lane.LARGE_VALUE) {
       nanos += endpoint.getWindow(lookup.lane).getWaitNanos(lookup.request, nowNanos);
     }
@@ -154,7 +155,7 @@ final class ReplicaSelector {
       Endpoint endpoint = pool.findEndpoint(replicas.get(index).serverNumber());
       if (endpoint != null
           && endpoint != best
-          && endpoint.getSilenceNanos(nowNanos) == 0
+          && endpoint.getReplyWaitNanos(nowNanos) == 0
           && endpoint.latency.getNanos() > normalNanos
           && computePreference(endpoint) + normalNanos <= bestCost) {
         endpoint.sendProbeIfDue(nowNanos);

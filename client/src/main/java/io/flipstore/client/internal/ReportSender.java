@@ -22,7 +22,7 @@ final class ReportSender {
   /**
    * A report has no acknowledgement, so it is kept rather than sent to a server that may be dead.
    */
-  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_REPLY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final ConnectionPool pool;
   private final LookupRecorder recorder;
@@ -68,7 +68,7 @@ final class ReportSender {
       Connection connection = endpoint.getConnection();
       if (connection != null
           && connection.isEstablished()
-          && connection.getSilenceNanos(nowNanos) < MAX_SILENCE_NANOS) {
+          && connection.getReplyWaitNanos(nowNanos) < MAX_REPLY_WAIT_NANOS) {
         long penalty =
             (connection.acceptsReports() ? 0L : 4L)
                 + (endpoint.isInRotation() ? 0L : 2L)

@@ -302,7 +302,7 @@ final class RoutingSubscription {
   private boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
     Connection connection = endpoint.getConnection();
     return connection != null
-        && connection.getSilenceNanos(nowNanos) > pool.state.settings.failoverDelay().toNanos();
+        && connection.getReplyWaitNanos(nowNanos) > pool.state.settings.failoverDelay().toNanos();
   }
 
   /** Asks {@code source} for the missing updates, unless another source is sending them. */

@@ -96,7 +96,7 @@ final class SocketConnection extends ByteToMessageDecoder implements Connection 
   }
 
   @Override
-  public long getSilenceNanos(long nowNanos) {
+  public long getReplyWaitNanos(long nowNanos) {
     return isAwaitingInput ? nowNanos - awaitingSinceNanos : 0;
   }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Startup {
   private static final long SOURCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long SILENT_SERVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long UNRESPONSIVE_SERVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long STALE_ROUTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -57,7 +57,7 @@ final class Startup {
     if (!subscription.hasFreshRouting()) {
       return elapsedNanos > STALE_ROUTING_TIMEOUT_NANOS;
     }
-    return elapsedNanos > SILENT_SERVER_TIMEOUT_NANOS
+    return elapsedNanos > UNRESPONSIVE_SERVER_TIMEOUT_NANOS
         || (subscription.haveAllSourcesReplied() && !pool.isPreconnecting());
   }
 

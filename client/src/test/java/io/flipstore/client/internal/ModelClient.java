@@ -203,7 +203,7 @@ final class ModelClient implements ConnectionListener {
                   ? 0
                   : (long) (model.random.nextExponential() * (double) server.meanJitterNanos)),
           () -> {
-            if (!server.isSilent && equals(endpoint.getConnection())) {
+            if (!server.isUnresponsive && equals(endpoint.getConnection())) {
               awaitingSinceNanos = Long.MAX_VALUE;
               lastInputNanos = model.nowNanos;
               endpoint.load.setShare(share, model.nowNanos);
@@ -226,7 +226,7 @@ final class ModelClient implements ConnectionListener {
     }
 
     @Override
-    public long getSilenceNanos(long nowNanos) {
+    public long getReplyWaitNanos(long nowNanos) {
       return Math.max(0, nowNanos - awaitingSinceNanos);
     }
 

@@ -19,7 +19,7 @@ final class ModelServer {
   double lookupsPerSecond;
 
   /** Whether the server and its clients receive nothing from each other. */
-  boolean isSilent;
+  boolean isUnresponsive;
 
   /** Whether every lookup gets OVERLOADED. */
   boolean isFull;

@@ -133,7 +133,7 @@ class OverloadTest {
     QueueingModel model = Topology.DENSE.createModel(1000.0 * GROUP_CAPACITY, 1);
     model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
     stopZonePeriodically(model, stoppedMillis);
-    silenceServers(model, server -> !server.zone.equals("a"));
+    markUnresponsive(model, server -> !server.zone.equals("a"));
     assertThat(model.runLoad(4000.0 / keyCount, keyCount, 8).errorShare()).isZero();
   }
 
@@ -175,7 +175,7 @@ class OverloadTest {
       Topology topology, String zones, int roundTripMillis, int keyCount) {
     QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, roundTripMillis);
     model.startTransfer();
-    silenceServers(model, server -> zones.contains(server.zone));
+    markUnresponsive(model, server -> zones.contains(server.zone));
     assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
   }
 
@@ -183,7 +183,7 @@ class OverloadTest {
   @CsvSource({"SPARSE,1", "SPARSE,10000", "DENSE,1", "DENSE,10000"})
   void failsNoLookupWhenServersArePausedHungOrFull(Topology topology, int keyCount) {
     QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 1);
-    model.servers.get(0).isSilent = true;
+    model.servers.get(0).isUnresponsive = true;
     model.servers.get(1).hungShare = 0.5;
     model.servers.get(2).isFull = true;
     assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
@@ -195,7 +195,7 @@ class OverloadTest {
     QueueingModel model = topology.createModel(GROUP_CAPACITY, 400);
     model.runLoad(GROUP_CAPACITY / 2.0, 1, 3);
     model.roundTripNanos = MILLISECOND;
-    silenceServers(model, server -> server.zone.equals("a"));
+    markUnresponsive(model, server -> server.zone.equals("a"));
     assertThat(model.runLoad(GROUP_CAPACITY / 2.0, 1, 4).errorShare()).isZero();
   }
 
@@ -222,7 +222,7 @@ class OverloadTest {
   @Test
   void connectsToOneGroupOfAnotherZoneWhenItsZoneIsCutOff() {
     QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
-    silenceServers(model, server -> server.zone.equals("a"));
+    markUnresponsive(model, server -> server.zone.equals("a"));
     model.runLoad(20_000, 1, 4);
     assertThat(model.clients).allMatch(client -> client.maxConnectionCount <= 100 + 50);
     // The clients of zone a spread over all four groups.
@@ -230,32 +230,32 @@ class OverloadTest {
   }
 
   @Test
-  void limitsConnectionsWhenEveryServerIsSilent() {
+  void limitsConnectionsWhenEveryServerIsUnresponsive() {
     QueueingModel model = new QueueingModel(2, 50, GROUP_CAPACITY, 1);
-    silenceServers(model, server -> true);
+    markUnresponsive(model, server -> true);
     model.runLoad(3, 10_000, 1);
     assertThat(model.clients.stream().mapToInt(client -> client.maxConnectionCount).max())
         .hasValue(100 + 2 * 50 + ConnectionPool.MAX_LAST_RESORT_CONNECTIONS);
   }
 
   @Test
-  void sendsNoFailoverToSilentServersDuringAShortPause() {
+  void sendsNoFailoverToUnresponsiveServersDuringAShortPause() {
     QueueingModel model = Topology.DENSE.createModel(10.0 * GROUP_CAPACITY, 1);
     pauseServers(model, /* seconds= */ 0.2);
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.2).extraShare()).isLessThan(0.5);
   }
 
   @Test
-  void limitsFailoversWhileEveryServerStaysSilent() {
+  void limitsFailoversWhileEveryServerStaysUnresponsive() {
     QueueingModel model = Topology.DENSE.createModel(GROUP_CAPACITY, 1);
-    silenceServers(model, server -> true);
+    markUnresponsive(model, server -> true);
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.5).extraShare()).isLessThan(0.7);
   }
 
   @Test
   void usesEveryGroupBeforeItFailsALookup() {
     QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
-    silenceServers(model, server -> !server.zone.equals("c") || server.group == 0);
+    markUnresponsive(model, server -> !server.zone.equals("c") || server.group == 0);
     model.runLoad(10_000, 1, 12);
     assertThat(model.runLoad(10_000, 1, 1).errorShare()).isZero();
   }
@@ -272,7 +272,7 @@ class OverloadTest {
         server -> server.pausedUntilNanos = model.nowNanos + (long) (seconds * 1e9));
   }
 
-  private static void silenceServers(QueueingModel model, Predicate<ModelServer> filter) {
-    model.findServers(filter).forEach(server -> server.isSilent = true);
+  private static void markUnresponsive(QueueingModel model, Predicate<ModelServer> filter) {
+    model.findServers(filter).forEach(server -> server.isUnresponsive = true);
   }
 }

@@ -28,7 +28,7 @@ class TailLatencyTest {
     SLOW_REPLIES,
     PACKET_LOSS,
     STALLS,
-    SILENCE
+    NO_REPLIES
   }
 
   @Parameter int clientsPerZone;
@@ -60,7 +60,7 @@ class TailLatencyTest {
     assertThat(result.p99Millis()).isLessThan(5);
 
     // The model never reconnects to a server that was unresponsive.
-    if (fault != Fault.SILENCE) {
+    if (fault != Fault.NO_REPLIES) {
       setFault(fault, false);
       model.runLoad(LOAD / 3.0, 1, 2);
       assertThat(model.runLoad(LOAD / 3.0, 1, 1).crossZoneShare()).isLessThan(0.01);
@@ -116,8 +116,8 @@ class TailLatencyTest {
   }
 
   @Test
-  void failsQuicklyOnceEveryReplicaHasBeenSilentForHalfASecond() {
-    model.servers.forEach(server -> server.isSilent = true);
+  void failsQuicklyOnceEveryReplicaHasBeenUnresponsiveForHalfASecond() {
+    model.servers.forEach(server -> server.isUnresponsive = true);
     ModelClient client = model.clients.get(0);
     CompletableFuture<?> first = client.startRequest(16);
     model.runUntil(model.nowNanos + 500 * MILLISECOND);
@@ -135,7 +135,7 @@ class TailLatencyTest {
       case SLOW_REPLIES -> server.replyDelayNanos = isActive ? 12 * MILLISECOND : 0;
       case PACKET_LOSS -> server.lossShare = isActive ? 0.05 : 0;
       case STALLS -> server.stoppedNanos = isActive ? 12 * MILLISECOND : 0;
-      case SILENCE -> server.isSilent = isActive;
+      case NO_REPLIES -> server.isUnresponsive = isActive;
     }
   }
 }

@@ -7,7 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +72,34 @@ class FloorRecoveryTest {
     assertStaysUnready(client);
 
     cluster.servers.get(1).routingAgeMillis = 0;
+    waitUntil(client::isReady);
+    assertThat(client.get(TABLE, "key").version()).isEqualTo(1);
+  }
+
+  @Test
+  void startsWithoutCoordinatorsWhileUnpublishedBuildIsStaged() {
+    Routing routing = cluster.createRouting(1, Map.of("a", 1L));
+    VersionRouting live = routing.tables().get(TABLE).findVersion(1);
+    VersionRouting staged =
+        new VersionRouting(
+            VersionRouting.UNPUBLISHED,
+            new BuildId(99),
+            live.hashSeed(),
+            VersionPhase.STAGING,
+            live.partitions());
+    TableRouting table = new TableRouting(TABLE, Map.of("a", 1L), List.of(staged, live));
+    for (ScriptedServer server : cluster.servers) {
+      server.publishRouting(
+          new Routing(
+              routing.clusterId(),
+              routing.revision(),
+              routing.servers(),
+              routing.transferGroups(),
+              Map.of(TABLE, table)));
+    }
+
+    EmbeddedClient client = cluster.startGatewayClient(true);
+
     waitUntil(client::isReady);
     assertThat(client.get(TABLE, "key").version()).isEqualTo(1);
   }

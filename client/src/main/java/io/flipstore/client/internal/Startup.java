@@ -98,7 +98,7 @@ final class Startup {
 
   private static long findHighestVersion(TableRouting table, VersionPhase phase) {
     return table.versions().stream()
-        .filter(version -> version.phase() == phase)
+        .filter(version -> version.isPublished() && version.phase() == phase)
         .mapToLong(VersionRouting::version)
         .max()
         .orElse(0);

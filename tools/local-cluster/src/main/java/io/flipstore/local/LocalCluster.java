@@ -173,7 +173,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL and waits for the node to exit. */
   public void killNode(String id) throws IOException, InterruptedException {
-    processes.stopNodes(definition.topology(), List.of(getNode(id)), Duration.ZERO);
+    killNodes(List.of(id));
+  }
+
+  /** Signals all the nodes before it waits for any of them to exit. */
+  public void killNodes(List<String> ids) throws IOException, InterruptedException {
+    processes.stopNodes(
+        definition.topology(), ids.stream().map(this::getNode).toList(), Duration.ZERO);
   }
 
   public void pauseNode(String id) throws IOException, InterruptedException {

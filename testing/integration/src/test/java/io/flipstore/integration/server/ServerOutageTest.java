@@ -120,9 +120,8 @@ class ServerOutageTest {
           IntStream.range(0, 200)
               .mapToObj(cluster.getDataset().getTables().getFirst()::getKey)
               .toList();
-      for (String id : killedIds) {
-        cluster.nodes.killNode(id);
-      }
+      // A server that fails half a server_timeout before the others is repaired as a single crash.
+      cluster.nodes.killNodes(killedIds);
 
       assertThatThrownBy(() -> client.getAll(cluster.getTable(), keys))
           .isInstanceOf(UnavailableException.class);

@@ -2,13 +2,15 @@
 
 The figures are in docs/performance.md. This entry has what they showed.
 
-## Patches did not shorten the swap
+## Patches alone did not shorten the swap
 Patches cut the download from 304 GB to 17.7 GB, yet that swap took 169 s and the one without patches 162 s. The guess behind the 45 s
 goal was that the network limits a swap. With no lookups, the first publish moved all 304 GB in under 115 s, so under load something else does.
 
 45 s into the patched swap, one server had finished its 10 GB and the slowest had 8.5 GB left. The slowest had 30% steal time, 17% idle
 CPU, a read p99 of 13 ms, and a pacer limit of 45 MB/s: the pacer took stalls of the virtual machine for its own effect. With one copy per zone
-the flip waits for that server. `ecc321b` bounds what one stall takes from the rate. **It has not run on this fleet.**
+the flip waits for that server. `ecc321b` bounds what one stall takes from the rate. With it and the larger latency
+allowance of `4fa34da`, the same swap took 79 s, on other and quieter machines, so the gain of each change is not separated. The tail paid for it: 1.9 times
+the steady p99 (20 to 38 ms) against 1.4 (34 to 47 ms).
 
 ## The tail is mostly the network's
 Lookups stayed within 1.5 times the echo's p99 in every window of the first three swaps, and the echo itself rose from 32 to 40 ms.
@@ -18,4 +20,4 @@ The network is a tunnel on the servers' own cores, so a transfer's CPU time dela
 Each server had 24 GB for versions of 10 GB. Rollback files are evicted only as space is needed, so disks filled to the 64 MiB reserve, and some
 servers reported "Disk full" for their last files and were treated as stragglers. That delayed the third and fourth swaps by an unmeasured time.
 The next run should use larger disks, and eviction should leave a margin. The full disks also broke the copying of a new installation, which ended the
-attempt at 1 million lookups/s before it began.
+attempt at 1 million lookups/s before it began. A later attempt saturated the network: the echo's p99 reached 385 ms, and 4 lookups timed out.

@@ -78,3 +78,20 @@ Writes do limit the staging rate: these disks give no 1.4 GB/s beside the reads 
 With both controllers and the tolerance of stalls, four swaps on the uncapped link staged 136, 146, 111 and 137 MB/s, at 2.7, 1.7, 2.3 and 2.3 times the
 steady p99. That is no better than the three runs above, and may be worse: those were not alternated with these. On such machines the goals
 conflict, since only the run at 40 MB/s came near 1.15 times. The default favors the swap time, and `transfer_rate` gives the other choice.
+
+## Staging before the tolerance of stalls
+
+32-core AMD EPYC virtual machine, three runs of 4 GB at 84bc45e, before the pacer's tolerance of stalls (ecc321b). Latencies are in ms: the median and the worst of one-second windows.
+
+`STAGED_KEYS=80000000 CHANGED_PERCENT=8 testing/benchmarks/measure-staging MEMORY_DIR DISK_DIR default`, each after `measure-write-roofline DISK_DIR 1 '^1m, depth 1'`
+
+| Phase | MB/s | Share of fio's rate | p90; worst | p99; worst | Server CPU, s/GB |
+|---|---|---|---|---|---|
+| Steady | | | 0.5; 0.6 | 2.0-2.4; 3.3 | |
+| Full download | 1,219, 915, 704 | 81%, 57%, 86% | 1.7-2.0; 2.1 | 4.2-4.7; 5.1 | 1.6-1.8 |
+| Patch, 8% changed | 965, 747, 659 | 70%, 84%, 93% | 1.2-1.7; 2.3 | 3.1-3.7; 6.4 | 1.5-1.6 |
+
+No lookup failed. **1.4 GB/s is missed.** 80% of fio's rate with one 1 MiB write at a time is reached in four of six cases, and the worst windows pass the limits slightly.
+In an earlier alternating series, the pacer of release 0.1.0 staged 80, 159 and 159 MB/s, against 555, 935 and 990.
+
+Alternating with `dcd56fe` on a noisy host, `84bc45e` staged full files at 280 and 538 MB/s (one run timed out) against 886, 457 and 1,259. The noise hides any difference.

@@ -1,6 +1,6 @@
 package io.flipstore.builder;
 
-import io.flipstore.blobstore.BaseBuild;
+import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;

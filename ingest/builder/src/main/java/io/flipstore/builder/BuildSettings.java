@@ -1,8 +1,8 @@
 package io.flipstore.builder;
 
-import io.flipstore.blobstore.BaseBuild;
+import io.flipstore.format.PartitionCounts;
+import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.storage.PartitionCounts;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.flipstore.builder;
 
+import io.flipstore.format.DuplicateReport;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
-import io.flipstore.storage.DuplicateReport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

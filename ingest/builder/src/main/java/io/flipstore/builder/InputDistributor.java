@@ -1,11 +1,11 @@
 package io.flipstore.builder;
 
+import io.flipstore.format.ColumnStatistics;
+import io.flipstore.format.RecordLimits;
+import io.flipstore.format.RecordSample;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
-import io.flipstore.storage.ColumnStatistics;
-import io.flipstore.storage.RecordLimits;
-import io.flipstore.storage.RecordSample;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

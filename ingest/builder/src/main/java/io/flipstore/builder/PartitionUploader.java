@@ -1,7 +1,7 @@
 package io.flipstore.builder;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.storage.Sha256;
+import io.flipstore.format.Sha256;
+import io.flipstore.objectstore.BlobStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

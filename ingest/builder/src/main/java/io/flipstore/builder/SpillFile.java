@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.flipstore.storage.CorruptFileException;
+import io.flipstore.format.CorruptFileException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,13 +1,13 @@
 package io.flipstore.builder;
 
-import io.flipstore.blobstore.BaseBuild;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.format.DuplicateReport;
+import io.flipstore.format.Manifest;
 import io.flipstore.input.InputException;
 import io.flipstore.input.RecordSource;
+import io.flipstore.objectstore.BaseBuild;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.storage.DuplicateReport;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -3,10 +3,10 @@ package io.flipstore.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.blobstore.BucketLayout;
-import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.builder.BuildInspector.PartitionStatistics;
-import io.flipstore.storage.Manifest;
+import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.flipstore.input;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.flipstore.input;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flipstore.format.ColumnStatistics;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.row.RowEncoder;
-import io.flipstore.storage.ColumnStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

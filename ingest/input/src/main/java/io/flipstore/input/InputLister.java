@@ -1,9 +1,9 @@
 package io.flipstore.input;
 
-import io.flipstore.blobstore.BlobInfo;
-import io.flipstore.blobstore.BlobStore;
 import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
+import io.flipstore.objectstore.BlobInfo;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -1,7 +1,7 @@
 package io.flipstore.input;
 
-import io.flipstore.blobstore.BlobDownload;
-import io.flipstore.blobstore.BlobStore;
+import io.flipstore.objectstore.BlobDownload;
+import io.flipstore.objectstore.BlobStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.flipstore.input;
 
-import io.flipstore.storage.ColumnStatistics;
+import io.flipstore.format.ColumnStatistics;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.flipstore.input;
 
+import io.flipstore.format.ColumnStatistics;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.NullCounts;
-import io.flipstore.storage.ColumnStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

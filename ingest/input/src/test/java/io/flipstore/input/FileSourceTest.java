@@ -10,12 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdOutputStream;
-import io.flipstore.blobstore.BlobDownload;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.format.ColumnStatistics;
 import io.flipstore.input.Inputs.Row;
 import io.flipstore.input.row.KeyColumnLookup;
-import io.flipstore.storage.ColumnStatistics;
+import io.flipstore.objectstore.BlobDownload;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -4,9 +4,9 @@ import static io.flipstore.input.Inputs.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.blobstore.BlobAccessDeniedException;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.objectstore.BlobAccessDeniedException;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,10 +6,10 @@ import static io.flipstore.input.Inputs.readRows;
 import static io.flipstore.input.Inputs.selectColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.InMemoryBlobStore;
 import io.flipstore.input.Inputs.Row;
 import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package io.flipstore.spark;
 
+import io.flipstore.format.ColumnStatistics;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.row.NullCounts;
 import io.flipstore.protocol.KeyHasher;
-import io.flipstore.storage.ColumnStatistics;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;

@@ -1,15 +1,15 @@
 package io.flipstore.spark;
 
-import io.flipstore.blobstore.BaseBuild;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.format.DuplicateReport;
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PartitionCounts;
 import io.flipstore.input.InputException;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
+import io.flipstore.objectstore.BaseBuild;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.storage.DuplicateReport;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.PartitionCounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -3,10 +3,10 @@ package io.flipstore.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.blobstore.BaseFiles;
-import io.flipstore.blobstore.BlobInfo;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.objectstore.BaseFiles;
+import io.flipstore.objectstore.BlobInfo;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

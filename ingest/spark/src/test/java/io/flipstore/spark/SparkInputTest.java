@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.input.FileSource;
 import io.flipstore.input.InputSettings;
+import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.flipstore.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,12 +1,12 @@
 package io.flipstore.blobservice;
 
-import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.protocol.net.Addresses;
-import io.flipstore.service.CallbackMetrics;
-import io.flipstore.service.ConfigurationException;
-import io.flipstore.service.Errors;
-import io.flipstore.service.HostCertificate;
-import io.flipstore.service.NodeContext;
+import io.flipstore.runtime.CallbackMetrics;
+import io.flipstore.runtime.ConfigurationException;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.HostCertificate;
+import io.flipstore.runtime.NodeContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,12 +1,12 @@
 package io.flipstore.blobservice;
 
 import io.flipstore.protocol.net.Addresses;
-import io.flipstore.service.Configuration;
-import io.flipstore.service.Errors;
-import io.flipstore.service.Logging;
-import io.flipstore.service.NodeContext;
-import io.flipstore.service.Shutdown;
-import io.flipstore.service.http.HttpService;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.Logging;
+import io.flipstore.runtime.NodeContext;
+import io.flipstore.runtime.Shutdown;
+import io.flipstore.runtime.http.HttpService;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;

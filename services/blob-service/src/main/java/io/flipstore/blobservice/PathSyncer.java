@@ -1,6 +1,6 @@
 package io.flipstore.blobservice;
 
-import io.flipstore.service.AtomicFiles;
+import io.flipstore.runtime.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 

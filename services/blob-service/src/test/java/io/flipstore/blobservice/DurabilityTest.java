@@ -3,8 +3,8 @@ package io.flipstore.blobservice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobUpload;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BlobUpload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

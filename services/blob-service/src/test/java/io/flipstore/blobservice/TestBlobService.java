@@ -1,8 +1,8 @@
 package io.flipstore.blobservice;
 
-import io.flipstore.blobstore.BlobStoreSettings;
-import io.flipstore.service.Configuration;
-import io.flipstore.service.NodeContext;
+import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.NodeContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,12 +1,12 @@
 package io.flipstore.coordinator;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.heartbeat.ServerResources;
-import io.flipstore.control.status.ClusterStatus;
-import io.flipstore.control.status.ServerStatus;
-import io.flipstore.control.status.TableStatus;
-import io.flipstore.control.status.VersionStatus;
-import io.flipstore.control.status.ZoneCoverage;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.heartbeat.ServerResources;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.reconciler.Reconciler;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;

@@ -1,8 +1,8 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.FlipstoreClient;
-import io.flipstore.service.auth.TokenStore;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.auth.TokenStore;
+import io.flipstore.runtime.http.HttpException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.flipstore.gateway;
 
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;

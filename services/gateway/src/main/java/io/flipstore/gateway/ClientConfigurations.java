@@ -1,7 +1,7 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.embedding.ClientSettings;
-import io.flipstore.service.Configuration;
+import io.flipstore.runtime.Configuration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.flipstore.gateway;
 
-import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.Errors;
-import io.flipstore.service.Json;
-import io.flipstore.service.RepeatedErrorLog;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.Json;
+import io.flipstore.runtime.RepeatedErrorLog;
+import io.flipstore.runtime.http.HttpException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

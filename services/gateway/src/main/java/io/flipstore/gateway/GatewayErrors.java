@@ -7,8 +7,8 @@ import io.flipstore.client.LookupTimeoutException;
 import io.flipstore.client.OverloadedException;
 import io.flipstore.client.UnknownTableException;
 import io.flipstore.client.VersionUnavailableException;
-import io.flipstore.service.Errors;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.http.HttpException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 

@@ -2,8 +2,8 @@ package io.flipstore.gateway;
 
 import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.embedding.EmbeddedClient;
-import io.flipstore.service.CallbackMetrics;
-import io.flipstore.service.LookupMetrics;
+import io.flipstore.runtime.CallbackMetrics;
+import io.flipstore.runtime.LookupMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.flipstore.gateway;
 
-import io.flipstore.service.auth.BearerTokens;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.auth.BearerTokens;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;

@@ -1,8 +1,8 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.LookupResult;
-import io.flipstore.service.Json;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.Json;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;

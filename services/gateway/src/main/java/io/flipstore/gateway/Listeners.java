@@ -2,7 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.ServerChannels;
-import io.flipstore.service.RepeatedErrorLog;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

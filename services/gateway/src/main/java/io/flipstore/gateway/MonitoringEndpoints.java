@@ -1,7 +1,7 @@
 package io.flipstore.gateway;
 
-import io.flipstore.service.MetricsExporter;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.MetricsExporter;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;

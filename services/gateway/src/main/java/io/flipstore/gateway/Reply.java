@@ -2,7 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

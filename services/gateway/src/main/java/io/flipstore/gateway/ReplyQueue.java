@@ -1,7 +1,7 @@
 package io.flipstore.gateway;
 
 import io.flipstore.client.LookupResult;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

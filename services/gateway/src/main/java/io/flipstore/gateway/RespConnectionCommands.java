@@ -1,6 +1,6 @@
 package io.flipstore.gateway;
 
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.http.HttpException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,6 +1,6 @@
 package io.flipstore.gateway;
 
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.redis.RedisCodecException;

@@ -3,7 +3,7 @@ package io.flipstore.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.buffer.ByteBuf;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

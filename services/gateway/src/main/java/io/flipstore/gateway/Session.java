@@ -2,11 +2,11 @@ package io.flipstore.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.flipstore.service.auth.Principal;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.auth.TokenSet;
-import io.flipstore.service.auth.TokenStore;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.auth.TokenSet;
+import io.flipstore.runtime.auth.TokenStore;
+import io.flipstore.runtime.http.HttpException;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 

@@ -3,9 +3,9 @@ package io.flipstore.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.flipstore.client.embedding.EmbeddedClient;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.auth.TokenSet;
-import io.flipstore.service.auth.TokenStore;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.auth.TokenSet;
+import io.flipstore.runtime.auth.TokenStore;
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;

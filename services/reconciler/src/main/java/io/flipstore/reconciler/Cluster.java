@@ -3,9 +3,9 @@ package io.flipstore.reconciler;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.status.TablePolicy;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.Routing;

@@ -2,9 +2,9 @@ package io.flipstore.reconciler;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionKind;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.Routing;

@@ -1,6 +1,6 @@
 package io.flipstore.reconciler;
 
-import io.flipstore.control.heartbeat.TransferTurnRules;
+import io.flipstore.adminapi.heartbeat.TransferTurnRules;
 
 /**
  * The durations that follow from {@link SwapSettings}.

@@ -1,13 +1,13 @@
 package io.flipstore.server;
 
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.runtime.HostCertificate;
+import io.flipstore.runtime.NodeContext;
+import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.auth.TokenStore;
 import io.flipstore.server.lookup.LookupEndpoint;
 import io.flipstore.server.lookup.ReadAuthorizer;
-import io.flipstore.service.HostCertificate;
-import io.flipstore.service.NodeContext;
-import io.flipstore.service.auth.Principal;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.auth.TokenStore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Predicate;

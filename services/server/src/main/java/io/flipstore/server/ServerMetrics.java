@@ -1,6 +1,7 @@
 package io.flipstore.server;
 
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.runtime.CallbackMetrics;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.heartbeat.ResourceMonitor;
@@ -11,7 +12,6 @@ import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.TransferContext;
-import io.flipstore.service.CallbackMetrics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Locale;

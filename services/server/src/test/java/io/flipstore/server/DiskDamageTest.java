@@ -2,8 +2,8 @@ package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.service.auth.Right;
-import io.flipstore.storage.Manifest;
+import io.flipstore.format.Manifest;
+import io.flipstore.runtime.auth.Right;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,14 +2,14 @@ package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.format.Manifest;
+import io.flipstore.format.ManifestCodec;
+import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.FaultyBlobStore.Fault;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.ServiceClient;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.ManifestCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,9 +1,10 @@
 package io.flipstore.server;
 
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.HeartbeatResponse;
-import io.flipstore.control.heartbeat.Lease;
-import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.Lease;
+import io.flipstore.adminapi.heartbeat.ServerIdentity;
+import io.flipstore.format.Manifest;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.ReplicaLists;
 import io.flipstore.protocol.routing.Routing;
@@ -14,7 +15,6 @@ import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.TaggedFields;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;

@@ -2,8 +2,8 @@ package io.flipstore.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flipstore.blobstore.BlobDownload;
-import io.flipstore.blobstore.InMemoryBlobStore;
+import io.flipstore.objectstore.BlobDownload;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

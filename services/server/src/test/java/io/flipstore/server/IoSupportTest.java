@@ -2,7 +2,7 @@ package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.service.Configuration;
+import io.flipstore.runtime.Configuration;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

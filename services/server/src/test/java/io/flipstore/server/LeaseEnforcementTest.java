@@ -3,12 +3,12 @@ package io.flipstore.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.format.Manifest;
 import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.auth.Right;
 import io.flipstore.server.recovery.LeaseOverride;
 import io.flipstore.server.recovery.LeaseOverrideClient;
-import io.flipstore.service.Configuration;
-import io.flipstore.service.auth.Right;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,15 +2,15 @@ package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.blobstore.BaseBuild;
-import io.flipstore.blobstore.BucketLayout;
-import io.flipstore.blobstore.BuildRepository;
+import io.flipstore.format.Manifest;
+import io.flipstore.format.ManifestCodec;
+import io.flipstore.format.PartitionInfo;
+import io.flipstore.format.PartitionReader;
+import io.flipstore.objectstore.BaseBuild;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.VersionPhase;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.ManifestCodec;
-import io.flipstore.storage.PartitionInfo;
-import io.flipstore.storage.PartitionReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

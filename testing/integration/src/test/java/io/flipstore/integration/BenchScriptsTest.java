@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.TestPaths;
-import io.flipstore.service.PortReservation;
+import io.flipstore.runtime.PortReservation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

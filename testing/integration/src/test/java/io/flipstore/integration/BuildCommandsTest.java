@@ -6,13 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
-import io.flipstore.blobstore.BucketLayout;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
-import io.flipstore.local.LocalNode;
+import io.flipstore.localcluster.LocalNode;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.io.OutputStream;

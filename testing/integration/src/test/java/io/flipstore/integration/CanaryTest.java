@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.client.FlipstoreClient;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.CoordinatorRole;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import java.io.IOException;

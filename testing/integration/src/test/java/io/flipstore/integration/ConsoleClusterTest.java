@@ -3,13 +3,13 @@ package io.flipstore.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.CoordinatorRole;
-import io.flipstore.control.admin.CoordinatorStatus;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.TestCluster;
-import io.flipstore.local.LocalNode;
-import io.flipstore.local.NodeRole;
+import io.flipstore.localcluster.LocalNode;
+import io.flipstore.localcluster.NodeRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

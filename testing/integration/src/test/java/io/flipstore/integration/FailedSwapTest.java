@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.client.FlipstoreClient;
-import io.flipstore.control.CoordinatorClient;
 import io.flipstore.integration.support.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.flipstore.integration;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
-import io.flipstore.local.Installation;
+import io.flipstore.localcluster.Installation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import io.flipstore.client.LookupResult;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.integration.support.TestPaths;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

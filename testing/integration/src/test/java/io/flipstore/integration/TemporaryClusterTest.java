@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.integration.support.RunningCommand;
-import io.flipstore.local.Installation;
-import io.flipstore.local.LocalCluster;
-import io.flipstore.local.LocalClusterOptions;
-import io.flipstore.local.LocalNode;
+import io.flipstore.localcluster.Installation;
+import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.localcluster.LocalClusterOptions;
+import io.flipstore.localcluster.LocalNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.admin.DatasetDefinition;
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.List;

@@ -3,12 +3,12 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.control.admin.DatasetDefinition;
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.status.DatasetStatus;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.status.DatasetStatus;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.StateRestorer;
 import java.util.HashMap;

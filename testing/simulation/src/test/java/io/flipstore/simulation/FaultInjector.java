@@ -1,6 +1,6 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.admin.RollbackRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.TableStatus;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.reconciler.SwapSettings;
 import java.time.Duration;
 import java.util.HashMap;

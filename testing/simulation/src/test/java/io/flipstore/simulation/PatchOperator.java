@@ -1,6 +1,6 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.protocol.BuildId;
 import java.util.Collections;
 import java.util.List;

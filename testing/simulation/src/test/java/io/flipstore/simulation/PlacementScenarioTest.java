@@ -2,9 +2,9 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.ZoneCoverage;
-import io.flipstore.control.status.ZoneStatus;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.ZoneCoverage;
+import io.flipstore.adminapi.status.ZoneStatus;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.List;

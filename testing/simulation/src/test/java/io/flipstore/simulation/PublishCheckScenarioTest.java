@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

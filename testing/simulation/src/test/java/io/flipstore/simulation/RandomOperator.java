@@ -2,12 +2,12 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.admin.RollbackRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.ServerHealth;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.client.embedding.VersionRule;
-import io.flipstore.control.admin.RollbackRequest;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.TablePolicy;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.StateRestorer;

@@ -2,16 +2,16 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.format.PartitionCounts;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.SwapSettings;
-import io.flipstore.service.ByteSize;
-import io.flipstore.service.Json;
-import io.flipstore.storage.PartitionCounts;
+import io.flipstore.runtime.ByteSize;
+import io.flipstore.runtime.Json;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;

@@ -1,8 +1,8 @@
 package io.flipstore.simulation;
 
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.client.embedding.VersionRule;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.TableStatus;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;

@@ -1,11 +1,11 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.admin.RollbackRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.Routing;

@@ -1,6 +1,6 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.server.plan.BuildProgress;

@@ -1,7 +1,7 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.ReconcilerClock;

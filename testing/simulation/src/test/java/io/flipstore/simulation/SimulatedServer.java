@@ -1,12 +1,12 @@
 package io.flipstore.simulation;
 
-import io.flipstore.control.heartbeat.CanaryReport;
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.HeartbeatResponse;
-import io.flipstore.control.heartbeat.ServerIdentity;
-import io.flipstore.control.heartbeat.ServerResources;
-import io.flipstore.control.heartbeat.VersionReport;
-import io.flipstore.control.status.ProcessStatus;
+import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.heartbeat.ServerResources;
+import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;

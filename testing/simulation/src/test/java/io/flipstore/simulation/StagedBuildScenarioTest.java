@@ -2,9 +2,9 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionTimings;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.StateRestorer;
 import org.junit.jupiter.api.Test;

@@ -2,12 +2,12 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.status.ClusterEvent;
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.SwapStall;
-import io.flipstore.control.status.VersionStatus;
-import io.flipstore.control.status.WorstLatency;
+import io.flipstore.adminapi.status.ClusterEvent;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.SwapStall;
+import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.adminapi.status.WorstLatency;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package io.flipstore.cli;
 
-import io.flipstore.blobstore.BlobStoreSettings;
-import io.flipstore.service.Configuration;
-import io.flipstore.service.ConfigurationException;
+import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.ConfigurationException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.flipstore.cli;
 
 import io.flipstore.protocol.PrintableText;
-import io.flipstore.service.Errors;
+import io.flipstore.runtime.Errors;
 import java.io.PrintWriter;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;

@@ -1,7 +1,7 @@
 package io.flipstore.cli;
 
-import io.flipstore.service.NodeContext;
-import io.flipstore.service.Shutdown;
+import io.flipstore.runtime.NodeContext;
+import io.flipstore.runtime.Shutdown;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

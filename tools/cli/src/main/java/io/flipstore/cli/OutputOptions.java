@@ -1,7 +1,7 @@
 package io.flipstore.cli;
 
 import io.flipstore.protocol.PrintableText;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.Json;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,13 +1,13 @@
 package io.flipstore.cli;
 
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.coordinator.CoordinatorSettings;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.GatewaySettings;
+import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.runtime.Configuration;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.LookupSettings;
-import io.flipstore.service.Configuration;
 import java.util.Map;
 
 /** Checks every section of a configuration. A process checks only the sections that it uses. */

@@ -1,6 +1,6 @@
 package io.flipstore.input.directory;
 
-import io.flipstore.blobstore.BlobAccessDeniedException;
+import io.flipstore.objectstore.BlobAccessDeniedException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.HashMap;

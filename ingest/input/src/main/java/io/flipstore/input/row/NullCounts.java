@@ -1,6 +1,6 @@
 package io.flipstore.input.row;
 
-import io.flipstore.storage.ColumnStatistics;
+import io.flipstore.format.ColumnStatistics;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.CoordinatorApi;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.AdminException;
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.coordinator.latency.HistoryReplica;
-import io.flipstore.service.NodeContext;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpService;
-import io.flipstore.service.http.ServiceClient;
+import io.flipstore.runtime.NodeContext;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpService;
+import io.flipstore.runtime.http.ServiceClient;
 import java.util.Optional;
 
 /** Adds the coordinator API to an HTTP service. Every route needs a valid token. */

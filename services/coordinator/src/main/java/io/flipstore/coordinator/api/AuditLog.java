@@ -1,10 +1,10 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.service.Errors;
-import io.flipstore.service.Json;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.Json;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.service.auth.Principal;
-import io.flipstore.service.auth.Right;
+import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Right;
 import java.util.List;
 
 /**

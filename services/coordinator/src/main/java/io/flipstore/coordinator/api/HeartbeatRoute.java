@@ -1,17 +1,17 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.CoordinatorApi;
-import io.flipstore.control.HeartbeatResponseCodec;
-import io.flipstore.control.heartbeat.BuildReport;
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.HeartbeatDelta;
-import io.flipstore.control.heartbeat.ServerIdentity;
-import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.HeartbeatResponseCodec;
+import io.flipstore.adminapi.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
+import io.flipstore.adminapi.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.heartbeat.VersionReport;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.net.Addresses;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;

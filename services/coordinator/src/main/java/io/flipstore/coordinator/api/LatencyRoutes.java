@@ -1,13 +1,13 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.CoordinatorApi;
-import io.flipstore.control.heartbeat.LookupReportBatch;
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.heartbeat.LookupReportBatch;
 import io.flipstore.coordinator.latency.HistoryReplica;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpException;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpException;
 import java.io.IOException;
 
 /** The routes that carry the clients' latency between nodes. They work without a leader. */

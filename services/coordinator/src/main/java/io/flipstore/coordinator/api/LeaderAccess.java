@@ -1,12 +1,12 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.CoordinatorApi;
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.service.CoordinatorAddress;
-import io.flipstore.service.Errors;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpException;
-import io.flipstore.service.http.ServiceClient;
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.runtime.CoordinatorAddress;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

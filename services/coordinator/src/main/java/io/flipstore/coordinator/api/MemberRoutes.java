@@ -1,12 +1,12 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.CoordinatorApi;
-import io.flipstore.control.admin.RestoreRequest;
-import io.flipstore.control.admin.RestoreResult;
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.admin.RestoreRequest;
+import io.flipstore.adminapi.admin.RestoreResult;
 import io.flipstore.coordinator.gate.MemberReport;
 import io.flipstore.coordinator.gate.StartGate;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
 import java.io.IOException;
 import java.util.Optional;
 

@@ -1,15 +1,15 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.CoordinatorApi;
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.admin.IdempotencyKey;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.admin.RollbackRequest;
-import io.flipstore.control.admin.StageRequest;
-import io.flipstore.control.status.PublishResult;
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.IdempotencyKey;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.protocol.Limits;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;

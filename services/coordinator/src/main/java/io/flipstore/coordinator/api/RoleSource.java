@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.admin.CoordinatorStatus;
-import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.runtime.CoordinatorAddress;
 import java.util.Optional;
 
 /** The coordinator's current role, as the HTTP routes need it. Thread-safe. */

@@ -1,17 +1,17 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.CoordinatorApi;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.ClusterStatus;
-import io.flipstore.control.status.ServerStatus;
-import io.flipstore.control.status.TableStatus;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.CoordinatorApi;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.service.Json;
-import io.flipstore.service.auth.Principal;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
+import io.flipstore.runtime.Json;
+import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;

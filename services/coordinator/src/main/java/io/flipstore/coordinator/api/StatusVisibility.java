@@ -1,8 +1,8 @@
 package io.flipstore.coordinator.api;
 
-import io.flipstore.control.status.ClusterStatus;
-import io.flipstore.service.auth.Principal;
-import io.flipstore.service.auth.Right;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Right;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;

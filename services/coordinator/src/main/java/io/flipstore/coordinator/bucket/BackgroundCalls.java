@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.bucket;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.service.Errors;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.runtime.Errors;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

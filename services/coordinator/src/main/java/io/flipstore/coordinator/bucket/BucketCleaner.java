@@ -1,12 +1,12 @@
 package io.flipstore.coordinator.bucket;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.StoredBuild;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.TablePolicies;
-import io.flipstore.service.Errors;
-import io.flipstore.service.RepeatedErrorLog;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.StoredBuild;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package io.flipstore.coordinator.bucket;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.control.admin.AdminException;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.Durations;
-import io.flipstore.service.Errors;
+import io.flipstore.runtime.Errors;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;

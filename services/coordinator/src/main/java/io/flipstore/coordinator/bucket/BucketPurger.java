@@ -1,15 +1,15 @@
 package io.flipstore.coordinator.bucket;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildMarker;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.StoredBuild;
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.PurgeResult;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildMarker;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,23 +1,23 @@
 package io.flipstore.coordinator.bucket;
 
-import static io.flipstore.blobstore.BucketLayout.getDropKey;
+import static io.flipstore.objectstore.BucketLayout.getDropKey;
 
-import io.flipstore.blobstore.BlobNotFoundException;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.UnreadableRecordException;
-import io.flipstore.control.admin.AdminException;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.leader.RecordedTable;
+import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.UnsupportedFormatException;
+import io.flipstore.objectstore.BlobNotFoundException;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.UnwrittenRecord;
-import io.flipstore.service.Json;
-import io.flipstore.service.RepeatedErrorLog;
-import io.flipstore.storage.CorruptFileException;
-import io.flipstore.storage.UnsupportedFormatException;
+import io.flipstore.runtime.Json;
+import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;

@@ -1,17 +1,17 @@
 package io.flipstore.coordinator.bucket;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobVersion;
-import io.flipstore.blobstore.BucketLayout;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.StoredBuild;
 import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.Manifest;
+import io.flipstore.format.UnsupportedFormatException;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BlobVersion;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.service.Errors;
-import io.flipstore.storage.CorruptFileException;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.UnsupportedFormatException;
+import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

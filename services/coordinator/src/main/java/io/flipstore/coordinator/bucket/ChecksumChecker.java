@@ -1,14 +1,14 @@
 package io.flipstore.coordinator.bucket;
 
-import io.flipstore.blobstore.BlobReader;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BucketLayout;
-import io.flipstore.service.Errors;
-import io.flipstore.storage.CorruptFileException;
-import io.flipstore.storage.FileVerifier;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.PartitionInfo;
-import io.flipstore.storage.Sha256;
+import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.FileVerifier;
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PartitionInfo;
+import io.flipstore.format.Sha256;
+import io.flipstore.objectstore.BlobReader;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

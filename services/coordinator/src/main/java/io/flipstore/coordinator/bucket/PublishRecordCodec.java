@@ -2,10 +2,10 @@ package io.flipstore.coordinator.bucket;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.flipstore.blobstore.BucketLayout;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.PublishRecord;
-import io.flipstore.blobstore.UnreadableRecordException;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.PublishRecord;
+import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.TableWitness;

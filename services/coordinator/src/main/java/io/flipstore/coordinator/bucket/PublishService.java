@@ -2,18 +2,18 @@ package io.flipstore.coordinator.bucket;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.admin.RollbackRequest;
-import io.flipstore.control.admin.StageRequest;
-import io.flipstore.control.status.PublishResult;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.coordinator.leader.LeaderLoop;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.UnwrittenRecord;
-import io.flipstore.service.Errors;
+import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.flipstore.coordinator.bucket;
 
-import io.flipstore.control.admin.AdminException;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.reconciler.state.TableSettings;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package io.flipstore.coordinator.bucket;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BucketLayout;
-import io.flipstore.control.status.TablePolicy;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.reconciler.state.TableSettings;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -1,16 +1,16 @@
 package io.flipstore.coordinator.console;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.CoordinatorStatus;
-import io.flipstore.control.status.ClusterStatus;
-import io.flipstore.control.status.TableStatus;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.coordinator.api.StatusVisibility;
 import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.coordinator.latency.ZoneHistory;
 import io.flipstore.protocol.Limits;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpService;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;

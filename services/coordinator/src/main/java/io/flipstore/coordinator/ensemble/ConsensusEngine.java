@@ -1,9 +1,9 @@
 package io.flipstore.coordinator.ensemble;
 
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.service.ConfigurationException;
-import io.flipstore.service.CoordinatorAddress;
-import io.flipstore.service.TlsSettings;
+import io.flipstore.runtime.ConfigurationException;
+import io.flipstore.runtime.CoordinatorAddress;
+import io.flipstore.runtime.TlsSettings;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

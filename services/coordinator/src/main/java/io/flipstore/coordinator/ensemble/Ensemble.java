@@ -1,8 +1,8 @@
 package io.flipstore.coordinator.ensemble;
 
 import io.flipstore.protocol.net.Addresses;
-import io.flipstore.service.ConfigurationException;
-import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.runtime.ConfigurationException;
+import io.flipstore.runtime.CoordinatorAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 

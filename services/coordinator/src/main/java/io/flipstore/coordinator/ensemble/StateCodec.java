@@ -1,11 +1,11 @@
 package io.flipstore.coordinator.ensemble;
 
-import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.ensemble;
 
-import io.flipstore.service.ConfigurationException;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.ConfigurationException;
+import io.flipstore.runtime.Json;
 import java.io.IOException;
 
 /**

@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.gate;
 
 import io.flipstore.coordinator.ensemble.DiskSummary;
-import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.runtime.CoordinatorAddress;
 
 /**
  * One coordinator's answer to the start gate of another.

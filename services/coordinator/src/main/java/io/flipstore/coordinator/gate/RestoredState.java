@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.gate;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.RestoreRequest;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.coordinator.bucket.BucketWitness;
 import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.protocol.routing.Routing;

@@ -1,6 +1,6 @@
 package io.flipstore.coordinator.gate;
 
-import io.flipstore.control.witness.WitnessReader;
+import io.flipstore.adminapi.witness.WitnessReader;
 import io.flipstore.coordinator.ensemble.DiskSummary;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.Routing;
@@ -8,9 +8,9 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.ProtocolException;
-import io.flipstore.service.Configuration;
-import io.flipstore.service.http.HttpException;
-import io.flipstore.service.http.ServiceClient;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,12 +1,12 @@
 package io.flipstore.coordinator.latency;
 
 import io.flipstore.coordinator.ensemble.Ensemble;
-import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.CoordinatorAddress;
-import io.flipstore.service.Errors;
-import io.flipstore.service.NodeContext;
-import io.flipstore.service.http.HttpException;
-import io.flipstore.service.http.ServiceClient;
+import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.CoordinatorAddress;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.NodeContext;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.latency;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.status.SwapLatency;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.flipstore.protocol.wire.LookupReport;

@@ -1,7 +1,7 @@
 package io.flipstore.coordinator.latency;
 
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.WorstLatency;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.WorstLatency;
 import io.flipstore.protocol.wire.LookupHistogram;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.flipstore.coordinator.latency;
 
-import io.flipstore.control.status.WorstLatency;
+import io.flipstore.adminapi.status.WorstLatency;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the worst of the windows of one period. Not thread-safe. */

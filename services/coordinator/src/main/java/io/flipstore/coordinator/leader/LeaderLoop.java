@@ -1,11 +1,11 @@
 package io.flipstore.coordinator.leader;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.HeartbeatDelta;
-import io.flipstore.control.heartbeat.HeartbeatResponse;
-import io.flipstore.control.heartbeat.VersionReport;
-import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
@@ -14,7 +14,7 @@ import io.flipstore.reconciler.ReconcilerClock;
 import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.ClusterState;
-import io.flipstore.service.RepeatedErrorLog;
+import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

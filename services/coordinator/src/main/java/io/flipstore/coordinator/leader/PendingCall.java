@@ -1,6 +1,6 @@
 package io.flipstore.coordinator.leader;
 
-import io.flipstore.control.admin.AdminException;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.protocol.Durations;
 import io.flipstore.reconciler.Reconciler;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.flipstore.coordinator.leader;
 
-import io.flipstore.control.status.TablePolicy;
+import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.TableRecord;
 

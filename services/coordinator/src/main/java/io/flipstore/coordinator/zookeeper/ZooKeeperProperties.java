@@ -2,8 +2,8 @@ package io.flipstore.coordinator.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.TlsSettings;
+import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.TlsSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

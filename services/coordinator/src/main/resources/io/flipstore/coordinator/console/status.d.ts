@@ -1,4 +1,4 @@
-// The fields of io.flipstore.control.status that the console reads. For the type checker only.
+// The fields of io.flipstore.adminapi.status that the console reads. For the type checker only.
 
 interface Sample {
   status: ClusterStatus;

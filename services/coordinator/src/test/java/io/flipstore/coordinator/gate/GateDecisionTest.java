@@ -3,7 +3,7 @@ package io.flipstore.coordinator.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.coordinator.ensemble.DiskSummary;
-import io.flipstore.service.CoordinatorAddress;
+import io.flipstore.runtime.CoordinatorAddress;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

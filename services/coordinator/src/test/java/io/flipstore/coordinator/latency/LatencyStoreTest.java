@@ -3,8 +3,8 @@ package io.flipstore.coordinator.latency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.WorstLatency;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.WorstLatency;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.flipstore.protocol.wire.LookupReport;
 import java.io.IOException;

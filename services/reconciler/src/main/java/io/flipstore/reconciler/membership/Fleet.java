@@ -2,8 +2,8 @@ package io.flipstore.reconciler.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.protocol.IntList;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.ServerRecord;

@@ -1,9 +1,9 @@
 package io.flipstore.reconciler.membership;
 
-import io.flipstore.control.heartbeat.BuildReport;
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.ServerIdentity;
-import io.flipstore.control.heartbeat.VersionReport;
+import io.flipstore.adminapi.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.heartbeat.VersionReport;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;

@@ -1,10 +1,10 @@
 package io.flipstore.reconciler.membership;
 
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.ServerIdentity;
-import io.flipstore.control.heartbeat.ServerResources;
-import io.flipstore.control.heartbeat.VersionReport;
-import io.flipstore.control.status.ServerHealth;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.heartbeat.ServerResources;
+import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.placement.DeletionProgress;
 import io.flipstore.reconciler.placement.ServerAllocations;

@@ -1,8 +1,8 @@
 package io.flipstore.reconciler.membership;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.heartbeat.BuildReport;
-import io.flipstore.control.heartbeat.Heartbeat;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.PartitionAssignment;

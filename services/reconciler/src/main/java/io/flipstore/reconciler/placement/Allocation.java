@@ -1,6 +1,6 @@
 package io.flipstore.reconciler.placement;
 
-import io.flipstore.control.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.protocol.IntList;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.reconciler.membership.Server;

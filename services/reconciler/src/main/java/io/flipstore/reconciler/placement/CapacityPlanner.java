@@ -2,7 +2,7 @@ package io.flipstore.reconciler.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
@@ -12,7 +12,7 @@ import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.rollout.Dataset;
 import io.flipstore.reconciler.rollout.DatasetVersion;
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.flipstore.reconciler.placement;
 
-import io.flipstore.control.heartbeat.TransferTurnRules;
+import io.flipstore.adminapi.heartbeat.TransferTurnRules;
 import io.flipstore.protocol.BuildId;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

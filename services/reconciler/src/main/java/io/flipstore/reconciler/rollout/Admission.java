@@ -2,10 +2,10 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.PublishResult.State;
-import io.flipstore.control.status.VersionKind;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.PublishResult.State;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
@@ -14,7 +14,7 @@ import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.CapacityPlan;
 import io.flipstore.reconciler.placement.CapacityPlanner;
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;

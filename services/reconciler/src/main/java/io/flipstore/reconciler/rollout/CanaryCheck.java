@@ -1,8 +1,8 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.heartbeat.CanaryReport;
-import io.flipstore.control.heartbeat.VersionReport;
-import io.flipstore.control.status.TablePolicy;
+import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.DatasetDefinition;
-import io.flipstore.control.status.DatasetStatus;
-import io.flipstore.control.status.VersionKind;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.status.DatasetStatus;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.Comparator;

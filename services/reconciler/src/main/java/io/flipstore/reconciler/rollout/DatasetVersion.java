@@ -2,10 +2,10 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionKind;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;

@@ -1,9 +1,9 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.Lease;
-import io.flipstore.control.heartbeat.VersionReport;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.Lease;
+import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.ArrayList;

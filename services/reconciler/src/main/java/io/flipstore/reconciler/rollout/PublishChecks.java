@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.PrintableText;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;

@@ -2,10 +2,10 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.control.heartbeat.BuildReport;
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.status.TablePolicy;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.state.StagedBuildRecord;

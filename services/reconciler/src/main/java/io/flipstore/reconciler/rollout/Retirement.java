@@ -2,8 +2,8 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.VersionRecord.Flag;

@@ -1,10 +1,10 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.RollbackRequest;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionKind;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;

@@ -1,6 +1,6 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.VersionRecord.Flag;

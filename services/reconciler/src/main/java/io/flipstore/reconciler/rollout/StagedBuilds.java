@@ -2,8 +2,8 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.PublishResult.State;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.PublishResult.State;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;

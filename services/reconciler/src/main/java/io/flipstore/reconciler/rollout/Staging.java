@@ -1,8 +1,8 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionKind;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;

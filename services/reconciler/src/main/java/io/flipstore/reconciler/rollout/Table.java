@@ -1,9 +1,9 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.status.PublishRejection;
-import io.flipstore.control.status.TablePolicy;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.status.PublishRejection;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.StagedBuildRecord;

@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord;

@@ -1,12 +1,12 @@
 package io.flipstore.reconciler.rollout;
 
-import static io.flipstore.control.status.VersionStage.ACTIVE;
-import static io.flipstore.control.status.VersionStage.REMOVED;
-import static io.flipstore.control.status.VersionStage.RESERVED;
-import static io.flipstore.control.status.VersionStage.RETAINED;
-import static io.flipstore.control.status.VersionStage.STAGING;
+import static io.flipstore.adminapi.status.VersionStage.ACTIVE;
+import static io.flipstore.adminapi.status.VersionStage.REMOVED;
+import static io.flipstore.adminapi.status.VersionStage.RESERVED;
+import static io.flipstore.adminapi.status.VersionStage.RETAINED;
+import static io.flipstore.adminapi.status.VersionStage.STAGING;
 
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.VersionStage;
 import java.util.Set;
 
 /**

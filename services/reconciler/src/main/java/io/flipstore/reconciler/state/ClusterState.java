@@ -1,6 +1,6 @@
 package io.flipstore.reconciler.state;
 
-import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.adminapi.status.ClusterEvent;
 import java.util.List;
 
 /**

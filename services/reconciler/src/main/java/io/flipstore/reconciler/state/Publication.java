@@ -1,6 +1,6 @@
 package io.flipstore.reconciler.state;
 
-import io.flipstore.control.status.VersionKind;
+import io.flipstore.adminapi.status.VersionKind;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.state;
 
-import io.flipstore.control.status.PublishRejection;
-import io.flipstore.control.status.TablePolicy;
+import io.flipstore.adminapi.status.PublishRejection;
+import io.flipstore.adminapi.status.TablePolicy;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

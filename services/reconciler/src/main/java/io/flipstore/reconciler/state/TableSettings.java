@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.state;
 
-import io.flipstore.control.status.TablePolicy;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionStage;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.flipstore.reconciler.state;
 
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

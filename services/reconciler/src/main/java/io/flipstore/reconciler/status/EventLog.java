@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.status;
 
 import com.google.errorprone.annotations.FormatMethod;
-import io.flipstore.control.status.ClusterEvent;
+import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.protocol.PrintableText;
 import io.flipstore.reconciler.ReconcilerClock;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package io.flipstore.reconciler.status;
 
-import io.flipstore.control.status.SwapBlocker;
-import io.flipstore.control.status.SwapStall;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.status.SwapBlocker;
+import io.flipstore.adminapi.status.SwapStall;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;

@@ -1,20 +1,20 @@
 package io.flipstore.server.canary;
 
-import io.flipstore.control.heartbeat.CanaryReport;
+import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.HttpService;
+import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.BackgroundLoop;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.ProbeResult;
 import io.flipstore.server.lookup.VersionTraffic;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.HttpService;
-import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

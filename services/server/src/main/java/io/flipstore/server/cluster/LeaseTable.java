@@ -3,7 +3,7 @@ package io.flipstore.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.flipstore.control.heartbeat.Lease;
+import io.flipstore.adminapi.heartbeat.Lease;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

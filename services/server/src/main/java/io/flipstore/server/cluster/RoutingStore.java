@@ -2,15 +2,15 @@ package io.flipstore.server.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.adminapi.witness.ServerWitness;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.RepeatedErrorLog;
+import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

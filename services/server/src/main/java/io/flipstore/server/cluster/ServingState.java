@@ -1,6 +1,6 @@
 package io.flipstore.server.cluster;
 
-import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.VersionRouting;

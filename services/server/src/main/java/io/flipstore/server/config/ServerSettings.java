@@ -1,8 +1,8 @@
 package io.flipstore.server.config;
 
+import io.flipstore.format.PartitionIndex;
 import io.flipstore.protocol.Durations;
-import io.flipstore.service.ByteSize;
-import io.flipstore.storage.PartitionIndex;
+import io.flipstore.runtime.ByteSize;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -1,10 +1,11 @@
 package io.flipstore.server.heartbeat;
 
-import io.flipstore.control.heartbeat.BuildReport;
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.ServerIdentity;
-import io.flipstore.control.heartbeat.VersionReport;
-import io.flipstore.control.status.ProcessStatus;
+import io.flipstore.adminapi.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.ServerIdentity;
+import io.flipstore.adminapi.heartbeat.VersionReport;
+import io.flipstore.adminapi.status.ProcessStatus;
+import io.flipstore.runtime.NodeContext;
 import io.flipstore.server.canary.CanarySampler;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.LeaseTable;
@@ -14,7 +15,6 @@ import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.VersionTraffic;
 import io.flipstore.server.storage.Inventory;
-import io.flipstore.service.NodeContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

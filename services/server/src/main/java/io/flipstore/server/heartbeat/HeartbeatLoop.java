@@ -3,11 +3,11 @@ package io.flipstore.server.heartbeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.flipstore.control.heartbeat.Heartbeat;
-import io.flipstore.control.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.BootClock;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

@@ -1,9 +1,9 @@
 package io.flipstore.server.heartbeat;
 
-import io.flipstore.control.heartbeat.LookupReportBatch;
+import io.flipstore.adminapi.heartbeat.LookupReportBatch;
 import io.flipstore.protocol.wire.LookupReport;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.lookup.ClientReports;
-import io.flipstore.service.RepeatedErrorLog;
 import java.util.List;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.wire.ErrorCode;
-import io.flipstore.storage.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ServedVersion} in the form that lookups read without allocating. Immutable. */

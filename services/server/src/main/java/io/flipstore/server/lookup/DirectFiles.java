@@ -1,7 +1,7 @@
 package io.flipstore.server.lookup;
 
-import io.flipstore.service.Errors;
-import io.flipstore.storage.PartitionIndex;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,7 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.format.Extent;
 import io.flipstore.protocol.wire.Lane;
-import io.flipstore.storage.Extent;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.flipstore.server.lookup;
 
-import io.flipstore.storage.Extent;
+import io.flipstore.format.Extent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;

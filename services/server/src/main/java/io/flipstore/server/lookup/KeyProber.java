@@ -1,8 +1,8 @@
 package io.flipstore.server.lookup;
 
-import io.flipstore.storage.PartitionIndex;
-import io.flipstore.storage.RecordSearcher;
-import io.flipstore.storage.SearchResult;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.format.RecordSearcher;
+import io.flipstore.format.SearchResult;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.flipstore.server.lookup;
 
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 
 /**
  * The {@code lookup} section of the configuration.

@@ -1,14 +1,14 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.format.Extent;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.format.RecordSearcher;
+import io.flipstore.format.SearchResult;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
-import io.flipstore.storage.Extent;
-import io.flipstore.storage.PartitionIndex;
-import io.flipstore.storage.RecordSearcher;
-import io.flipstore.storage.SearchResult;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;

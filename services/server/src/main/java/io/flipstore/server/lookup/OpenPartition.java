@@ -1,8 +1,8 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.format.PartitionIndex;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.service.RepeatedErrorLog;
-import io.flipstore.storage.PartitionIndex;
+import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;

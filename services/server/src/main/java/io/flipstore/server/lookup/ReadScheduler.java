@@ -1,9 +1,9 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.format.PartitionIndex;
 import io.flipstore.protocol.wire.CongestionDetector;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.Lane;
-import io.flipstore.storage.PartitionIndex;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -1,14 +1,14 @@
 package io.flipstore.server.lookup;
 
+import io.flipstore.format.PartitionFiles;
+import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
-import io.flipstore.service.ByteSize;
-import io.flipstore.storage.PartitionFiles;
-import io.flipstore.storage.PartitionSpec;
+import io.flipstore.runtime.ByteSize;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

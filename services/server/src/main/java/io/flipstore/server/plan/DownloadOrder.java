@@ -1,6 +1,6 @@
 package io.flipstore.server.plan;
 
-import io.flipstore.control.heartbeat.TransferTurnRules;
+import io.flipstore.adminapi.heartbeat.TransferTurnRules;
 import io.flipstore.server.storage.BuildKey;
 import java.util.Comparator;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.flipstore.server.plan;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.flipstore.control.heartbeat.TransferTurnRules;
+import io.flipstore.adminapi.heartbeat.TransferTurnRules;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.server.cluster.ClusterView;

@@ -1,14 +1,14 @@
 package io.flipstore.server.recovery;
 
-import io.flipstore.control.witness.WitnessReader;
+import io.flipstore.adminapi.witness.WitnessReader;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.wire.ProtocolException;
-import io.flipstore.service.Configuration;
-import io.flipstore.service.Errors;
-import io.flipstore.service.http.HttpException;
-import io.flipstore.service.http.ServiceClient;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

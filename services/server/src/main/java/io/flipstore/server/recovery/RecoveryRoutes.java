@@ -1,14 +1,14 @@
 package io.flipstore.server.recovery;
 
-import io.flipstore.control.witness.ServerWitness;
+import io.flipstore.adminapi.witness.ServerWitness;
 import io.flipstore.protocol.Durations;
+import io.flipstore.runtime.auth.Principal;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpService;
 import io.flipstore.server.cluster.RoutingStore;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.BootClock;
-import io.flipstore.service.auth.Principal;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpService;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

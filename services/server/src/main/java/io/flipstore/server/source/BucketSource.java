@@ -1,6 +1,6 @@
 package io.flipstore.server.source;
 
-import io.flipstore.blobstore.BlobStore;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.storage.FileKey;

@@ -2,8 +2,12 @@ package io.flipstore.server.source;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flipstore.blobstore.BlobStore;
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PatchSpec;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.config.ServerSettings;
@@ -12,10 +16,6 @@ import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.Volumes;
-import io.flipstore.service.Errors;
-import io.flipstore.service.http.ServiceClient;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.PatchSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,16 +1,16 @@
 package io.flipstore.server.source;
 
-import io.flipstore.blobstore.BlobDownload;
-import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.format.PatchReader;
+import io.flipstore.format.PatchSpec;
+import io.flipstore.objectstore.BlobDownload;
+import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.PacedFile;
 import io.flipstore.server.storage.Volumes;
-import io.flipstore.storage.PartitionIndex;
-import io.flipstore.storage.PatchReader;
-import io.flipstore.storage.PatchSpec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;

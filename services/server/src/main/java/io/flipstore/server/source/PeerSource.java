@@ -1,11 +1,11 @@
 package io.flipstore.server.source;
 
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.storage.FileKey;
-import io.flipstore.service.http.HttpException;
-import io.flipstore.service.http.ServiceClient;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

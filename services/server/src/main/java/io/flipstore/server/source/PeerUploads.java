@@ -2,18 +2,18 @@ package io.flipstore.server.source;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.format.PartitionIndex;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.HttpService;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.PacedFile;
 import io.flipstore.server.storage.Volumes;
-import io.flipstore.service.auth.Right;
-import io.flipstore.service.http.Exchange;
-import io.flipstore.service.http.HttpException;
-import io.flipstore.service.http.HttpService;
-import io.flipstore.storage.PartitionIndex;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;

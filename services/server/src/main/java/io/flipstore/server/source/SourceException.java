@@ -1,6 +1,6 @@
 package io.flipstore.server.source;
 
-import io.flipstore.service.Errors;
+import io.flipstore.runtime.Errors;
 import java.io.IOException;
 
 /** A failure of a download's source, as opposed to one of the local disk. */

@@ -1,8 +1,8 @@
 package io.flipstore.server.source;
 
+import io.flipstore.runtime.ByteSize;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.pacing.LinkPacer;
-import io.flipstore.service.ByteSize;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

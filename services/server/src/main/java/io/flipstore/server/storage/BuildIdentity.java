@@ -1,7 +1,7 @@
 package io.flipstore.server.storage;
 
+import io.flipstore.format.Manifest;
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.storage.Manifest;
 
 /**
  * Distinguishes builds with the same table and build id. A server that was down while the table was

@@ -1,10 +1,10 @@
 package io.flipstore.server.storage;
 
 import io.flipstore.protocol.BuildId;
-import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.Errors;
-import io.flipstore.service.FilePermissions;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.FilePermissions;
+import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

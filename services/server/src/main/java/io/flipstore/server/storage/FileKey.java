@@ -1,6 +1,6 @@
 package io.flipstore.server.storage;
 
-import io.flipstore.blobstore.BucketLayout;
+import io.flipstore.objectstore.BucketLayout;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

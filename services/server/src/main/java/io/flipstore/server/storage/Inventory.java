@@ -16,7 +16,9 @@ public record Inventory(
     Map<BuildKey, BuildFiles> builds, long usedBytes, boolean hasUnscannedDisk) {
   public static final Inventory EMPTY = new Inventory(Map.of(), 0, true);
 
-  /** The files of one build, in the terms of {@link io.flipstore.control.heartbeat.BuildReport}. */
+  /**
+   * The files of one build, in the terms of {@link io.flipstore.adminapi.heartbeat.BuildReport}.
+   */
   public record BuildFiles(
       @Nullable BuildIdentity identity,
       Map<Integer, OpenPartition> partitions,

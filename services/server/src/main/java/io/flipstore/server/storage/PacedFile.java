@@ -1,8 +1,8 @@
 package io.flipstore.server.storage;
 
+import io.flipstore.format.PartitionIndex;
 import io.flipstore.server.lookup.Libc;
 import io.flipstore.server.pacing.TransferPacer;
-import io.flipstore.storage.PartitionIndex;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

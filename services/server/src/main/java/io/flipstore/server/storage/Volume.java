@@ -2,6 +2,7 @@ package io.flipstore.server.storage;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.DirectFiles;
 import io.flipstore.server.lookup.Disk;
@@ -9,7 +10,6 @@ import io.flipstore.server.lookup.Libc;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.pacing.TransferPacer;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;

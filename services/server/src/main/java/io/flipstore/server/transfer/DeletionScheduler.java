@@ -2,10 +2,10 @@ package io.flipstore.server.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flipstore.control.heartbeat.TransferTurnRules;
+import io.flipstore.adminapi.heartbeat.TransferTurnRules;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.service.RepeatedErrorLog;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package io.flipstore.server.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.BootClock;
@@ -12,7 +13,6 @@ import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PartitionInfo;
 import io.flipstore.server.lookup.Disk;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.plan.BuildProgress;
@@ -9,8 +11,6 @@ import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.PartitionMap;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.PartitionInfo;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;

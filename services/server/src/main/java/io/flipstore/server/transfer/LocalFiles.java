@@ -1,5 +1,7 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.OpenPartition;
@@ -11,8 +13,6 @@ import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.Volume;
 import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.VolumeScan.FoundFile;
-import io.flipstore.service.Errors;
-import io.flipstore.service.RepeatedErrorLog;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

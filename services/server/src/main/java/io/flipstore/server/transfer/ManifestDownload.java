@@ -1,5 +1,8 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.format.Manifest;
+import io.flipstore.format.ManifestCodec;
+import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.SourceException;
@@ -8,9 +11,6 @@ import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.DataDirectory;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.service.AtomicFiles;
-import io.flipstore.storage.Manifest;
-import io.flipstore.storage.ManifestCodec;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.file.Files;

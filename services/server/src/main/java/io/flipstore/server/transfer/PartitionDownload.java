@@ -1,5 +1,10 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.FileVerifier;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.format.PartitionInfo;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.PartitionSource;
@@ -8,11 +13,6 @@ import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.PacedFile;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.service.RepeatedErrorLog;
-import io.flipstore.storage.CorruptFileException;
-import io.flipstore.storage.FileVerifier;
-import io.flipstore.storage.PartitionIndex;
-import io.flipstore.storage.PartitionInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;

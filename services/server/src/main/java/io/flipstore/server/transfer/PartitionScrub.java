@@ -1,10 +1,10 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.format.FileVerifier;
+import io.flipstore.format.PartitionInfo;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.pacing.TransferPacer;
 import io.flipstore.server.storage.PacedFile;
-import io.flipstore.storage.FileVerifier;
-import io.flipstore.storage.PartitionInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.pacing.TransferPacer;
-import io.flipstore.service.RepeatedErrorLog;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.Json;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.service.AtomicFiles;
-import io.flipstore.service.Json;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.flipstore.server.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.BootClock;
 import io.flipstore.server.lookup.Libc;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;

@@ -1,11 +1,11 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.format.Manifest;
+import io.flipstore.runtime.FilePermissions;
 import io.flipstore.server.lookup.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
-import io.flipstore.service.FilePermissions;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.flipstore.server.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.storage.Volume;
 import io.flipstore.server.storage.Volumes;
-import io.flipstore.service.Errors;
-import io.flipstore.service.RepeatedErrorLog;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.flipstore.server.cluster;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.heartbeat.Lease;
+import io.flipstore.adminapi.heartbeat.Lease;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package io.flipstore.server.cluster;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.heartbeat.Lease;
+import io.flipstore.adminapi.heartbeat.Lease;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.Routing;

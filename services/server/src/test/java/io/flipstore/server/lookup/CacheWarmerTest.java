@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.format.PartitionFiles;
+import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
-import io.flipstore.service.ByteSize;
-import io.flipstore.storage.PartitionFiles;
-import io.flipstore.storage.PartitionSpec;
+import io.flipstore.runtime.ByteSize;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.InetAddress;

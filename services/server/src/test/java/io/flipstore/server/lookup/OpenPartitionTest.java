@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.flipstore.format.PartitionFiles;
+import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.Transport;
-import io.flipstore.storage.PartitionFiles;
-import io.flipstore.storage.PartitionSpec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.runtime.Configuration;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.LatencyHistogram;
-import io.flipstore.service.Configuration;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,14 +2,14 @@ package io.flipstore.benchmarks.tail;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.flipstore.bench.data.Dataset;
-import io.flipstore.bench.history.HistoryEvent.TargetKind;
-import io.flipstore.bench.load.ClientTarget;
-import io.flipstore.bench.load.LoadGenerator;
-import io.flipstore.bench.load.Workload;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.load.generator.ClientTarget;
+import io.flipstore.load.generator.LoadGenerator;
+import io.flipstore.load.generator.Workload;
+import io.flipstore.load.history.HistoryEvent.TargetKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;

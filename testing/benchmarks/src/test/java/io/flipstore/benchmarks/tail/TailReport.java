@@ -1,8 +1,8 @@
 package io.flipstore.benchmarks.tail;
 
-import io.flipstore.bench.check.RequestTotals;
-import io.flipstore.bench.history.History;
-import io.flipstore.bench.history.HistoryEvent.Interval;
+import io.flipstore.load.check.RequestTotals;
+import io.flipstore.load.history.History;
+import io.flipstore.load.history.HistoryEvent.Interval;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.flipstore.client.benchmarks;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.bench.data.RecordShape;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
+import io.flipstore.load.data.GeneratedTable;
+import io.flipstore.load.data.RecordShape;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

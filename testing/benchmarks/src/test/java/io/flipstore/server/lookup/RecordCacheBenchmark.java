@@ -2,10 +2,10 @@ package io.flipstore.server.lookup;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.bench.data.RecordShape;
-import io.flipstore.bench.load.KeyDistribution;
-import io.flipstore.bench.load.KeySampler;
+import io.flipstore.load.data.GeneratedTable;
+import io.flipstore.load.data.RecordShape;
+import io.flipstore.load.generator.KeyDistribution;
+import io.flipstore.load.generator.KeySampler;
 import io.flipstore.protocol.KeyHasher;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.integration.support.TestCluster;
-import io.flipstore.local.LocalCluster;
+import io.flipstore.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.flipstore.integration.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.status.TableStatus;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.status.TableStatus;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;

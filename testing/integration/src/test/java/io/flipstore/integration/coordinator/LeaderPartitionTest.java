@@ -3,8 +3,8 @@ package io.flipstore.integration.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.AdminException;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.AdminException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

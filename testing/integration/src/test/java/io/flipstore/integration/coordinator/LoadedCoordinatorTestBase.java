@@ -1,9 +1,9 @@
 package io.flipstore.integration.coordinator;
 
-import io.flipstore.bench.BenchDriver;
-import io.flipstore.control.SwapWaiter;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.load.BenchDriver;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.time.Duration;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
-import io.flipstore.service.Configuration;
-import io.flipstore.service.PortReservation;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.PortReservation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

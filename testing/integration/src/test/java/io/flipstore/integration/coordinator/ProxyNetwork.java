@@ -3,10 +3,10 @@ package io.flipstore.integration.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.integration.support.TcpProxy;
-import io.flipstore.local.LocalCluster;
-import io.flipstore.local.LocalClusterOptions;
-import io.flipstore.local.LocalNode;
-import io.flipstore.local.NodeRole;
+import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.localcluster.LocalClusterOptions;
+import io.flipstore.localcluster.LocalNode;
+import io.flipstore.localcluster.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -4,15 +4,15 @@ import static io.flipstore.integration.coordinator.CoordinatorCluster.BLOB_SERVI
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.PublishRecord;
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.TableStatus;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.integration.support.CommandResult;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.PublishRecord;
 import io.flipstore.protocol.BuildId;
 import java.nio.file.Path;
 import java.time.Instant;

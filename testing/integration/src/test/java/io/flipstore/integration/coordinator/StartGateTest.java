@@ -5,9 +5,9 @@ import static io.flipstore.integration.coordinator.CoordinatorCluster.getOtherId
 import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.admin.CoordinatorRole;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;

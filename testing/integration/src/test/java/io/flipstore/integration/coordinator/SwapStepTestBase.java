@@ -3,11 +3,11 @@ package io.flipstore.integration.coordinator;
 import static io.flipstore.integration.coordinator.CoordinatorCluster.BLOB_SERVICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.SwapWaiter;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStatus;
 import java.time.Duration;
 
 /** Makes the leader fail at each step of a swap, and expects the next leader to finish it. */

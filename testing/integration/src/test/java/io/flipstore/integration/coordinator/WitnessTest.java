@@ -4,15 +4,15 @@ import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWai
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BucketLayout;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.PublishRecord;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.RollbackRequest;
-import io.flipstore.control.status.PublishResult;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.integration.support.TestCluster;
-import io.flipstore.local.LocalCluster;
+import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.PublishRecord;
 import io.flipstore.protocol.BuildId;
 import java.nio.file.Path;
 import java.time.Duration;

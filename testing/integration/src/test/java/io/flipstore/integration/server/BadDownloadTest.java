@@ -3,10 +3,10 @@ package io.flipstore.integration.server;
 import static io.flipstore.integration.server.LoadedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.ServerHealth;
-import io.flipstore.control.status.ServerStatus;
-import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.ServerHealth;
+import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.integration.server.FaultyProxy.Fault;
 import java.io.IOException;
 import java.util.List;

@@ -4,11 +4,11 @@ import static io.flipstore.integration.server.LoadedCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.bench.BenchDriver;
-import io.flipstore.bench.check.CheckReport;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.integration.server.FaultyProxy.Fault;
+import io.flipstore.load.BenchDriver;
+import io.flipstore.load.check.CheckReport;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Durations;
 import io.flipstore.protocol.wire.ErrorCode;

@@ -1,8 +1,8 @@
 package io.flipstore.integration.server;
 
-import io.flipstore.bench.BenchDriver;
-import io.flipstore.control.status.ServerHealth;
+import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.integration.server.FaultyProxy.Fault;
+import io.flipstore.load.BenchDriver;
 import java.io.IOException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,8 +3,8 @@ package io.flipstore.integration.server;
 import static io.flipstore.integration.server.LoadedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.bench.BenchDriver;
 import io.flipstore.integration.support.Commands;
+import io.flipstore.load.BenchDriver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.flipstore.integration.server;
 import static io.flipstore.integration.server.LoadedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.SwapOutcome;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.integration.server.FaultyProxy.Fault;
 import java.io.IOException;
 import java.nio.file.Files;

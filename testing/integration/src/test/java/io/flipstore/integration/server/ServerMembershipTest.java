@@ -4,10 +4,10 @@ import static io.flipstore.integration.server.LoadedCluster.BLOB_SERVICE;
 import static io.flipstore.integration.server.LoadedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.control.status.ServerHealth;
+import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
-import io.flipstore.service.PortReservation;
+import io.flipstore.runtime.PortReservation;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.MethodOrderer;

@@ -2,11 +2,11 @@ package io.flipstore.integration.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.flipstore.bench.BenchDriver;
-import io.flipstore.bench.check.CheckReport;
-import io.flipstore.bench.data.Dataset;
 import io.flipstore.builder.BuildSettings;
-import io.flipstore.local.LocalCluster;
+import io.flipstore.load.BenchDriver;
+import io.flipstore.load.check.CheckReport;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

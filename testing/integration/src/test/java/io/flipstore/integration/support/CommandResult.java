@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.Json;
 import java.util.List;
 
 /** The outcome of a finished process. */

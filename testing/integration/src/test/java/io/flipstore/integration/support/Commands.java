@@ -1,6 +1,6 @@
 package io.flipstore.integration.support;
 
-import io.flipstore.local.Installation;
+import io.flipstore.localcluster.Installation;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

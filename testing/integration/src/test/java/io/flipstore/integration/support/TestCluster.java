@@ -1,13 +1,13 @@
 package io.flipstore.integration.support;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.Main;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreClientBuilder;
-import io.flipstore.local.LocalCluster;
-import io.flipstore.local.LocalClusterOptions;
-import io.flipstore.service.http.ServiceClient;
+import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.localcluster.LocalClusterOptions;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.PrintWriter;

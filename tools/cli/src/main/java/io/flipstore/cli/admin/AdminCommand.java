@@ -1,9 +1,9 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.AdminException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;

@@ -1,10 +1,10 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.status.DatasetStatus;
 import io.flipstore.cli.UsageException;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.DatasetDefinition;
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.status.DatasetStatus;
 import io.flipstore.protocol.BuildId;
 import java.util.List;
 import java.util.NavigableMap;

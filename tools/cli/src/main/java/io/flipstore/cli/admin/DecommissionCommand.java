@@ -1,6 +1,6 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
+import io.flipstore.adminapi.CoordinatorClient;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

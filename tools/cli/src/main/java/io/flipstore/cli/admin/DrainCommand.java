@@ -1,9 +1,9 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.ServerHealth;
-import io.flipstore.control.status.ServerStatus;
-import io.flipstore.service.ByteSize;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.ServerHealth;
+import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.runtime.ByteSize;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,7 +1,7 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.TableStatus;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.TableStatus;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;

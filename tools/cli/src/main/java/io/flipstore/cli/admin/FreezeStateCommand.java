@@ -1,8 +1,8 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.cli.TableNameConverter;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.TableStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Parameters;

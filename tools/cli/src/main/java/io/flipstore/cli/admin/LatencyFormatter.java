@@ -1,7 +1,7 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.WorstLatency;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.WorstLatency;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

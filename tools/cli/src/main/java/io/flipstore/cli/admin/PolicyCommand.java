@@ -1,7 +1,7 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.TablePolicy;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.protocol.Durations;
 import java.time.Duration;
 import java.util.Map;

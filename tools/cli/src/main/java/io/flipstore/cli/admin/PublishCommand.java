@@ -1,10 +1,10 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.PublishRequest;
-import io.flipstore.control.status.PublishResult;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

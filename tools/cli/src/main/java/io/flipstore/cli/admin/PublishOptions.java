@@ -1,8 +1,8 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.admin.DatasetPublishRequest;
-import io.flipstore.control.admin.IdempotencyKey;
-import io.flipstore.control.admin.PublishRequest;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.IdempotencyKey;
+import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.protocol.BuildId;
 import java.time.Instant;
 import java.util.NavigableMap;

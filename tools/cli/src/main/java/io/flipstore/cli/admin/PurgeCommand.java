@@ -1,13 +1,13 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.SwapWaiter;
-import io.flipstore.control.admin.AdminException;
-import io.flipstore.control.admin.PurgeResult;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.ServerStatus;
-import io.flipstore.control.status.VersionStage;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.PurgeResult;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.util.Collection;

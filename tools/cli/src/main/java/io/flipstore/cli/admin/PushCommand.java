@@ -1,12 +1,12 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.IdempotencyKey;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.cli.build.BuildOptions;
 import io.flipstore.cli.build.BuildSummary;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.IdempotencyKey;
-import io.flipstore.control.status.PublishResult;
+import io.flipstore.format.Manifest;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.util.Optional;
 import picocli.CommandLine.Command;

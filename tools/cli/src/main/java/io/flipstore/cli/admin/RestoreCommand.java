@@ -1,10 +1,10 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.CoordinatorRole;
-import io.flipstore.control.admin.CoordinatorStatus;
-import io.flipstore.control.admin.RestoreRequest;
-import io.flipstore.control.admin.RestoreResult;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.adminapi.admin.RestoreRequest;
+import io.flipstore.adminapi.admin.RestoreResult;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;

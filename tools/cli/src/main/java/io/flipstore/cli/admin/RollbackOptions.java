@@ -1,8 +1,8 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.RollbackRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,7 +1,7 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.cli.EnumNames;
-import io.flipstore.control.status.ServerStatus;
 import picocli.CommandLine.Parameters;
 
 /** A command whose first parameter is a server. */

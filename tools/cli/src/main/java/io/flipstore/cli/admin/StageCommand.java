@@ -1,12 +1,12 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.SwapWaiter;
-import io.flipstore.control.admin.StageRequest;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.StagedBuildStatus;
-import io.flipstore.control.status.TableStatus;
-import io.flipstore.control.status.VersionStage;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.StagedBuildStatus;
+import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionStage;
 import io.flipstore.protocol.BuildId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

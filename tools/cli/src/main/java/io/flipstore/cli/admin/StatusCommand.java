@@ -1,10 +1,10 @@
 package io.flipstore.cli.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.CoordinatorStatus;
-import io.flipstore.control.status.ClusterStatus;
-import io.flipstore.service.Json;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.runtime.Json;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,13 +1,13 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.status.StagedBuildStatus;
+import io.flipstore.adminapi.status.SwapBlocker;
+import io.flipstore.adminapi.status.SwapStall;
+import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.adminapi.status.VersionTimings;
+import io.flipstore.adminapi.status.ZoneProgress;
 import io.flipstore.cli.EnumNames;
-import io.flipstore.control.status.StagedBuildStatus;
-import io.flipstore.control.status.SwapBlocker;
-import io.flipstore.control.status.SwapStall;
-import io.flipstore.control.status.VersionStatus;
-import io.flipstore.control.status.VersionTimings;
-import io.flipstore.control.status.ZoneProgress;
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,12 +1,12 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.admin.IdempotencyKey;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.SwapWaiter;
-import io.flipstore.control.admin.IdempotencyKey;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.VersionStatus;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,14 +1,14 @@
 package io.flipstore.cli.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.Replacement;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.control.SwapWaiter;
-import io.flipstore.control.status.PublishResult;
-import io.flipstore.control.status.Replacement;
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import java.util.Map;
 import java.util.stream.Collectors;

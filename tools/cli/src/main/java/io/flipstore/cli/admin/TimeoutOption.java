@@ -1,7 +1,7 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.SwapWaiter;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.SwapWaiter;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
+import io.flipstore.adminapi.CoordinatorClient;
 import picocli.CommandLine.Command;
 
 @Command(name = "undrain", description = "Return a drained server to rotation.")

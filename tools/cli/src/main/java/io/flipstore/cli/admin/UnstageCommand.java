@@ -1,7 +1,7 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.StagedBuildStatus;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.protocol.BuildId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

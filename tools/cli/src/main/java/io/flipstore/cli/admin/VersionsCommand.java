@@ -1,11 +1,11 @@
 package io.flipstore.cli.admin;
 
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.cli.EnumNames;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.SwapLatency;
-import io.flipstore.control.status.TableStatus;
-import io.flipstore.control.status.VersionStatus;
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 

@@ -1,8 +1,8 @@
 package io.flipstore.cli.admin;
 
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.status.VersionKind;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

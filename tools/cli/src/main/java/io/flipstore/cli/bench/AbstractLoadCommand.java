@@ -1,12 +1,12 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.data.Dataset;
-import io.flipstore.bench.history.History;
-import io.flipstore.bench.history.HistoryEvent.TargetKind;
-import io.flipstore.bench.load.LoadGenerator;
-import io.flipstore.bench.load.LoadTarget;
-import io.flipstore.bench.load.Workload;
 import io.flipstore.cli.OutputOptions;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.load.generator.LoadGenerator;
+import io.flipstore.load.generator.LoadTarget;
+import io.flipstore.load.generator.Workload;
+import io.flipstore.load.history.History;
+import io.flipstore.load.history.HistoryEvent.TargetKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

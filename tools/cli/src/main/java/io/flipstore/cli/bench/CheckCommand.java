@@ -1,7 +1,7 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.history.History;
 import io.flipstore.cli.OutputOptions;
+import io.flipstore.load.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.data.Dataset;
-import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.bench.data.RecordShape;
 import io.flipstore.cli.TableNameConverter;
 import io.flipstore.cli.UsageException;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.load.data.GeneratedTable;
+import io.flipstore.load.data.RecordShape;
 import picocli.CommandLine.Option;
 
 /** The options that define the generated data. All commands of one run need the same values. */

@@ -1,9 +1,9 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.data.Dataset;
-import io.flipstore.bench.echo.EchoTarget;
-import io.flipstore.bench.history.HistoryEvent.TargetKind;
-import io.flipstore.bench.load.LoadTarget;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.load.echo.EchoTarget;
+import io.flipstore.load.generator.LoadTarget;
+import io.flipstore.load.history.HistoryEvent.TargetKind;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

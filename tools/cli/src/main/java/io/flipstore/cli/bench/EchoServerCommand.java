@@ -1,7 +1,7 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.echo.EchoServer;
 import io.flipstore.cli.UsageException;
+import io.flipstore.load.echo.EchoServer;
 import io.flipstore.protocol.net.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -2,14 +2,14 @@ package io.flipstore.cli.bench;
 
 import static java.util.stream.Collectors.joining;
 
-import io.flipstore.bench.GeneratedBuilds;
-import io.flipstore.bench.data.Dataset;
-import io.flipstore.bench.data.GeneratedRecordSource;
-import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.bench.history.HistoryEvent.Build;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
+import io.flipstore.load.GeneratedBuilds;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.load.data.GeneratedRecordSource;
+import io.flipstore.load.data.GeneratedTable;
+import io.flipstore.load.history.HistoryEvent.Build;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,11 +1,11 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.data.Dataset;
-import io.flipstore.bench.gateway.GatewayTarget;
-import io.flipstore.bench.history.HistoryEvent.TargetKind;
-import io.flipstore.bench.load.ClientTarget;
-import io.flipstore.bench.load.LoadTarget;
 import io.flipstore.cli.ConfigOptions;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.load.gateway.GatewayTarget;
+import io.flipstore.load.generator.ClientTarget;
+import io.flipstore.load.generator.LoadTarget;
+import io.flipstore.load.history.HistoryEvent.TargetKind;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.flipstore.cli.bench;
 
 import io.flipstore.cli.UsageException;
-import io.flipstore.local.LocalClusterOptions;
+import io.flipstore.localcluster.LocalClusterOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.BenchDriver;
-import io.flipstore.bench.SwapStep;
-import io.flipstore.bench.data.Dataset;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.control.status.SwapOutcome;
-import io.flipstore.control.status.VersionStatus;
+import io.flipstore.load.BenchDriver;
+import io.flipstore.load.SwapStep;
+import io.flipstore.load.data.Dataset;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

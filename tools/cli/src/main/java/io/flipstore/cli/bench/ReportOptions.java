@@ -1,9 +1,9 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.check.CheckReport;
-import io.flipstore.bench.check.LatencyPlot;
-import io.flipstore.bench.history.History;
 import io.flipstore.cli.OutputOptions;
+import io.flipstore.load.check.CheckReport;
+import io.flipstore.load.check.LatencyPlot;
+import io.flipstore.load.history.History;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

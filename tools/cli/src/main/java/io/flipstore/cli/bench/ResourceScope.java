@@ -1,6 +1,6 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.service.Errors;
+import io.flipstore.runtime.Errors;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.slf4j.LoggerFactory;

@@ -1,15 +1,15 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.data.GeneratedTable;
-import io.flipstore.bench.load.KeyDistribution;
-import io.flipstore.bench.load.KeySampler;
-import io.flipstore.bench.peers.EchoProtocol;
-import io.flipstore.bench.peers.LookupProtocol;
-import io.flipstore.bench.peers.PeerProtocol;
-import io.flipstore.bench.peers.RedisProtocol;
-import io.flipstore.bench.peers.ServerCpuBenchmark;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
+import io.flipstore.load.data.GeneratedTable;
+import io.flipstore.load.generator.KeyDistribution;
+import io.flipstore.load.generator.KeySampler;
+import io.flipstore.load.peers.EchoProtocol;
+import io.flipstore.load.peers.LookupProtocol;
+import io.flipstore.load.peers.PeerProtocol;
+import io.flipstore.load.peers.RedisProtocol;
+import io.flipstore.load.peers.ServerCpuBenchmark;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.Addresses;
 import java.io.IOException;

@@ -1,15 +1,15 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.BenchDriver;
-import io.flipstore.bench.SwapBenchmark;
-import io.flipstore.bench.SwapStep;
-import io.flipstore.bench.check.CheckReport;
-import io.flipstore.bench.data.Dataset;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
-import io.flipstore.local.LocalCluster;
-import io.flipstore.local.LocalClusterOptions;
-import io.flipstore.service.Configuration;
+import io.flipstore.load.BenchDriver;
+import io.flipstore.load.SwapBenchmark;
+import io.flipstore.load.SwapStep;
+import io.flipstore.load.check.CheckReport;
+import io.flipstore.load.data.Dataset;
+import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.localcluster.LocalClusterOptions;
+import io.flipstore.runtime.Configuration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.SwapStep;
 import io.flipstore.cli.ParsingConverter;
+import io.flipstore.load.SwapStep;
 
 final class SwapStepConverter extends ParsingConverter<SwapStep> {
   SwapStepConverter() {

@@ -1,8 +1,8 @@
 package io.flipstore.cli.bench;
 
-import io.flipstore.bench.load.KeyDistribution;
-import io.flipstore.bench.load.Workload;
 import io.flipstore.cli.UsageException;
+import io.flipstore.load.generator.KeyDistribution;
+import io.flipstore.load.generator.Workload;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

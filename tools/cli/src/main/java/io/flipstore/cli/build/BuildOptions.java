@@ -1,16 +1,16 @@
 package io.flipstore.cli.build;
 
-import io.flipstore.blobstore.BaseBuild;
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
-import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.builder.BuildSettings;
 import io.flipstore.builder.TableBuilder;
 import io.flipstore.cli.TableNameConverter;
 import io.flipstore.cli.UsageException;
+import io.flipstore.format.Manifest;
 import io.flipstore.input.RecordSource;
+import io.flipstore.objectstore.BaseBuild;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.flipstore.cli.build;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildRepository;
-import io.flipstore.blobstore.StoredBuild;
 import io.flipstore.cli.TableNameConverter;
 import io.flipstore.cli.UsageException;
+import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;

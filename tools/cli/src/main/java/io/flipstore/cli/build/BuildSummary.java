@@ -1,9 +1,9 @@
 package io.flipstore.cli.build;
 
+import io.flipstore.format.Manifest;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.PrintableText;
-import io.flipstore.service.ByteSize;
-import io.flipstore.storage.Manifest;
+import io.flipstore.runtime.ByteSize;
 import java.util.List;
 import java.util.Locale;
 

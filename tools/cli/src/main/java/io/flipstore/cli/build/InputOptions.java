@@ -1,6 +1,5 @@
 package io.flipstore.cli.build;
 
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.UsageException;
 import io.flipstore.input.CsvEscape;
 import io.flipstore.input.CsvSettings;
@@ -9,6 +8,7 @@ import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.flipstore.cli.build;
 
-import io.flipstore.blobstore.BlobStore;
 import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.storage.Manifest;
+import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BlobStore;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

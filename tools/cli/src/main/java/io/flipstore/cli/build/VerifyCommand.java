@@ -1,11 +1,11 @@
 package io.flipstore.cli.build;
 
-import io.flipstore.blobstore.BlobStore;
 import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
+import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.storage.Manifest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

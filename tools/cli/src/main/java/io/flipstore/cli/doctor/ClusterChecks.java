@@ -1,18 +1,18 @@
 package io.flipstore.cli.doctor;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BlobStoreSettings;
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.adminapi.status.ServerHealth;
+import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.cli.EnumNames;
 import io.flipstore.client.embedding.EmbeddedClient;
-import io.flipstore.control.CoordinatorClient;
-import io.flipstore.control.admin.CoordinatorRole;
-import io.flipstore.control.admin.CoordinatorStatus;
-import io.flipstore.control.status.ClusterStatus;
-import io.flipstore.control.status.ServerHealth;
-import io.flipstore.control.status.ServerStatus;
 import io.flipstore.gateway.ClientConfigurations;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.protocol.net.Addresses;
-import io.flipstore.service.Configuration;
+import io.flipstore.runtime.Configuration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;

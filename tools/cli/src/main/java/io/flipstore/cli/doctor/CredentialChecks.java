@@ -1,9 +1,9 @@
 package io.flipstore.cli.doctor;
 
-import io.flipstore.service.Configuration;
-import io.flipstore.service.HostCertificate;
-import io.flipstore.service.TlsSettings;
-import io.flipstore.service.auth.TokenSet;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.HostCertificate;
+import io.flipstore.runtime.TlsSettings;
+import io.flipstore.runtime.auth.TokenSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

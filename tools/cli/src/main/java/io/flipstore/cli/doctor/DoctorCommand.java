@@ -3,7 +3,7 @@ package io.flipstore.cli.doctor;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.SettingsValidator;
-import io.flipstore.service.Configuration;
+import io.flipstore.runtime.Configuration;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;

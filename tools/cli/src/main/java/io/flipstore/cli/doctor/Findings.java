@@ -1,6 +1,6 @@
 package io.flipstore.cli.doctor;
 
-import io.flipstore.service.Errors;
+import io.flipstore.runtime.Errors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,10 +1,10 @@
 package io.flipstore.cli.doctor;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.flipstore.runtime.ByteSize;
+import io.flipstore.runtime.Errors;
 import io.flipstore.server.lookup.DirectFiles;
 import io.flipstore.server.lookup.LookupTransport;
-import io.flipstore.service.ByteSize;
-import io.flipstore.service.Errors;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;

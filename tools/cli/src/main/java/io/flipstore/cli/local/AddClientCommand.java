@@ -2,7 +2,7 @@ package io.flipstore.cli.local;
 
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
-import io.flipstore.local.init.ClusterFiles;
+import io.flipstore.localcluster.init.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.flipstore.cli.local;
 
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
-import io.flipstore.local.init.ClusterFiles;
-import io.flipstore.local.init.ConfigProfile;
+import io.flipstore.localcluster.init.ClusterFiles;
+import io.flipstore.localcluster.init.ConfigProfile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

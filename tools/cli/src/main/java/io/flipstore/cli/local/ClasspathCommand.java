@@ -1,7 +1,7 @@
 package io.flipstore.cli.local;
 
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.local.Installation;
+import io.flipstore.localcluster.Installation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.flipstore.cli.local;
 
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.local.LocalCluster;
+import io.flipstore.localcluster.LocalCluster;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,5 @@
 package io.flipstore.cli.lookup;
 
-import io.flipstore.blobstore.BlobStore;
-import io.flipstore.blobstore.BuildRepository;
 import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
@@ -10,13 +8,15 @@ import io.flipstore.cli.UsageException;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.format.Manifest;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.gateway.ResultDocument;
 import io.flipstore.gateway.ResultDocument.Encoding;
 import io.flipstore.gateway.ResultDocument.KeyResult;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.service.Configuration;
-import io.flipstore.storage.Manifest;
+import io.flipstore.runtime.Configuration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.flipstore.cli.plan;
 
 import io.flipstore.cli.EnumNames;
 import io.flipstore.reconciler.FleetSizing;
-import io.flipstore.service.ByteSize;
+import io.flipstore.runtime.ByteSize;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;

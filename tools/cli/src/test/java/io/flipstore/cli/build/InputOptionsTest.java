@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.blobstore.BlobStoreSettings;
 import io.flipstore.cli.UsageException;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
 import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.cli.Main;
-import io.flipstore.service.Json;
+import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

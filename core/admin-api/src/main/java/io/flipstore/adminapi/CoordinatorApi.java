@@ -1,0 +1,42 @@
+package io.flipstore.adminapi;
+
+/** The names that {@link CoordinatorClient} and the coordinator's HTTP routes share. */
+public final class CoordinatorApi {
+  /** Grows with each incompatible change of a message. Adding a field is compatible. */
+  public static final int VERSION = 1;
+
+  /** The query parameter in which a caller states the {@link #VERSION} that it was built with. */
+  public static final String VERSION_PARAMETER = "api_version";
+
+  /** The query parameter that asks a follower to relay a heartbeat to the leader. */
+  public static final String RELAY_PARAMETER = "relay";
+
+  /** The error code of a follower's answer. Its {@link #LEADER_DETAIL} is the leader's id. */
+  public static final String NOT_LEADER_CODE = "not_leader";
+
+  public static final String LEADER_DETAIL = "leader_id";
+
+  public static final String HEARTBEAT_PATH = "/v1/heartbeat";
+  public static final String HEARTBEAT_DELTA_PATH = "/v1/heartbeat/delta";
+  public static final String LOOKUP_REPORTS_PATH = "/v1/lookup-reports";
+  public static final String STATUS_PATH = "/v1/status";
+  public static final String COORDINATOR_PATH = "/v1/coordinator";
+  public static final String COORDINATORS_PATH = "/v1/coordinators";
+  public static final String PUBLISH_PATH = "/v1/publish";
+  public static final String DRY_RUN_PATH = "/v1/publish/dry-run";
+  public static final String FIND_PUBLISH_PATH = "/v1/publish/find";
+  public static final String ROLLBACK_PATH = "/v1/rollback";
+  public static final String STAGE_PATH = "/v1/stage";
+  public static final String CREATE_DATASET_PATH = "/v1/datasets/create";
+  public static final String PUBLISH_DATASET_PATH = "/v1/datasets/publish";
+  public static final String RESTORE_PATH = "/v1/restore";
+  public static final String TABLES_PATH = "/v1/tables/";
+  public static final String SERVERS_PATH = "/v1/servers/";
+
+  private CoordinatorApi() {}
+
+  /** Returns {@code path} with the query that states this release's API version. */
+  public static String addVersion(String path) {
+    return path + "?" + VERSION_PARAMETER + "=" + VERSION;
+  }
+}

@@ -1,0 +1,309 @@
+package io.flipstore.adminapi;
+
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.AdminException.Code;
+import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.IdempotencyKey;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.PurgeResult;
+import io.flipstore.adminapi.admin.RestoreRequest;
+import io.flipstore.adminapi.admin.RestoreResult;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.LookupReportBatch;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.adminapi.status.DatasetStatus;
+import io.flipstore.adminapi.status.ProcessStatus;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.protocol.Limits;
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.CoordinatorAddress;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.Json;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking client for the coordinator API. Thread-safe, and holds nothing that needs closing.
+ *
+ * <p>Every call finds the leader and throws {@link AdminException} on failure. All but {@link
+ * #sendHeartbeat} retry through a failover. {@link SwapWaiter} adds the calls that poll.
+ */
+public final class CoordinatorClient {
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ServiceClient client;
+  private final List<CoordinatorAddress> coordinators;
+  private final LeaderConnection connection;
+  private final AtomicReference<@Nullable Heartbeat> answeredHeartbeat = new AtomicReference<>();
+  private final Duration retryTimeout;
+
+  private CoordinatorClient(Configuration configuration, Duration retryTimeout) {
+    client = new ServiceClient(configuration);
+    coordinators = configuration.getCoordinators();
+    connection = new LeaderConnection(client, coordinators);
+    this.retryTimeout = retryTimeout;
+  }
+
+  public static CoordinatorClient create(Configuration configuration) {
+    return create(configuration, FAILOVER_TIMEOUT);
+  }
+
+  /** Creates a client whose calls wait for a leader for {@code retryTimeout}, which may be zero. */
+  public static CoordinatorClient create(Configuration configuration, Duration retryTimeout) {
+    return new CoordinatorClient(configuration, retryTimeout);
+  }
+
+  /**
+   * Tries each coordinator once, with only the changes since the last answered heartbeat if the
+   * leader still has that one. The caller retries with a new heartbeat.
+   */
+  public HeartbeatResponse sendHeartbeat(Heartbeat heartbeat) {
+    Heartbeat base = answeredHeartbeat.getAndSet(null);
+    HeartbeatDelta delta = base == null ? null : HeartbeatDelta.computeDelta(base, heartbeat);
+    HeartbeatResponse response = delta == null ? null : sendDelta(delta);
+    if (response == null) {
+      response = postHeartbeat(CoordinatorApi.HEARTBEAT_PATH, heartbeat);
+    }
+    answeredHeartbeat.set(heartbeat);
+    return response;
+  }
+
+  /** Returns null if the leader refuses {@code delta}. */
+  private @Nullable HeartbeatResponse sendDelta(HeartbeatDelta delta) {
+    try {
+      return postHeartbeat(CoordinatorApi.HEARTBEAT_DELTA_PATH, delta);
+    } catch (AdminException e) {
+      if (e.getCode() == AdminException.Code.UNAVAILABLE) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private HeartbeatResponse postHeartbeat(String path, Object body) {
+    try {
+      return HeartbeatResponseCodec.decodeResponse(
+          connection.sendRequest(path, body, Duration.ZERO));
+    } catch (IOException e) {
+      throw createInvalidResponseError(HeartbeatResponse.class, e);
+    }
+  }
+
+  /** Sends {@code batch} once to every coordinator, and returns whether any of them answered. */
+  public boolean sendLookupReports(LookupReportBatch batch) {
+    return coordinators.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                Math.max(1, coordinators.size()),
+                coordinator -> postLookupReports(coordinator, batch)))
+        .toList()
+        .contains(true);
+  }
+
+  private boolean postLookupReports(CoordinatorAddress coordinator, LookupReportBatch batch) {
+    String path = CoordinatorApi.addVersion(CoordinatorApi.LOOKUP_REPORTS_PATH);
+    try {
+      client.sendRequest("POST", coordinator.address(), path, batch, PROBE_TIMEOUT);
+      return true;
+    } catch (HttpException e) {
+      return true; // An older release lacks the route, and would refuse a retry too.
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public ClusterStatus getStatus() {
+    return callLeader(CoordinatorApi.STATUS_PATH, null, ClusterStatus.class);
+  }
+
+  /** Returns the table with its version history. */
+  public TableStatus getTableStatus(String table) {
+    return callLeader(getTablePath(table), null, TableStatus.class);
+  }
+
+  public VersionStatus getVersionStatus(String table, long version) {
+    return callLeader(getTablePath(table) + "/versions/" + version, null, VersionStatus.class);
+  }
+
+  public ServerStatus getServerStatus(String serverId) {
+    return callLeader(getServerPath(serverId), null, ServerStatus.class);
+  }
+
+  /** Asks every coordinator for its role. Works without a leader. */
+  public List<CoordinatorStatus> getCoordinators() {
+    return coordinators.stream()
+        .gather(Gatherers.mapConcurrent(Math.max(1, coordinators.size()), this::probeCoordinator))
+        .toList();
+  }
+
+  /** Sends the request once. {@link SwapWaiter#publish} repeats it until it is decided. */
+  public PublishResult requestPublish(PublishRequest request) {
+    return callLeader(CoordinatorApi.PUBLISH_PATH, request, PublishResult.class);
+  }
+
+  /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
+  public PublishResult requestDatasetPublish(DatasetPublishRequest request) {
+    return callLeader(CoordinatorApi.PUBLISH_DATASET_PATH, request, PublishResult.class);
+  }
+
+  /** Creates or extends a dataset. Repeat the call while the result has a wait reason. */
+  public DatasetStatus createDataset(DatasetDefinition definition) {
+    return callLeader(CoordinatorApi.CREATE_DATASET_PATH, definition, DatasetStatus.class);
+  }
+
+  /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
+  public PublishResult requestStage(StageRequest request) {
+    return callLeader(CoordinatorApi.STAGE_PATH, request, PublishResult.class);
+  }
+
+  /** Removes the table's staged build, if it has one, from the servers. */
+  public void unstageBuild(String table) {
+    sendCommand(getTablePath(table) + "/unstage");
+  }
+
+  /** Returns what {@link #requestPublish} would answer, or empty while the bucket is being read. */
+  public Optional<PublishResult> requestDryRun(PublishRequest request) {
+    return findResult(CoordinatorApi.DRY_RUN_PATH, request);
+  }
+
+  /** Sends the request once. {@link SwapWaiter#rollBack} repeats it until it is decided. */
+  public PublishResult requestRollback(RollbackRequest request) {
+    return callLeader(CoordinatorApi.ROLLBACK_PATH, request, PublishResult.class);
+  }
+
+  /** Returns the earlier publish or rollback that has {@code key}. */
+  public Optional<PublishResult> findPublish(IdempotencyKey key) {
+    return findResult(CoordinatorApi.FIND_PUBLISH_PATH, key);
+  }
+
+  public void setFrozen(String table, boolean isFrozen) {
+    sendCommand(getTablePath(table) + (isFrozen ? "/freeze" : "/unfreeze"));
+  }
+
+  /** Sets the policy fields in {@code changes}, by their JSON names, and returns the new policy. */
+  public TablePolicy updatePolicy(String table, Map<String, Object> changes) {
+    return callLeader(getTablePath(table) + "/policy", changes, TablePolicy.class);
+  }
+
+  public void dropTable(String table) {
+    sendCommand(getTablePath(table) + "/drop");
+  }
+
+  /** Bars rollback to the builds that are not served, and starts deleting them everywhere. */
+  public PurgeResult purgeTable(String table) {
+    return callLeader(getTablePath(table) + "/purge", Map.of(), PurgeResult.class);
+  }
+
+  /**
+   * Deletes the table's purged builds and its old unpublished builds from the bucket. Repeat the
+   * call until {@link PurgeResult#isBucketPurged()}.
+   */
+  public PurgeResult purgeBucket(String table) {
+    return callLeader(getTablePath(table) + "/purge-bucket", Map.of(), PurgeResult.class);
+  }
+
+  public void drainServer(String serverId) {
+    sendCommand(getServerPath(serverId) + "/drain");
+  }
+
+  public void undrainServer(String serverId) {
+    sendCommand(getServerPath(serverId) + "/undrain");
+  }
+
+  public void decommissionServer(String serverId) {
+    sendCommand(getServerPath(serverId) + "/decommission");
+  }
+
+  /** States that the disk of a decommissioned server holds no more data. */
+  public void markDiskErased(String serverId) {
+    sendCommand(getServerPath(serverId) + "/disk-erased");
+  }
+
+  /** Rebuilds the cluster's state on the gated coordinator at {@code address}. */
+  public RestoreResult restoreCluster(String address, RestoreRequest request) {
+    String path = CoordinatorApi.addVersion(CoordinatorApi.RESTORE_PATH);
+    try {
+      return client.postJson(address, path, request, RestoreResult.class, RESTORE_TIMEOUT);
+    } catch (IOException e) {
+      throw new AdminException(
+          Code.UNAVAILABLE, "No answer from coordinator " + address + ": " + Errors.describe(e));
+    } catch (HttpException e) {
+      throw AdminException.fromHttpException(e);
+    }
+  }
+
+  private CoordinatorStatus probeCoordinator(CoordinatorAddress coordinator) {
+    String path = CoordinatorApi.addVersion(CoordinatorApi.COORDINATOR_PATH);
+    try {
+      CoordinatorStatus status =
+          client.getJson(coordinator.address(), path, CoordinatorStatus.class, PROBE_TIMEOUT);
+      // The coordinator may know itself by an address that this process cannot reach.
+      return new CoordinatorStatus(
+          status.id(), coordinator.address(), status.role(), status.reason(), status.process());
+    } catch (IOException | HttpException e) {
+      return new CoordinatorStatus(
+          coordinator.id(),
+          coordinator.address(),
+          CoordinatorRole.UNREACHABLE,
+          Errors.describe(e),
+          ProcessStatus.UNKNOWN);
+    }
+  }
+
+  private Optional<PublishResult> findResult(String path, Object request) {
+    return Optional.of(connection.sendRequest(path, request, retryTimeout))
+        .filter(response -> response.length > 0)
+        .map(response -> parseResponse(response, PublishResult.class));
+  }
+
+  private void sendCommand(String path) {
+    connection.sendRequest(path, Map.of(), retryTimeout);
+  }
+
+  private <T> T callLeader(String path, @Nullable Object request, Class<T> responseType) {
+    return parseResponse(connection.sendRequest(path, request, retryTimeout), responseType);
+  }
+
+  private static <T> T parseResponse(byte[] response, Class<T> type) {
+    try {
+      return Json.parse(response, type);
+    } catch (IOException e) {
+      throw createInvalidResponseError(type, e);
+    }
+  }
+
+  private static AdminException createInvalidResponseError(Class<?> type, IOException cause) {
+    return new AdminException(
+        Code.INTERNAL_ERROR,
+        "The coordinator sent an invalid " + type.getSimpleName() + ": " + Errors.describe(cause));
+  }
+
+  private static String getTablePath(String table) {
+    return CoordinatorApi.TABLES_PATH + Limits.checkTableName(table);
+  }
+
+  private static String getServerPath(String serverId) {
+    return CoordinatorApi.SERVERS_PATH + Limits.checkName("server id", serverId);
+  }
+}

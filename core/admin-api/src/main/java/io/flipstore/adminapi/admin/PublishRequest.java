@@ -1,0 +1,36 @@
+package io.flipstore.adminapi.admin;
+
+import io.flipstore.protocol.BuildId;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for a finished build to become the next version of its table.
+ *
+ * @param isForced whether to skip the checks on record count, columns and build time
+ * @param idempotencyKey requests with the same table and key make one version
+ * @param dataTimeMillis the publisher's timestamp of the data, in epoch milliseconds
+ */
+public record PublishRequest(
+    String table,
+    BuildId buildId,
+    boolean isForced,
+    String idempotencyKey,
+    @Nullable Long dataTimeMillis) {
+  public PublishRequest {
+    IdempotencyKey.checkKey(table, idempotencyKey);
+    Objects.requireNonNull(buildId, "build_id is required");
+  }
+
+  /** Creates an unforced request with a random idempotency key and no data time. */
+  public static PublishRequest create(String table, BuildId buildId) {
+    return new PublishRequest(table, buildId, false, IdempotencyKey.createRandom(), null);
+  }
+
+  public DatasetPublishRequest toDatasetRequest() {
+    return new DatasetPublishRequest(
+        table, new TreeMap<>(Map.of(table, buildId)), isForced, idempotencyKey, dataTimeMillis);
+  }
+}

@@ -1,0 +1,29 @@
+package io.flipstore.adminapi.admin;
+
+import io.flipstore.protocol.BuildId;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The result of one step of a purge.
+ *
+ * @param buildIds the builds that the step marked or deleted
+ * @param isBucketPurged whether the table's old builds are gone from the bucket
+ * @param unfinishedBuildIds the builds that a builder may still be writing
+ * @param keptBuildIds the builds that stay because they are in use, or newer than all that are
+ */
+public record PurgeResult(
+    List<BuildId> buildIds,
+    boolean isBucketPurged,
+    List<BuildId> unfinishedBuildIds,
+    List<BuildId> keptBuildIds) {
+  public PurgeResult {
+    unfinishedBuildIds = Objects.requireNonNullElse(unfinishedBuildIds, List.of());
+    keptBuildIds = Objects.requireNonNullElse(keptBuildIds, List.of());
+  }
+
+  /** The result of a step that has not examined the bucket. */
+  public PurgeResult(List<BuildId> buildIds) {
+    this(buildIds, false, List.of(), List.of());
+  }
+}

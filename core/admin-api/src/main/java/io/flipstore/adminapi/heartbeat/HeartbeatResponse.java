@@ -1,0 +1,20 @@
+package io.flipstore.adminapi.heartbeat;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's answer to a {@link Heartbeat}.
+ *
+ * @param rejection why the server may not join, such as an id that another process holds; the lists
+ *     are then empty
+ * @param routingUpdates the arguments for {@code RoutingLog.applyUpdate}, in order
+ * @param leases all of the server's leases; an earlier lease that is not listed ends at once
+ * @param usesTransferTurns whether the server transfers only in its replica group's turn
+ */
+public record HeartbeatResponse(
+    @Nullable String rejection,
+    List<byte[]> routingUpdates,
+    List<Lease> leases,
+    boolean usesTransferTurns,
+    long nextHeartbeatDelayMillis) {}

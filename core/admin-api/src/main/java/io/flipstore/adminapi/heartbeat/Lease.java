@@ -1,0 +1,26 @@
+package io.flipstore.adminapi.heartbeat;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Permission to answer from one version. Staged versions have leases too, so that a server answers
+ * from one as soon as a client names it.
+ *
+ * @param durationMillis the validity, counted from when the server sent the heartbeat
+ * @param deadlineRemainingMillis while the version's swap is pending, the time left for the server
+ *     to download its share
+ * @param isIncomplete whether some partition of the dataset's version has yet to be verified by any
+ *     server, so that no client may be sent to it
+ */
+public record Lease(
+    String table,
+    long version,
+    long durationMillis,
+    @Nullable Long deadlineRemainingMillis,
+    boolean isIncomplete) {
+  /** Creates a lease on a complete version. */
+  public Lease(
+      String table, long version, long durationMillis, @Nullable Long deadlineRemainingMillis) {
+    this(table, version, durationMillis, deadlineRemainingMillis, false);
+  }
+}

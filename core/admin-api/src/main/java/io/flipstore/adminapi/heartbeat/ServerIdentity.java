@@ -1,0 +1,22 @@
+package io.flipstore.adminapi.heartbeat;
+
+import java.util.List;
+
+/**
+ * The facts about a server that are fixed while its process runs.
+ *
+ * @param incarnation a random number chosen at process start
+ * @param diskId a random number chosen when the data directory was created
+ * @param maxFormatVersion the newest partition file format that the server reads
+ * @param fallbacks one message for each fast path (io_uring, direct I/O) that is unavailable
+ */
+public record ServerIdentity(
+    String clusterId,
+    String id,
+    String zone,
+    long incarnation,
+    long diskId,
+    String lookupAddress,
+    String httpAddress,
+    int maxFormatVersion,
+    List<String> fallbacks) {}

@@ -1,0 +1,21 @@
+package io.flipstore.adminapi.heartbeat;
+
+/**
+ * A server's capacity and load. Counts run from process start.
+ *
+ * @param diskUsedBytes the size of all its partition files, partial ones included
+ * @param diskFreeBytes the space left for more
+ * @param maxTransferBytesPerSecond the rate at which the server can stage files, as it last
+ *     measured it
+ * @param downloadedBytes the bytes received from the blob store and from peers
+ * @param downloadMillis the time during which a download was running, waits for a turn excluded
+ * @param readLatencyP99Micros the 99th percentile of recent disk reads for lookups
+ */
+public record ServerResources(
+    long diskUsedBytes,
+    long diskFreeBytes,
+    long maxTransferBytesPerSecond,
+    long downloadedBytes,
+    long downloadMillis,
+    long lookupCount,
+    long readLatencyP99Micros) {}

@@ -1,0 +1,25 @@
+package io.flipstore.adminapi.status;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's view of the cluster. In this package, components named {@code ...AtMillis} are epoch
+ * milliseconds and are for display only.
+ *
+ * @param isRepairSuspended whether the leader hears from too few servers to trust its own view
+ * @param tables the tables that are not dropped, each with only the versions that servers hold and
+ *     its newest version
+ * @param events the most recent events, oldest first
+ * @param bucketProblem why the leader cannot read the bucket
+ */
+public record ClusterStatus(
+    String clusterId,
+    long revision,
+    boolean isRepairSuspended,
+    List<ZoneStatus> zones,
+    List<TableStatus> tables,
+    List<ServerStatus> servers,
+    List<PublishResult> waitingPublishes,
+    List<ClusterEvent> events,
+    @Nullable String bucketProblem) {}

@@ -1,0 +1,30 @@
+package io.flipstore.adminapi.status;
+
+import io.flipstore.runtime.HostCertificate;
+import io.flipstore.runtime.NodeContext;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server or coordinator reports about its own process.
+ *
+ * @param certificateProblem null unless its certificate has expired or expires soon
+ */
+public record ProcessStatus(
+    String softwareVersion, boolean isCertificateExpired, @Nullable String certificateProblem) {
+  /** The status of a process that has not reported one. */
+  public static final ProcessStatus UNKNOWN = new ProcessStatus("unknown", false, null);
+
+  public static ProcessStatus describeProcess(NodeContext node) {
+    boolean isExpired = node.isCertificateExpired();
+    return new ProcessStatus(
+        Objects.requireNonNullElse(
+            ProcessStatus.class.getPackage().getImplementationVersion(), UNKNOWN.softwareVersion),
+        isExpired,
+        node.findCertificateExpiry()
+            .filter(Instant.now().plus(HostCertificate.EXPIRY_WARNING_PERIOD)::isAfter)
+            .map(expiry -> "certificate " + (isExpired ? "expired" : "expires") + " at " + expiry)
+            .orElse(null));
+  }
+}

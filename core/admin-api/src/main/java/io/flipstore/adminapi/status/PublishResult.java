@@ -1,0 +1,57 @@
+package io.flipstore.adminapi.status;
+
+import io.flipstore.protocol.BuildId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a publish, a rollback, a stage request or a dry run. For several builds, {@code
+ * table} and {@code buildId} are those of the first table in name order, and the sizes are totals.
+ *
+ * @param version set when {@code state} is RESERVED or PUBLISHED
+ * @param reason set when {@code state} is WAITING or REJECTED, and for a RESERVED rollback
+ * @param requiredBytes the disk space that the build takes over all replicas
+ * @param requiredBytesPerServer the largest share of one server
+ * @param estimatedMillis the estimated duration of the swap
+ */
+public record PublishResult(
+    String table,
+    BuildId buildId,
+    State state,
+    @Nullable Long version,
+    @Nullable String reason,
+    long requiredBytes,
+    long requiredBytesPerServer,
+    long estimatedMillis) {
+  /** How far the request has come. */
+  public enum State {
+    /** Dry run only: the publish would be accepted now. */
+    ADMISSIBLE,
+    /** Not admitted yet. Send the same request again. */
+    WAITING,
+    /** The version number is taken and no witness has recorded it yet. Send it again. */
+    RESERVED,
+    /** Committed: the swap has started. */
+    PUBLISHED,
+    REJECTED,
+    /** Stage request only: the build is assigned to servers. */
+    STAGED
+  }
+
+  /** Returns an answer that has no version number and no sizes. */
+  public static PublishResult create(
+      String table, BuildId buildId, State state, @Nullable String reason) {
+    return new PublishResult(table, buildId, state, null, reason, 0, 0, 0);
+  }
+
+  public PublishResult withBuild(String newTable, BuildId newBuildId) {
+    return new PublishResult(
+        newTable,
+        newBuildId,
+        state,
+        version,
+        reason,
+        requiredBytes,
+        requiredBytesPerServer,
+        estimatedMillis);
+  }
+}

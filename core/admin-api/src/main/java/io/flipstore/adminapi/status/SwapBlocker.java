@@ -1,0 +1,10 @@
+package io.flipstore.adminapi.status;
+
+/**
+ * A server that has not finished its share of a pending version.
+ *
+ * @param isFaulty whether the server is unreachable, slow or reports a failure, as opposed to
+ *     downloading normally or waiting for its turn
+ */
+public record SwapBlocker(
+    String serverId, String zone, long remainingBytes, boolean isFaulty, String reason) {}

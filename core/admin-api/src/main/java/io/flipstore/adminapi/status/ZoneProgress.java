@@ -1,0 +1,13 @@
+package io.flipstore.adminapi.status;
+
+/**
+ * The progress of one version in one zone. Bytes are summed over the zone's replica groups.
+ *
+ * @param coveredPartitionCount the partitions that have at least one serving replica in the zone
+ */
+public record ZoneProgress(
+    String zone,
+    boolean isActive,
+    long downloadedBytes,
+    long totalBytes,
+    int coveredPartitionCount) {}

@@ -1,0 +1,19 @@
+package io.flipstore.adminapi.status;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One zone.
+ *
+ * @param isReachable whether the leader hears from at least half of the zone's servers
+ * @param transferGroup the replica group whose turn it is to transfer
+ * @param missingCopyCount how many of the {@code swap.groups_per_zone} copies of some table are
+ *     assigned to no servers
+ */
+public record ZoneStatus(
+    String name,
+    boolean isReachable,
+    int serverCount,
+    int liveServerCount,
+    @Nullable Integer transferGroup,
+    int missingCopyCount) {}

@@ -1,8 +1,0 @@
-package io.flipstore.control.admin;
-
-/**
- * Asks a gated coordinator to rebuild the cluster's state from the bucket and the servers.
- *
- * @param isForced whether to continue although no majority of the servers answers
- */
-public record RestoreRequest(boolean isForced) {}

@@ -1,0 +1,192 @@
+package io.flipstore.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.flipstore.protocol.BuildId;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * Converts a {@link Manifest} to and from JSON. The document starts with a fixed-length header that
+ * holds the CRC32C of all later bytes. Thread-safe.
+ */
+public final class ManifestCodec {
+  private static final String MAGIC = "{\"format\":\"flipstore-manifest\",\"checksum\":\"";
+  private static final Pattern HEADER = Pattern.compile(Pattern.quote(MAGIC) + "([0-9a-f]{8})\",");
+  private static final HexFormat HEX = HexFormat.of();
+  static final int HEADER_BYTES = formatHeader(0).length();
+
+  // Keeps the totals over 65,536 partitions within a long.
+  private static final long MAX_COUNT = 1L << 46;
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private ManifestCodec() {}
+
+  public static byte[] encode(Manifest manifest) {
+    ObjectNode root =
+        MAPPER
+            .createObjectNode()
+            .put("format_version", manifest.formatVersion())
+            .put("table", manifest.table())
+            .put("build_id", manifest.buildId().toString())
+            .put("hash_seed", HEX.toHexDigits(manifest.hashSeed()))
+            .put("created_at", manifest.createdAt().toString())
+            .put("key_column", manifest.keyColumn());
+    manifest.valueColumns().forEach(root.putArray("value_columns")::add);
+    for (ColumnStatistics column : manifest.valueStatistics()) {
+      root.withArrayProperty("value_statistics")
+          .addObject()
+          .put("name", column.name())
+          .put("type", column.type())
+          .put("null_count", column.nullCount())
+          .put("row_count", column.rowCount());
+    }
+    if (manifest.baseBuildId() != null) {
+      root.put("base_build_id", manifest.baseBuildId().toString());
+    }
+    ArrayNode partitions = root.putArray("partitions");
+    manifest.partitions().forEach(partition -> encodePartition(partition, partitions.addObject()));
+    byte[] bytes = (formatHeader(0) + root.toString().substring(1) + "\n").getBytes(UTF_8);
+    writeHeader(bytes);
+    return bytes;
+  }
+
+  /**
+   * Verifies and parses a manifest.
+   *
+   * @param fileName names the source in error messages
+   * @throws CorruptFileException if {@code bytes} is not an intact manifest
+   * @throws UnsupportedFormatException if it has another format version
+   */
+  public static Manifest decode(byte[] bytes, String fileName) throws IOException {
+    verifyHeader(bytes, fileName);
+    try {
+      JsonNode root = MAPPER.readTree(bytes);
+      UnsupportedFormatException.checkVersion(fileName, getCount(root, "format_version"));
+      return new Manifest(
+          Manifest.FORMAT_VERSION,
+          getText(root, "table"),
+          BuildId.parse(getText(root, "build_id")),
+          HexFormat.fromHexDigitsToLong(getText(root, "hash_seed")),
+          Instant.parse(getText(root, "created_at")),
+          getText(root, "key_column"),
+          getList(root, "value_columns", column -> requireText(column, "value_columns")),
+          getList(root, "partitions", ManifestCodec::decodePartition),
+          root.has("value_statistics")
+              ? getList(root, "value_statistics", ManifestCodec::decodeStatistics)
+              : List.of(),
+          root.has("base_build_id") ? BuildId.parse(getText(root, "base_build_id")) : null);
+    } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
+      throw new CorruptFileException(fileName, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Overwrites the first {@link #HEADER_BYTES} with the header that matches the later bytes. */
+  static void writeHeader(byte[] bytes) {
+    byte[] header = formatHeader(computeChecksum(bytes)).getBytes(UTF_8);
+    System.arraycopy(header, 0, bytes, 0, HEADER_BYTES);
+  }
+
+  private static void verifyHeader(byte[] bytes, String fileName) throws CorruptFileException {
+    Matcher header =
+        HEADER.matcher(new String(bytes, 0, Math.min(bytes.length, HEADER_BYTES), ISO_8859_1));
+    if (!header.matches()) {
+      throw new CorruptFileException(fileName, "the manifest header is missing");
+    }
+    int expected = HexFormat.fromHexDigits(header.group(1));
+    int actual = computeChecksum(bytes);
+    if (actual != expected) {
+      throw CorruptFileException.forChecksum(fileName, "the manifest", expected, actual);
+    }
+  }
+
+  private static String formatHeader(int checksum) {
+    return MAGIC + HEX.toHexDigits(checksum) + "\",";
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+    return (int) checksum.getValue();
+  }
+
+  private static void encodePartition(PartitionInfo partition, ObjectNode node) {
+    node.put("size_bytes", partition.sizeBytes())
+        .put("record_count", partition.recordCount())
+        .put("raw_bytes", partition.rawBytes())
+        .put("crc32c", HEX.toHexDigits(partition.crc32c()));
+    if (partition.sha256() != null) {
+      node.put("sha256", partition.sha256().toString());
+    }
+    if (partition.contentDigest() != null) {
+      node.put("content_digest", HEX.toHexDigits(partition.contentDigest()));
+    }
+    if (partition.patchBytes() > 0) {
+      node.put("patch_bytes", partition.patchBytes());
+    }
+  }
+
+  private static ColumnStatistics decodeStatistics(JsonNode node) {
+    return new ColumnStatistics(
+        getText(node, "name"),
+        getText(node, "type"),
+        getCount(node, "null_count"),
+        getCount(node, "row_count"));
+  }
+
+  private static PartitionInfo decodePartition(JsonNode node) {
+    return new PartitionInfo(
+        getCount(node, "size_bytes"),
+        getCount(node, "record_count"),
+        getCount(node, "raw_bytes"),
+        HexFormat.fromHexDigits(getText(node, "crc32c")),
+        node.has("sha256") ? Sha256.parse(getText(node, "sha256")) : null,
+        node.has("content_digest")
+            ? HexFormat.fromHexDigitsToLong(getText(node, "content_digest"))
+            : null,
+        node.has("patch_bytes") ? getCount(node, "patch_bytes") : 0);
+  }
+
+  private static long getCount(JsonNode parent, String field) {
+    JsonNode node = parent.path(field);
+    if (!(node.isInt() || node.isLong()) || node.longValue() < 0 || node.longValue() > MAX_COUNT) {
+      throw new IllegalArgumentException(field + " must be an integer from 0 to " + MAX_COUNT);
+    }
+    return node.longValue();
+  }
+
+  private static String getText(JsonNode parent, String field) {
+    return requireText(parent.path(field), field);
+  }
+
+  private static String requireText(JsonNode node, String field) {
+    if (!node.isTextual()) {
+      throw new IllegalArgumentException(field + " must be a string");
+    }
+    return node.textValue();
+  }
+
+  private static <T> List<T> getList(JsonNode parent, String field, Function<JsonNode, T> decoder) {
+    JsonNode node = parent.path(field);
+    if (!node.isArray()) {
+      throw new IllegalArgumentException(field + " must be an array");
+    }
+    List<T> elements = new ArrayList<>();
+    node.forEach(element -> elements.add(decoder.apply(element)));
+    return elements;
+  }
+}

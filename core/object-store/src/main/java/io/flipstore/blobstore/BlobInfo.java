@@ -1,6 +1,0 @@
-package io.flipstore.blobstore;
-
-import java.time.Instant;
-
-/** The metadata of an object. {@code entityTag} changes whenever the content does. */
-public record BlobInfo(String key, long sizeBytes, Instant lastModified, String entityTag) {}

@@ -1,4 +1,0 @@
-package io.flipstore.blobstore;
-
-/** One version of an object in a bucket with versioning. A delete marker has no content. */
-public record BlobVersion(String key, String versionId, boolean isDeleteMarker) {}

@@ -1,0 +1,54 @@
+package io.flipstore.objectstore;
+
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.format.PartitionInfo;
+import io.flipstore.protocol.BuildId;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Locates the partition files of a {@link BaseBuild}. It is small enough to send to every task. */
+public final class BaseFiles implements Serializable {
+  public static final BaseFiles NONE = new BaseFiles("", 0, new long[0]);
+
+  private static final long serialVersionUID = 1L;
+  private static final Logger LOG = LoggerFactory.getLogger(BaseFiles.class);
+
+  private final String table;
+  private final long buildId;
+  private final long[] fileSizes;
+
+  BaseFiles(Manifest manifest) {
+    this(
+        manifest.table(),
+        manifest.buildId().value(),
+        manifest.partitions().stream().mapToLong(PartitionInfo::sizeBytes).toArray());
+  }
+
+  private BaseFiles(String table, long buildId, long[] fileSizes) {
+    this.table = table;
+    this.buildId = buildId;
+    this.fileSizes = fileSizes;
+  }
+
+  /** Reads the index of one file. Returns empty if there is no base, or the file is unreadable. */
+  public Optional<BasePartition> openPartition(BlobStore store, int partition) {
+    if (fileSizes.length == 0) {
+      return Optional.empty();
+    }
+    BuildId id = new BuildId(buildId);
+    String key = BucketLayout.getPartitionKey(table, id, partition);
+    BlobReader file = new BlobReader(store, key);
+    try {
+      return Optional.of(
+          new BasePartition(
+              file, PartitionIndex.load(file, fileSizes[partition], key, id, partition)));
+    } catch (IOException e) {
+      LOG.warn("Partition {} gets no patch: {}", partition, e.getMessage());
+      return Optional.empty();
+    }
+  }
+}

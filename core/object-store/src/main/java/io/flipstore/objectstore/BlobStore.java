@@ -1,0 +1,103 @@
+package io.flipstore.objectstore;
+
+import io.flipstore.format.Sha256;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A bucket of objects. Keys are relative to the configured prefix. An object becomes visible whole
+ * or not at all. Every call blocks, retries transient errors and has a timeout. Thread-safe.
+ */
+public interface BlobStore extends AutoCloseable {
+  /** Creates a client without sending a request. */
+  static BlobStore open(BlobStoreSettings settings) throws IOException {
+    return new S3BlobStore(new S3Bucket(settings));
+  }
+
+  void put(String key, byte[] content) throws IOException;
+
+  /** As {@link #put}, but retries transient errors for minutes. For the result of a long job. */
+  default void putWithLongRetries(String key, byte[] content) throws IOException {
+    put(key, content);
+  }
+
+  /**
+   * Uploads a file without buffering it in the heap, and retries transient errors for minutes. The
+   * store refuses the upload unless the bytes that it receives have the digest {@code sha256}.
+   */
+  void putFile(String key, Path file, Sha256 sha256) throws IOException;
+
+  /** Uploads a file whose digest is not known yet. */
+  default void putFile(String key, Path file) throws IOException {
+    putFile(key, file, Sha256.hashFile(file));
+  }
+
+  /**
+   * Creates the object atomically unless it exists.
+   *
+   * @return false if the object exists, which may be the result of an earlier attempt of this call
+   */
+  boolean putIfAbsent(String key, byte[] content) throws IOException;
+
+  /** Combines {@link #putIfAbsent} and {@code putFile}, for a file of at most 5 GB. */
+  boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException;
+
+  /** Starts a streaming upload of unknown size. */
+  BlobUpload startUpload(String key) throws IOException;
+
+  /** Returns the content of a small object, or empty if it does not exist. */
+  Optional<byte[]> get(String key) throws IOException;
+
+  /**
+   * Streams {@code length} bytes from {@code offset}, or fewer if the object ends first. The open
+   * and each read fail once they have been blocked for {@code progressTimeout}.
+   *
+   * @param length {@link Long#MAX_VALUE} reads to the end
+   * @throws BlobNotFoundException if the object does not exist
+   */
+  BlobDownload openRange(String key, long offset, long length, Duration progressTimeout)
+      throws IOException;
+
+  /** Returns the object's metadata, or empty if it does not exist. */
+  Optional<BlobInfo> head(String key) throws IOException;
+
+  /**
+   * Returns the SHA-256 that the store verified when the object was uploaded, or empty if it keeps
+   * none.
+   *
+   * @throws BlobNotFoundException if the object does not exist
+   */
+  Optional<Sha256> getStoredSha256(String key) throws IOException;
+
+  /** Returns every object whose key starts with {@code keyPrefix}, sorted by key. */
+  List<BlobInfo> list(String keyPrefix) throws IOException;
+
+  /**
+   * Returns the sorted names between {@code keyPrefix}, which ends in a slash, and the next slash.
+   */
+  List<String> listDirectories(String keyPrefix) throws IOException;
+
+  /** Deletes the object if it exists. */
+  void delete(String key) throws IOException;
+
+  /** Returns whether the store gave the existing object {@code key} a version id. */
+  boolean isVersioned(String key) throws IOException;
+
+  /**
+   * Returns the noncurrent versions and delete markers under {@code keyPrefix}, which a bucket with
+   * versioning keeps of replaced and deleted objects.
+   */
+  List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException;
+
+  /** Deletes one version permanently. */
+  void deleteVersion(BlobVersion version) throws IOException;
+
+  /** Discards the parts of all incomplete uploads under {@code keyPrefix}. */
+  void abortUploads(String keyPrefix) throws IOException;
+
+  @Override
+  void close();
+}

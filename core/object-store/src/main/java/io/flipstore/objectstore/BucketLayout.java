@@ -1,0 +1,73 @@
+package io.flipstore.objectstore;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
+import java.util.Locale;
+
+/**
+ * The object keys of a cluster.
+ *
+ * <pre>
+ * tables/TABLE/builds/BUILD_ID/in-progress.json   refreshed while the builder runs
+ * tables/TABLE/builds/BUILD_ID/00000.partition
+ * tables/TABLE/builds/BUILD_ID/00000.patch        optional
+ * tables/TABLE/builds/BUILD_ID/manifest.json      written last
+ * tables/TABLE/versions/N.json                    publish record
+ * build-ids/BUILD_ID.json                         the one manifest that the id may name
+ * tables/TABLE/versions/dropped.json              drop record
+ * </pre>
+ */
+public final class BucketLayout {
+  public static final String TABLES_PREFIX = "tables/";
+  public static final String MANIFEST_FILE_NAME = "manifest.json";
+
+  private BucketLayout() {}
+
+  public static String getBuildsPrefix(String table) {
+    return getTablePrefix(table) + "builds/";
+  }
+
+  public static String getBuildPrefix(String table, BuildId buildId) {
+    return getBuildsPrefix(table) + buildId + "/";
+  }
+
+  public static String getPartitionKey(String table, BuildId buildId, int partition) {
+    return getBuildPrefix(table, buildId) + getPartitionFileName(partition);
+  }
+
+  public static String getPatchKey(String table, BuildId buildId, int partition) {
+    return getBuildPrefix(table, buildId) + String.format(Locale.ROOT, "%05d.patch", partition);
+  }
+
+  static String getBuildIdKey(BuildId buildId) {
+    return "build-ids/" + buildId + ".json";
+  }
+
+  public static String getPartitionFileName(int partition) {
+    return String.format(Locale.ROOT, "%05d.partition", partition);
+  }
+
+  public static String getManifestKey(String table, BuildId buildId) {
+    return getBuildPrefix(table, buildId) + MANIFEST_FILE_NAME;
+  }
+
+  public static String getMarkerKey(String table, BuildId buildId) {
+    return getBuildPrefix(table, buildId) + "in-progress.json";
+  }
+
+  public static String getVersionsPrefix(String table) {
+    return getTablePrefix(table) + "versions/";
+  }
+
+  public static String getPublishRecordKey(String table, long version) {
+    return getVersionsPrefix(table) + version + ".json";
+  }
+
+  public static String getDropKey(String table) {
+    return getVersionsPrefix(table) + "dropped.json";
+  }
+
+  private static String getTablePrefix(String table) {
+    return TABLES_PREFIX + Limits.checkTableName(table) + "/";
+  }
+}

@@ -1,0 +1,236 @@
+package io.flipstore.objectstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.flipstore.format.Manifest;
+import io.flipstore.format.ManifestCodec;
+import io.flipstore.format.PartitionInfo;
+import io.flipstore.format.Sha256;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Manifests, publish records and build markers, stored by {@link BucketLayout}. Thread-safe. */
+public final class BuildRepository {
+  private static final Pattern BUILD_OBJECT = Pattern.compile("([0-9a-f]{16})/.+");
+  private static final Pattern PUBLISH_RECORD = Pattern.compile("([1-9][0-9]{0,17})\\.json");
+
+  private final BlobStore store;
+
+  public BuildRepository(BlobStore store) {
+    this.store = store;
+  }
+
+  /** Uploads all partition files of a build. */
+  @FunctionalInterface
+  public interface BuildTask {
+    Manifest uploadPartitions() throws IOException;
+  }
+
+  /**
+   * Runs {@code task} under a marker and writes its manifest. If the task fails, the build is
+   * deleted.
+   */
+  public Manifest runBuild(String table, BuildId buildId, BuildTask task) throws IOException {
+    checkUnused(table, buildId);
+    BuildMarker marker =
+        new BuildMarker(
+            store, BucketLayout.getMarkerKey(table, buildId), BuildMarker.REFRESH_INTERVAL);
+    try (marker) {
+      Manifest manifest = runTask(table, buildId, task);
+      writeManifest(manifest);
+      return manifest;
+    }
+  }
+
+  /** Only lists, because a builder may have no right to read outside its table's builds. */
+  private void checkUnused(String table, BuildId buildId) throws IOException {
+    if (!store.list(BucketLayout.getBuildPrefix(table, buildId)).isEmpty()) {
+      throw new IOException("Table " + table + " already has a build with id " + buildId);
+    }
+    if (!store.list(BucketLayout.getBuildIdKey(buildId)).isEmpty()) {
+      throw new IOException(describeReusedId(buildId));
+    }
+  }
+
+  private Manifest runTask(String table, BuildId buildId, BuildTask task) throws IOException {
+    try {
+      return task.uploadPartitions();
+    } catch (Exception e) {
+      try {
+        deleteBuild(table, buildId);
+      } catch (IOException cleanupFailure) {
+        e.addSuppressed(cleanupFailure);
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Binds the build id to this build permanently, unless it is bound already. The binding outlives
+   * the build, so no cache, file or route ever sees one id with two contents.
+   *
+   * @return false if the id is bound to another build, of any table
+   */
+  public boolean bindBuildId(Manifest manifest) throws IOException {
+    // Only fields that every later release reads the same way may enter the digest.
+    MessageDigest digest = Sha256.createDigest();
+    digest.update((manifest.table() + " " + manifest.createdAt()).getBytes(UTF_8));
+    for (PartitionInfo partition : manifest.partitions()) {
+      if (partition.sha256() != null) {
+        digest.update(partition.sha256().toBytes());
+      }
+    }
+    String json = "{\"format_version\": 1, \"digest\": \"" + Sha256.fromDigest(digest) + "\"}\n";
+    return ExclusiveObjects.claimObject(
+        store, BucketLayout.getBuildIdKey(manifest.buildId()), json.getBytes(UTF_8));
+  }
+
+  public static String describeReusedId(BuildId buildId) {
+    return "Build id "
+        + buildId
+        + " was already used by another build; use a new id, or omit --build-id";
+  }
+
+  /** Completes a build. All its partition files must have been uploaded. */
+  public void writeManifest(Manifest manifest) throws IOException {
+    store.putWithLongRetries(
+        BucketLayout.getManifestKey(manifest.table(), manifest.buildId()),
+        ManifestCodec.encode(manifest));
+  }
+
+  /** Returns empty if the build does not exist or is incomplete. */
+  public Optional<Manifest> readManifest(String table, BuildId buildId) throws IOException {
+    String key = BucketLayout.getManifestKey(table, buildId);
+    Optional<byte[]> json = store.get(key);
+    if (json.isEmpty()) {
+      return Optional.empty();
+    }
+    Manifest manifest = ManifestCodec.decode(json.get(), key);
+    checkLocation(key, BucketLayout.getManifestKey(manifest.table(), manifest.buildId()));
+    return Optional.of(manifest);
+  }
+
+  /**
+   * Stores {@code record} unless its version has one.
+   *
+   * @return the stored record, whose build id differs from that of {@code record} if the version
+   *     number was already used for another build
+   */
+  public PublishRecord createPublishRecord(PublishRecord record) throws IOException {
+    String key = BucketLayout.getPublishRecordKey(record.table(), record.version());
+    if (store.putIfAbsent(key, record.toJson())) {
+      return record;
+    }
+    return readPublishRecord(record.table(), record.version())
+        .orElseThrow(() -> new BlobNotFoundException(key));
+  }
+
+  public Optional<PublishRecord> readPublishRecord(String table, long version) throws IOException {
+    String key = BucketLayout.getPublishRecordKey(table, version);
+    Optional<byte[]> json = store.get(key);
+    if (json.isEmpty()) {
+      return Optional.empty();
+    }
+    PublishRecord record = PublishRecord.parse(json.get(), key);
+    checkLocation(key, BucketLayout.getPublishRecordKey(record.table(), record.version()));
+    return Optional.of(record);
+  }
+
+  /**
+   * Returns the manifest of the build that the table's highest version names, which is live or
+   * about to be. Empty if the table has no version or is dropped, or if that build has been
+   * deleted.
+   */
+  public Optional<Manifest> readPublishedManifest(String table) throws IOException {
+    List<Long> versions = listVersions(table);
+    if (versions.isEmpty() || isDropped(table, versions.get(versions.size() - 1))) {
+      return Optional.empty();
+    }
+    Optional<PublishRecord> record = readPublishRecord(table, versions.get(versions.size() - 1));
+    return record.isEmpty() ? Optional.empty() : readManifest(table, record.get().buildId());
+  }
+
+  private boolean isDropped(String table, long version) throws IOException {
+    Optional<byte[]> json = store.get(BucketLayout.getDropKey(table));
+    try {
+      return json.isPresent()
+          && new ObjectMapper().readTree(json.get()).path("highest_version").longValue() >= version;
+    } catch (IOException e) {
+      throw new UnreadableRecordException(
+          "Drop record " + BucketLayout.getDropKey(table) + " is not valid JSON", e);
+    }
+  }
+
+  /** Returns the tables that have a build or a publish record. */
+  public List<String> listTables() throws IOException {
+    return store.listDirectories(BucketLayout.TABLES_PREFIX).stream()
+        .filter(Limits::isValidName)
+        .toList();
+  }
+
+  /** Returns the version numbers that have a publish record, in ascending order. */
+  public List<Long> listVersions(String table) throws IOException {
+    String prefix = BucketLayout.getVersionsPrefix(table);
+    return store.list(prefix).stream()
+        .map(object -> PUBLISH_RECORD.matcher(object.key().substring(prefix.length())))
+        .filter(Matcher::matches)
+        .map(matcher -> Long.parseLong(matcher.group(1)))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns all builds of {@code table}, including running and abandoned ones. */
+  public List<StoredBuild> listBuilds(String table) throws IOException {
+    String prefix = BucketLayout.getBuildsPrefix(table);
+    Map<BuildId, List<BlobInfo>> objectsByBuild = new TreeMap<>();
+    for (BlobInfo object : store.list(prefix)) {
+      Matcher matcher = BUILD_OBJECT.matcher(object.key().substring(prefix.length()));
+      if (matcher.matches()) {
+        objectsByBuild
+            .computeIfAbsent(BuildId.parse(matcher.group(1)), unused -> new ArrayList<>())
+            .add(object);
+      }
+    }
+    return objectsByBuild.entrySet().stream()
+        .map(entry -> summarizeBuild(table, entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Deletes a build, manifest first, so that a partly deleted build cannot be published. */
+  public void deleteBuild(String table, BuildId buildId) throws IOException {
+    String prefix = BucketLayout.getBuildPrefix(table, buildId);
+    store.delete(BucketLayout.getManifestKey(table, buildId));
+    store.abortUploads(prefix);
+    for (BlobInfo object : store.list(prefix)) {
+      store.delete(object.key());
+    }
+  }
+
+  private static StoredBuild summarizeBuild(String table, BuildId buildId, List<BlobInfo> objects) {
+    List<String> keys = objects.stream().map(BlobInfo::key).toList();
+    return new StoredBuild(
+        buildId,
+        keys.contains(BucketLayout.getManifestKey(table, buildId)),
+        keys.contains(BucketLayout.getMarkerKey(table, buildId)),
+        objects.stream().mapToLong(BlobInfo::sizeBytes).sum(),
+        objects.stream().map(BlobInfo::lastModified).max(Instant::compareTo).orElseThrow());
+  }
+
+  private static void checkLocation(String actualKey, String expectedKey) throws IOException {
+    if (!actualKey.equals(expectedKey)) {
+      throw new UnreadableRecordException(
+          "Object " + actualKey + " has the content of " + expectedKey);
+    }
+  }
+}

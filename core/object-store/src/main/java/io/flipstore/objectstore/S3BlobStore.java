@@ -1,0 +1,336 @@
+package io.flipstore.objectstore;
+
+import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.Sha256;
+import io.flipstore.objectstore.S3Location.PutOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+
+/** Implements {@link BlobStore} with the S3 API. */
+final class S3BlobStore implements BlobStore {
+  private static final long MAX_SINGLE_PUT_BYTES = 5_000_000_000L;
+
+  private final S3Bucket bucket;
+
+  S3BlobStore(S3Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  @Override
+  public void put(String key, byte[] content) throws IOException {
+    bucket
+        .locateObject(key)
+        .putObject(RequestBody.fromBytes(content), Sha256.hashBytes(content), Set.of());
+  }
+
+  @Override
+  public void putWithLongRetries(String key, byte[] content) throws IOException {
+    bucket
+        .locateObject(key)
+        .putObject(
+            RequestBody.fromBytes(content),
+            Sha256.hashBytes(content),
+            Set.of(PutOption.LONG_RETRIES));
+  }
+
+  @Override
+  public void putFile(String key, Path file, Sha256 sha256) throws IOException {
+    if (Files.size(file) <= MAX_SINGLE_PUT_BYTES) {
+      bucket
+          .locateObject(key)
+          .putObject(RequestBody.fromFile(file), sha256, Set.of(PutOption.LONG_RETRIES));
+      return;
+    }
+    try (BlobUpload upload = startUpload(key)) {
+      // The store verifies only each part, so the digest of the whole file is compared here.
+      MessageDigest digest = Sha256.createDigest();
+      Files.copy(file, new DigestOutputStream(upload, digest));
+      Sha256 actual = Sha256.fromDigest(digest);
+      if (!actual.equals(sha256)) {
+        throw new CorruptFileException(file.toString(), "SHA-256", sha256, actual);
+      }
+      upload.complete();
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String key, byte[] content) throws IOException {
+    return putObjectIfAbsent(
+        key,
+        RequestBody.fromBytes(content),
+        Sha256.hashBytes(content),
+        Set.of(PutOption.IF_ABSENT));
+  }
+
+  @Override
+  public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
+    if (Files.size(file) > MAX_SINGLE_PUT_BYTES) {
+      throw new IOException(
+          "Object "
+              + key
+              + " has "
+              + Files.size(file)
+              + " bytes; the limit is "
+              + MAX_SINGLE_PUT_BYTES);
+    }
+    return putObjectIfAbsent(
+        key,
+        RequestBody.fromFile(file),
+        sha256,
+        Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
+  }
+
+  private boolean putObjectIfAbsent(
+      String key, RequestBody body, Sha256 sha256, Set<PutOption> options) throws IOException {
+    try {
+      bucket.locateObject(key).putObject(body, sha256, options);
+      return true;
+    } catch (IOException e) {
+      if (S3Errors.hasStatus(e.getCause(), S3Errors.PRECONDITION_FAILED)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public BlobUpload startUpload(String key) {
+    return new S3Upload(bucket.locateObject(key), S3Upload.PART_BYTES, S3Upload.MAX_PART_COUNT);
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) throws IOException {
+    S3Location location = bucket.locateObject(key);
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .overrideConfiguration(location.createOverrides())
+            .build();
+    try {
+      return Optional.of(
+          location
+              .sendRequest("read", client -> client.getObjectAsBytes(request))
+              .asByteArrayUnsafe());
+    } catch (BlobNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public BlobDownload openRange(String key, long offset, long length, Duration progressTimeout)
+      throws IOException {
+    if (offset < 0 || length < 0) {
+      throw new IllegalArgumentException("Invalid range: offset " + offset + ", length " + length);
+    }
+    S3Location location = bucket.locateObject(key);
+    try {
+      if (length > 0) {
+        return S3Download.open(location, offset, length, progressTimeout);
+      }
+    } catch (IOException e) {
+      if (!S3Errors.hasStatus(e.getCause(), S3Errors.RANGE_NOT_SATISFIABLE)) {
+        throw e;
+      }
+    }
+    if (head(key).isEmpty()) {
+      throw new BlobNotFoundException(location.toString());
+    }
+    return new EmptyDownload();
+  }
+
+  @Override
+  public Optional<BlobInfo> head(String key) throws IOException {
+    try {
+      HeadObjectResponse response = headObject(key, null);
+      return Optional.of(
+          new BlobInfo(
+              key,
+              response.contentLength(),
+              response.lastModified(),
+              Objects.toString(response.eTag(), "")));
+    } catch (BlobNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public Optional<Sha256> getStoredSha256(String key) throws IOException {
+    // The checksum of a multipart upload ends with "-PART_COUNT", and is not that of the content.
+    return Optional.ofNullable(headObject(key, ChecksumMode.ENABLED).checksumSHA256())
+        .filter(checksum -> checksum.matches("[A-Za-z0-9+/]{43}="))
+        .map(checksum -> Sha256.fromBytes(Base64.getDecoder().decode(checksum)));
+  }
+
+  @Override
+  public boolean isVersioned(String key) throws IOException {
+    return headObject(key, null).versionId() != null;
+  }
+
+  private HeadObjectResponse headObject(String key, @Nullable ChecksumMode checksumMode)
+      throws IOException {
+    S3Location location = bucket.locateObject(key);
+    HeadObjectRequest request =
+        HeadObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.key())
+            .checksumMode(checksumMode)
+            .overrideConfiguration(location.createOverrides())
+            .build();
+    return location.sendRequest("read metadata of", client -> client.headObject(request));
+  }
+
+  @Override
+  public List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException {
+    List<BlobVersion> versions = new ArrayList<>();
+    for (S3Location location : bucket.locatePrefix(keyPrefix)) {
+      ListObjectVersionsRequest request =
+          ListObjectVersionsRequest.builder()
+              .bucket(location.bucket())
+              .prefix(location.key())
+              .overrideConfiguration(location.createOverrides())
+              .build();
+      for (ListObjectVersionsResponse page :
+          location.sendRequest(
+              "list versions of",
+              client -> client.listObjectVersionsPaginator(request).stream().toList())) {
+        page.versions().stream()
+            .filter(version -> !version.isLatest())
+            .forEach(version ->
+                versions.add(
+                    new BlobVersion(
+                        bucket.getRelativeKey(version.key()), version.versionId(), false)));
+        page.deleteMarkers()
+            .forEach(marker ->
+                versions.add(
+                    new BlobVersion(
+                        bucket.getRelativeKey(marker.key()), marker.versionId(), true)));
+      }
+    }
+    return versions;
+  }
+
+  @Override
+  public List<BlobInfo> list(String keyPrefix) throws IOException {
+    return listPages(keyPrefix, null).stream()
+        .flatMap(page -> page.contents().stream())
+        .map(object ->
+            new BlobInfo(
+                bucket.getRelativeKey(object.key()),
+                object.size(),
+                object.lastModified(),
+                Objects.toString(object.eTag(), "")))
+        .sorted(Comparator.comparing(BlobInfo::key))
+        .toList();
+  }
+
+  @Override
+  public List<String> listDirectories(String keyPrefix) throws IOException {
+    return listPages(keyPrefix, "/").stream()
+        .flatMap(page -> page.commonPrefixes().stream())
+        .map(directory -> bucket.getRelativeKey(directory.prefix()))
+        .map(directory -> directory.substring(keyPrefix.length(), directory.length() - 1))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter)
+      throws IOException {
+    List<ListObjectsV2Response> pages = new ArrayList<>();
+    for (S3Location location : bucket.locatePrefix(keyPrefix)) {
+      ListObjectsV2Request request =
+          ListObjectsV2Request.builder()
+              .bucket(location.bucket())
+              .prefix(location.key())
+              .delimiter(delimiter)
+              .overrideConfiguration(location.createOverrides())
+              .build();
+      pages.addAll(
+          location.sendRequest(
+              "list", client -> client.listObjectsV2Paginator(request).stream().toList()));
+    }
+    return pages;
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    deleteObject(key, null);
+  }
+
+  @Override
+  public void deleteVersion(BlobVersion version) throws IOException {
+    deleteObject(version.key(), version.versionId());
+  }
+
+  private void deleteObject(String key, @Nullable String versionId) throws IOException {
+    S3Location location = bucket.locateObject(key);
+    location.sendRequest(
+        "delete",
+        client ->
+            client.deleteObject(request ->
+                request
+                    .versionId(versionId)
+                    .bucket(location.bucket())
+                    .key(location.key())
+                    .overrideConfiguration(location.createOverrides())));
+  }
+
+  @Override
+  public void abortUploads(String keyPrefix) throws IOException {
+    for (S3Location location : bucket.locatePrefix(keyPrefix)) {
+      ListMultipartUploadsRequest request =
+          ListMultipartUploadsRequest.builder()
+              .bucket(location.bucket())
+              .prefix(location.key())
+              .overrideConfiguration(location.createOverrides())
+              .build();
+      List<MultipartUpload> uploads =
+          location.sendRequest(
+              "list uploads of",
+              client -> client.listMultipartUploadsPaginator(request).uploads().stream().toList());
+      for (MultipartUpload upload : uploads) {
+        S3Upload.abortUpload(location.withKey(upload.key()), upload.uploadId());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    bucket.close();
+  }
+
+  /** A range without bytes, which HTTP cannot express. */
+  private static final class EmptyDownload extends BlobDownload {
+    @Override
+    public int read(byte[] target, int offset, int length) {
+      return length == 0 ? 0 : -1;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

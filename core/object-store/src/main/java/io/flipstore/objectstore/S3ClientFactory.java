@@ -1,0 +1,105 @@
+package io.flipstore.objectstore;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** Configures the AWS SDK. */
+final class S3ClientFactory {
+  static final int MAX_ATTEMPTS = 5;
+
+  /** Replaces the five timer threads that the SDK would start for each client. */
+  static final ScheduledExecutorService TIMEOUT_TIMER = DaemonTimers.createTimer("s3-timeout");
+
+  private static final int MAX_CONNECTIONS = 256;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  // A server may send nothing while it syncs a large upload. Other requests set shorter timeouts.
+  private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(5);
+
+  private S3ClientFactory() {}
+
+  static S3Client createClient(BlobStoreSettings settings) throws IOException {
+    Apache5HttpClient.Builder httpClient =
+        Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTIONS)
+            .connectionTimeout(CONNECT_TIMEOUT)
+            .socketTimeout(SOCKET_TIMEOUT);
+    if (settings.caFile() != null) {
+      TrustManager[] trustManagers = loadTrustManagers(settings.caFile());
+      httpClient.tlsTrustManagersProvider(() -> trustManagers);
+    }
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(httpClient)
+            .forcePathStyle(!settings.endpoints().isEmpty())
+            // Uploads state their checksum in a header, because many S3 servers reject checksum
+            // trailers.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .overrideConfiguration(overrides ->
+                overrides
+                    .scheduledExecutorService(TIMEOUT_TIMER)
+                    .retryStrategy(createRetryStrategy(MAX_ATTEMPTS)));
+    if (settings.region() != null) {
+      builder.region(Region.of(settings.region()));
+    } else if (!settings.endpoints().isEmpty()) {
+      builder.region(Region.US_EAST_1);
+    }
+    if (settings.accessKey() != null) {
+      builder.credentialsProvider(
+          StaticCredentialsProvider.create(
+              AwsBasicCredentials.create(settings.accessKey(), settings.secretKey())));
+    }
+    try {
+      return builder.build();
+    } catch (SdkException e) {
+      throw new IOException("Invalid blob_store configuration: " + e.getMessage(), e);
+    }
+  }
+
+  static RetryStrategy createRetryStrategy(int maxAttempts) {
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(maxAttempts)
+        // One failed endpoint must not disable retries for the others.
+        .circuitBreakerEnabled(false)
+        .retryOnException(S3Errors::isConditionalConflict)
+        .build();
+  }
+
+  private static TrustManager[] loadTrustManagers(Path caFile) throws IOException {
+    try (InputStream input = Files.newInputStream(caFile)) {
+      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+      trustStore.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+      }
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(trustStore);
+      return factory.getTrustManagers();
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IOException("Cannot load blob_store.ca_file " + caFile + ": " + e, e);
+    }
+  }
+}

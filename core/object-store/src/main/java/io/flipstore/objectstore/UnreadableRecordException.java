@@ -1,0 +1,16 @@
+package io.flipstore.objectstore;
+
+import java.io.IOException;
+
+/** The blob store returned an object that is damaged, misplaced or in an unsupported format. */
+public final class UnreadableRecordException extends IOException {
+  private static final long serialVersionUID = 1L;
+
+  public UnreadableRecordException(String message) {
+    super(message);
+  }
+
+  public UnreadableRecordException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,161 @@
+package io.flipstore.objectstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PartitionInfo;
+import io.flipstore.protocol.BuildId;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BuildRepositoryTest {
+  private static final BuildId BUILD_ID = new BuildId(-2);
+  static final Manifest MANIFEST =
+      new Manifest(
+          Manifest.FORMAT_VERSION,
+          "table",
+          BUILD_ID,
+          3,
+          Instant.EPOCH,
+          "key",
+          List.of("value"),
+          List.of(new PartitionInfo(4096, 0, 0, 0)));
+
+  private final BlobStore store = new InMemoryBlobStore();
+  private final BuildRepository repository = new BuildRepository(store);
+
+  @Test
+  void buildIsInProgressUntilItsManifestIsWrittenOrItsMarkerExpires() throws IOException {
+    repository.runBuild(
+        "table",
+        BUILD_ID,
+        () -> {
+          StoredBuild build = repository.listBuilds("table").get(0);
+          assertThat(build.isInProgress(Instant.now())).isTrue();
+          assertThat(build.isInProgress(build.lastModified().plus(BuildMarker.EXPIRY))).isFalse();
+          assertThat(repository.readManifest("table", BUILD_ID)).isEmpty();
+          return MANIFEST;
+        });
+    assertThat(repository.listBuilds("table").get(0).isInProgress(Instant.now())).isFalse();
+    assertThatThrownBy(() -> repository.runBuild("table", BUILD_ID, () -> MANIFEST))
+        .hasMessageContaining("already has a build");
+    assertThat(repository.readManifest("table", BUILD_ID)).contains(MANIFEST);
+  }
+
+  @Test
+  void failedBuildDeletesOnlyItsOwnObjects() throws IOException {
+    repository.writeManifest(MANIFEST);
+    BuildId failedId = new BuildId(1);
+    assertThatThrownBy(() ->
+            repository.runBuild(
+                "table",
+                failedId,
+                () -> {
+                  store.put(BucketLayout.getPartitionKey("table", failedId, 0), new byte[1]);
+                  throw new IOException("Disk full");
+                }))
+        .hasMessage("Disk full");
+    assertThat(store.list(""))
+        .extracting(BlobInfo::key)
+        .containsExactly("tables/table/builds/fffffffffffffffe/manifest.json");
+  }
+
+  @Test
+  void failedManifestUploadKeepsThePartitionFiles() throws IOException {
+    BlobStore failingStore =
+        new InMemoryBlobStore() {
+          @Override
+          public void putWithLongRetries(String key, byte[] content) throws IOException {
+            throw new IOException("Status 503");
+          }
+        };
+    String key = BucketLayout.getPartitionKey("table", BUILD_ID, 0);
+
+    assertThatThrownBy(() ->
+            new BuildRepository(failingStore)
+                .runBuild(
+                    "table",
+                    BUILD_ID,
+                    () -> {
+                      failingStore.put(key, new byte[1]);
+                      return MANIFEST;
+                    }))
+        .hasMessage("Status 503");
+
+    assertThat(failingStore.head(key)).isPresent();
+  }
+
+  @Test
+  void boundBuildIdIsRefusedForEveryTableAfterItsBuildIsDeleted() throws IOException {
+    repository.runBuild("table", BUILD_ID, () -> MANIFEST);
+    assertThat(repository.bindBuildId(MANIFEST)).isTrue();
+    repository.deleteBuild("table", BUILD_ID);
+
+    for (String table : List.of("table", "other")) {
+      assertThatThrownBy(() -> repository.runBuild(table, BUILD_ID, () -> MANIFEST))
+          .hasMessageContaining("already used");
+    }
+  }
+
+  @Test
+  void onlyOneBuilderHoldsTheMarker() throws IOException {
+    BuildMarker marker = new BuildMarker(store, "marker", Duration.ofHours(1));
+    try (marker) {
+      assertThatThrownBy(() -> new BuildMarker(store, "marker", Duration.ofHours(1)))
+          .hasMessageContaining("Another builder");
+    }
+  }
+
+  @Test
+  void markerIsRefreshedUntilClosed() throws IOException {
+    BuildMarker marker = new BuildMarker(store, "marker", Duration.ofMillis(5));
+    try (marker) {
+      store.delete("marker");
+      await().until(() -> store.head("marker").isPresent());
+    }
+    assertThat(store.list("")).isEmpty();
+  }
+
+  @Test
+  void versionKeepsItsFirstPublishRecord() throws IOException {
+    PublishRecord first = createRecord(10, BUILD_ID);
+    assertThat(repository.createPublishRecord(first)).isEqualTo(first);
+    assertThat(repository.createPublishRecord(createRecord(10, new BuildId(1)))).isEqualTo(first);
+    repository.createPublishRecord(createRecord(9, BUILD_ID));
+    assertThat(repository.listVersions("table")).containsExactly(9L, 10L);
+    assertThat(repository.listTables()).containsExactly("table");
+  }
+
+  @Test
+  void distinguishesMisplacedCorruptTooOldAndTooNewRecords() throws IOException {
+    String json = new String(createRecord(1, BUILD_ID).toJson(), UTF_8);
+    Map<String, String> messagesByContent =
+        Map.of(
+            json,
+            "has the content of",
+            json.substring(0, 40),
+            "is corrupt",
+            "",
+            "is corrupt",
+            "{\"format_version\":0}",
+            "too old",
+            "{\"format_version\":2}",
+            "too new");
+    for (Map.Entry<String, String> entry : messagesByContent.entrySet()) {
+      store.put(BucketLayout.getPublishRecordKey("table", 2), entry.getKey().getBytes(UTF_8));
+      assertThatThrownBy(() -> repository.readPublishRecord("table", 2))
+          .hasMessageContainingAll("versions/2.json", entry.getValue());
+    }
+  }
+
+  private static PublishRecord createRecord(long version, BuildId buildId) {
+    return new PublishRecord("table", version, buildId, Instant.EPOCH, Map.of("name", "value"));
+  }
+}

@@ -1,0 +1,255 @@
+package io.flipstore.objectstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests the client against scripted replies that the S3 API reference documents. */
+class S3FaultTest {
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
+  private static final String UPLOAD_STARTED =
+      "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
+
+  private final Queue<HttpHandler> replies = new ConcurrentLinkedQueue<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
+  private HttpServer server;
+  private S3Bucket bucket;
+  private BlobStore store;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
+          connections.add(exchange.getRemoteAddress());
+          replies.remove().handle(exchange);
+        });
+    server.start();
+    bucket = new S3Bucket(createSettings("http://127.0.0.1:" + server.getAddress().getPort()));
+    store = new S3BlobStore(bucket);
+  }
+
+  @AfterEach
+  void stopServer() {
+    store.close();
+    server.stop(0);
+    assertThat(replies).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "503, SlowDown",
+    "500, InternalError",
+    "400, RequestTimeout",
+    "409, ConditionalRequestConflict"
+  })
+  void retriesTransientError(int status, String code) throws IOException {
+    addError(status, code);
+    addReply(200, "");
+    assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
+  }
+
+  @Test
+  void doesNotRetryFinalReplies() throws IOException {
+    addError(412, "PreconditionFailed");
+    addError(403, "AccessDenied");
+    assertThat(store.putIfAbsent("key", new byte[1])).isFalse();
+    assertThatThrownBy(() -> store.get("key")).hasMessageContainingAll("s3://bucket/key", "403");
+    assertThat(requests).hasSize(2);
+    assertThat(connections).as("no reuse after a conditional write").hasSize(2);
+  }
+
+  @Test
+  void manifestUploadOutlastsTheAttemptsOfOtherRequests() throws IOException {
+    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
+        .forEach(attempt -> addError(503, "ServiceUnavailable"));
+    addReply(200, "");
+
+    new BuildRepository(store).writeManifest(BuildRepositoryTest.MANIFEST);
+
+    assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
+  }
+
+  @Test
+  void smallFileUploadOutlastsTheAttemptsOfOtherRequests(@TempDir Path directory)
+      throws IOException {
+    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
+        .forEach(attempt -> addError(500, "InternalError"));
+    addReply(200, "");
+
+    store.putFile("key", Files.write(directory.resolve("file"), new byte[1]));
+
+    assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
+  }
+
+  @Test
+  void listsAndDeletesNoncurrentVersions() throws IOException {
+    addReply(
+        200,
+        """
+        <ListVersionsResult>
+          <Version><Key>a</Key><VersionId>2</VersionId><IsLatest>true</IsLatest></Version>
+          <DeleteMarker><Key>b</Key><VersionId>4</VersionId><IsLatest>true</IsLatest></DeleteMarker>
+          <Version><Key>b</Key><VersionId>3</VersionId><IsLatest>false</IsLatest></Version>
+        </ListVersionsResult>
+        """);
+    addReply(204, "");
+
+    List<BlobVersion> versions = store.listNoncurrentVersions("");
+    store.deleteVersion(versions.get(0));
+
+    assertThat(versions)
+        .containsExactly(new BlobVersion("b", "3", false), new BlobVersion("b", "4", true));
+    assertThat(requests).endsWith("DELETE /bucket/b?versionId=3");
+  }
+
+  @Test
+  void failsAfterLastAttempt() {
+    IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
+        .forEach(attempt -> addError(500, "InternalError"));
+    assertThatThrownBy(() -> store.get("key"))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("500");
+  }
+
+  @Test
+  void followsContinuationTokenOfEmptyPage() throws IOException {
+    addReply(
+        200,
+        "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken></ListBucketResult>");
+    addReply(
+        200,
+        "<ListBucketResult><Contents><Key>a</Key><Size>1</Size></Contents></ListBucketResult>");
+    assertThat(store.list("")).extracting(BlobInfo::key).containsExactly("a");
+    assertThat(requests.get(1)).contains("continuation-token=next");
+  }
+
+  @Test
+  void retriesCompletionWhoseStatus200HasErrorBody() throws IOException {
+    List.of(UPLOAD_STARTED, "", "").forEach(body -> addReply(200, body));
+    addError(200, "InternalError");
+    addReply(200, "<CompleteMultipartUploadResult/>");
+    try (BlobUpload upload = new S3Upload(bucket.locateObject("key"), 4, 2)) {
+      upload.write(new byte[8]);
+      upload.complete();
+    }
+    assertThat(requests).endsWith("POST /bucket/key?uploadId=u", "POST /bucket/key?uploadId=u");
+  }
+
+  @Test
+  void abortsUploadAtPartLimit() throws IOException {
+    List.of(UPLOAD_STARTED, "", "", "").forEach(body -> addReply(200, body));
+    try (BlobUpload upload = new S3Upload(bucket.locateObject("key"), 4, 2)) {
+      upload.write(new byte[9]);
+      assertThatThrownBy(upload::complete).hasMessageContaining("limit of 8 bytes");
+    }
+    assertThat(requests).endsWith("DELETE /bucket/key?uploadId=u");
+  }
+
+  @Test
+  void refusesReplyThatIgnoresRange() {
+    addReply(200, "whole object");
+    assertThatThrownBy(() -> store.openRange("key", 5, 2, LONG_TIMEOUT))
+        .hasMessageContaining("requested bytes=5-6");
+  }
+
+  @Test
+  void reusesConnectionOfCompleteDownload() throws IOException {
+    for (int count = 0; count < 3; count++) {
+      replies.add(exchange -> startRange(exchange, 10).close());
+      try (BlobDownload download = store.openRange("key", 0, 10, LONG_TIMEOUT)) {
+        assertThat(download.readNBytes(10)).hasSize(10);
+      }
+    }
+    assertThat(connections).hasSize(1);
+  }
+
+  @Test
+  void truncatedDownloadIsError() throws IOException {
+    replies.add(exchange -> startRange(exchange, 4).close());
+    try (BlobDownload download = store.openRange("key", 0, 10, LONG_TIMEOUT)) {
+      assertThatThrownBy(download::readAllBytes)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("s3://bucket/key");
+    }
+  }
+
+  @Test
+  void stalledHeadersAndStalledBodyTimeOut() throws IOException {
+    addReply(200, "");
+    store.delete("load-classes-before-timeouts-apply");
+    replies.add(exchange -> {});
+    assertThatThrownBy(() -> store.openRange("key", 0, 10, SHORT_TIMEOUT))
+        .isInstanceOf(IOException.class);
+    replies.add(exchange -> startRange(exchange, 4));
+    try (BlobDownload download = store.openRange("key", 0, 10, SHORT_TIMEOUT)) {
+      assertThatThrownBy(download::readAllBytes).isInstanceOf(SocketTimeoutException.class);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void closeOnAnotherThreadEndsBlockedRead() throws IOException {
+    replies.add(exchange -> startRange(exchange, 4));
+    BlobDownload download = store.openRange("key", 0, 10, LONG_TIMEOUT);
+    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(download::close);
+    assertThatThrownBy(download::readAllBytes).isInstanceOf(IOException.class);
+  }
+
+  private static BlobStoreSettings createSettings(String endpoint) {
+    return new BlobStoreSettings(
+        "bucket", "", "us-east-1", List.of(endpoint), "access", "secret", null);
+  }
+
+  private static HttpExchange startRange(HttpExchange exchange, int sentBytes) throws IOException {
+    exchange.getResponseHeaders().set("Content-Range", "bytes 0-9/10");
+    exchange.sendResponseHeaders(206, 10);
+    exchange.getResponseBody().write(new byte[sentBytes]);
+    exchange.getResponseBody().flush();
+    return exchange;
+  }
+
+  private void addError(int status, String code) {
+    addReply(status, "<Error><Code>" + code + "</Code><Message>Scripted</Message></Error>");
+  }
+
+  private void addReply(int status, String body) {
+    replies.add(exchange -> {
+      exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+      exchange.close();
+    });
+  }
+}

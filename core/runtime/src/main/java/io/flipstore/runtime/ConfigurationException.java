@@ -1,0 +1,14 @@
+package io.flipstore.runtime;
+
+/** A configuration file or setting is missing or invalid. */
+public final class ConfigurationException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  public ConfigurationException(String message) {
+    super(message);
+  }
+
+  public ConfigurationException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

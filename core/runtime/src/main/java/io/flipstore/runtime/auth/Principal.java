@@ -1,0 +1,47 @@
+package io.flipstore.runtime.auth;
+
+import io.flipstore.protocol.Limits;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/**
+ * One entry of the tokens file: a token's holder and rights.
+ *
+ * @param name identifies the holder in the audit log
+ * @param sha256 hash of the token, in hexadecimal
+ * @param tables the tables that {@code rights} apply to, or {@link #ALL_TABLES}
+ */
+public record Principal(String name, String sha256, List<Right> rights, List<String> tables) {
+  public static final String ALL_TABLES = "*";
+
+  private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
+
+  public Principal {
+    Limits.checkName("token name", Objects.requireNonNull(name, "name is required"));
+    if (!SHA256.matcher(Objects.requireNonNull(sha256, "sha256 is required")).matches()) {
+      throw new IllegalArgumentException("sha256 must be 64 lower-case hexadecimal digits");
+    }
+    rights = List.copyOf(Objects.requireNonNull(rights, "rights is required"));
+    tables = List.copyOf(Objects.requireNonNull(tables, "tables is required"));
+    tables.stream().filter(table -> !table.equals(ALL_TABLES)).forEach(Limits::checkTableName);
+  }
+
+  public boolean hasRight(Right right, String table) {
+    boolean isGranted =
+        rights.contains(right) || (right != Right.NODE && rights.contains(Right.ADMIN));
+    return isGranted && (tables.contains(ALL_TABLES) || tables.contains(table));
+  }
+
+  /**
+   * Returns whether the token has {@code right} for the whole cluster, not only for some tables.
+   */
+  public boolean hasRight(Right right) {
+    return hasRight(right, ALL_TABLES);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,97 @@
+package io.flipstore.runtime.auth;
+
+import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.ConfigurationException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The contents of a tokens file: the hashes and rights of the accepted tokens. Immutable. */
+public final class TokenSet {
+  public static final TokenSet EMPTY = new TokenSet(List.of());
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int TOKEN_BYTES = 32;
+
+  private final Map<String, Principal> principalsByHash = new LinkedHashMap<>();
+
+  private TokenSet(List<Principal> principals) {
+    Set<String> names = new HashSet<>();
+    for (Principal principal : principals) {
+      if (!names.add(principal.name())
+          || principalsByHash.put(principal.sha256(), principal) != null) {
+        throw new ConfigurationException("Token '" + principal.name() + "' already exists");
+      }
+    }
+  }
+
+  public static TokenSet load(Path file) {
+    Configuration document = Configuration.load(file);
+    int formatVersion = document.getValue("format_version", Integer.class);
+    if (formatVersion != FORMAT_VERSION) {
+      throw new ConfigurationException(
+          "Unsupported format_version in %s: expected %d, found %d"
+              .formatted(file, FORMAT_VERSION, formatVersion));
+    }
+    return new TokenSet(List.of(document.getValue("tokens", Principal[].class)));
+  }
+
+  /** Returns a new token of 256 random bits, for which an unsalted hash is sufficient. */
+  public static String generateToken() {
+    byte[] bytes = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    return "fst_" + HexFormat.of().formatHex(bytes);
+  }
+
+  /** Returns the holder of {@code token}, or empty if the token is not accepted. */
+  public Optional<Principal> authenticate(String token) {
+    return Optional.ofNullable(principalsByHash.get(hashToken(token)));
+  }
+
+  public List<Principal> getPrincipals() {
+    return List.copyOf(principalsByHash.values());
+  }
+
+  public TokenSet withToken(String name, String token, List<Right> rights, List<String> tables) {
+    List<Principal> principals = new ArrayList<>(principalsByHash.values());
+    principals.add(new Principal(name, hashToken(token), rights, tables));
+    return new TokenSet(principals);
+  }
+
+  public TokenSet withoutToken(String name) {
+    List<Principal> principals = new ArrayList<>(principalsByHash.values());
+    if (!principals.removeIf(principal -> principal.name().equals(name))) {
+      throw new ConfigurationException(
+          "Unknown token '" + name + "': expected one of " + principals);
+    }
+    return new TokenSet(principals);
+  }
+
+  public void write(Path file) throws IOException {
+    Configuration.createEmpty()
+        .withSetting("format_version", FORMAT_VERSION)
+        .withSetting("tokens", getPrincipals())
+        .write(file);
+  }
+
+  private static String hashToken(String token) {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK does not provide SHA-256", e);
+    }
+  }
+}

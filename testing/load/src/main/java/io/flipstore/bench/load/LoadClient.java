@@ -1,4 +1,0 @@
-package io.flipstore.bench.load;
-
-/** A target, its index in the load process, its name in histories and the recorder of its zone. */
-record LoadClient(int index, String name, LoadTarget target, ZoneRecorder recorder) {}

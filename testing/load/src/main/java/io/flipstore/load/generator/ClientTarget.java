@@ -1,0 +1,97 @@
+package io.flipstore.load.generator;
+
+import io.flipstore.client.ClientMetrics;
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.gateway.ClientConfigurations;
+import io.flipstore.runtime.Configuration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/** Sends requests through one instance of the Java client. */
+public final class ClientTarget implements LoadTarget {
+  private final String zone;
+  private final FlipstoreClient client;
+
+  public ClientTarget(String zone, FlipstoreClient client) {
+    this.zone = zone;
+    this.client = client;
+  }
+
+  /** Connects {@code clientsPerZone} clients in each zone, or in the configuration's if none. */
+  public static List<LoadTarget> connectClients(
+      Configuration configuration, List<String> zones, int clientsPerZone) {
+    List<LoadTarget> targets = new ArrayList<>();
+    try {
+      for (String zone :
+          zones.isEmpty() ? List.of(configuration.findZone().orElse(NO_ZONE)) : zones) {
+        ClientSettings settings =
+            ClientConfigurations.createSettings(configuration, zone.equals(NO_ZONE) ? null : zone);
+        for (int index = 0; index < clientsPerZone; index++) {
+          targets.add(new ClientTarget(zone, EmbeddedClient.connect(settings)));
+        }
+      }
+      return targets;
+    } catch (RuntimeException e) {
+      targets.forEach(LoadTarget::close);
+      throw e;
+    }
+  }
+
+  @Override
+  public String getZone() {
+    return zone;
+  }
+
+  @Override
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // An exception leaves the request pending, which is an error.
+  public void sendRequest(String table, List<byte[]> keys, ResponseListener listener) {
+    if (keys.size() == 1) {
+      client
+          .getAsync(table, keys.getFirst())
+          .whenComplete((result, error) -> {
+            if (error == null) {
+              reportResults(List.of(result), listener);
+            } else {
+              reportFailure(error, listener);
+            }
+          });
+    } else {
+      client
+          .getAllAsync(table, keys)
+          .thenAccept(results -> reportResults(results, listener))
+          .exceptionally(error -> {
+            reportFailure(error, listener);
+            return null;
+          });
+    }
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    ClientMetrics metrics = client.getMetrics();
+    return new Statistics(metrics.hedgeCount(), metrics.crossZoneAnswerCount());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static void reportResults(List<LookupResult> results, ResponseListener listener) {
+    for (int position = 0; position < results.size(); position++) {
+      listener.onAnswer(
+          position, results.get(position).version(), results.get(position).valueOrNull());
+    }
+    listener.onSuccess();
+  }
+
+  private static void reportFailure(Throwable error, ResponseListener listener) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+    listener.onFailure((cause == null ? error : cause).getClass().getSimpleName());
+  }
+}

@@ -1,0 +1,34 @@
+package io.flipstore.promisecheck.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A directory with {@code bin/flipstore}. */
+public record Installation(Path directory) {
+  /** Trades peak speed for start time and memory, so that many clusters fit on one machine. */
+  private static final String JAVA_OPTIONS =
+      "-Xms16m -Xmx192m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
+
+  public Path getLauncher() {
+    return directory.resolve("bin/flipstore");
+  }
+
+  public List<String> createCommandLine(List<String> arguments) {
+    List<String> commandLine =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "MALLOC_ARENA_MAX=1",
+                "AWS_EC2_METADATA_DISABLED=true",
+                "FLIPSTORE_JAVA_OPTIONS=" + JAVA_OPTIONS,
+                getLauncher().toString()));
+    commandLine.addAll(arguments);
+    return commandLine;
+  }
+
+  /** Runs a command that must succeed, and returns its standard output. */
+  public String runCommand(String... arguments) {
+    return Command.runProgram(createCommandLine(List.of(arguments)).toArray(String[]::new));
+  }
+}

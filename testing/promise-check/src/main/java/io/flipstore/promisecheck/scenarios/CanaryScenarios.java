@@ -1,0 +1,54 @@
+package io.flipstore.promisecheck.scenarios;
+
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
+import static io.flipstore.promisecheck.history.Content.FIRST;
+import static io.flipstore.promisecheck.history.Content.SECOND;
+import static io.flipstore.promisecheck.history.Content.TABLE;
+
+import io.flipstore.promisecheck.cluster.Cluster;
+import io.flipstore.promisecheck.cluster.Command;
+import io.flipstore.promisecheck.cluster.Operator;
+import io.flipstore.promisecheck.load.Load;
+
+/** The canary check must judge the build, and not the traffic or one server. */
+record CanaryScenarios(Cluster cluster, Operator operator, Load load) {
+  @Scenario(groupsPerZone = 2, coordinatorCount = 3)
+  void killLeaderDuringCanary() {
+    // At this lower rate, the leader dies before it has counted enough lookups to decide.
+    load.getCallers().setBatchKeyCount(1);
+    load.expectServed(FIRST);
+    String leader = cluster.findLeader();
+    long version = operator.startSwap(SECOND.withPresentPercent(5));
+    Command wait = operator.watchVersion(version);
+    waitUntil(
+        "the first flip or the outcome", () -> load.hasReadVersion(version) || !wait.isRunning());
+    cluster.killNodes(leader);
+    wait.expectFailure();
+    load.expectServed(FIRST);
+  }
+
+  @Scenario(groupsPerZone = 2, settings = "lookup.cache_size=0")
+  void damageServerDuringCanary() {
+    long version = startCanary();
+    cluster.partitionNodes("server-a-0", "blob-service");
+    cluster.getDisk("server-a-0").damageFiles(operator.getBuildId(SECOND) + "*.partition");
+    load.getCallers().sendBulkBatches("a", 1, 0);
+    operator.watchVersion(version).expectSuccess();
+    load.expectServed(SECOND);
+  }
+
+  @Scenario
+  void requestAbsentKeysDuringCanary() {
+    long version = startCanary();
+    load.getCallers().sendBulkBatches("a", 8, SECOND.rowCount());
+    operator.watchVersion(version).expectSuccess();
+    load.expectServed(SECOND);
+  }
+
+  private long startCanary() {
+    operator.runCommand("policy", TABLE, "--soak-time=8s");
+    long version = operator.startSwap(SECOND);
+    load.waitForFirstFlip(version);
+    return version;
+  }
+}

@@ -1,0 +1,74 @@
+package io.flipstore.promisecheck.scenarios;
+
+import static io.flipstore.promisecheck.history.Content.FIRST;
+import static io.flipstore.promisecheck.history.Content.OTHER;
+import static io.flipstore.promisecheck.history.Content.SECOND;
+import static io.flipstore.promisecheck.history.Content.TABLE;
+
+import io.flipstore.promisecheck.cluster.Cluster;
+import io.flipstore.promisecheck.cluster.Command;
+import io.flipstore.promisecheck.cluster.Operator;
+import io.flipstore.promisecheck.history.Content;
+import io.flipstore.promisecheck.load.Load;
+
+/** What a rollback serves, whom it reaches, and what commands report after it. */
+record RollbackScenarios(Cluster cluster, Operator operator, Load load) {
+  @Scenario(
+      groupsPerZone = {1, 2},
+      isEssential = true)
+  void rollBackWithDeadZone() {
+    operator.completeSwap(SECOND);
+    cluster.killNodes("server-c");
+    operator.rollBackTo(FIRST);
+    load.expectServed(FIRST);
+  }
+
+  @Scenario(groupsPerZone = 2)
+  void rollBackWithoutBucket() {
+    operator.completeSwap(SECOND);
+    cluster.killNodes("blob-service");
+    operator.rollBackTo(FIRST, "--wait");
+    load.expectServed(FIRST);
+  }
+
+  @Scenario
+  void rollBackRepeatedData() {
+    operator.completeSwap(SECOND);
+    operator.completeSwap(SECOND);
+    operator.rollBackTo(FIRST, "--wait");
+    load.expectServed(FIRST);
+  }
+
+  @Scenario
+  void rollBackAfterDrop() {
+    load.allowErrors();
+    operator.runCommand("drop", TABLE, "--yes");
+    load.expectErrors(TABLE, "unknown.?table");
+    operator.completeSwap(SECOND);
+    load.expectRecovery(SECOND);
+    operator.startCommand("rollback", TABLE, "--wait").expectFailure();
+    load.expectServed(SECOND);
+  }
+
+  @Scenario
+  void retryPushAfterRollback() {
+    operator.completeSwap(SECOND, "--idempotency-key=run");
+    operator.rollBackTo(FIRST, "--wait");
+    retryPush(SECOND).expectFailure();
+    operator.watchVersion(2).expectFailure();
+    load.expectServed(FIRST);
+  }
+
+  @Scenario
+  void retryPushAfterDrop() {
+    operator.completeSwap(OTHER, "--idempotency-key=run");
+    operator.runCommand("drop", OTHER.table(), "--yes");
+    retryPush(OTHER).expectFailure();
+    operator.startCommand("wait", OTHER.table(), "1").expectFailure();
+  }
+
+  private Command retryPush(Content content) {
+    return operator.startCommand(
+        "push", content.table(), operator.writeInput(content), "--idempotency-key=run", "--wait");
+  }
+}

@@ -1,0 +1,202 @@
+package io.flipstore.promisecheck.scenarios;
+
+import static io.flipstore.promisecheck.check.Conditions.expectTrue;
+import static io.flipstore.promisecheck.check.Conditions.sleepFor;
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
+import static io.flipstore.promisecheck.history.Content.FIRST;
+import static io.flipstore.promisecheck.history.Content.SECOND;
+import static io.flipstore.promisecheck.history.Content.THIRD;
+
+import io.flipstore.promisecheck.cluster.Cluster;
+import io.flipstore.promisecheck.cluster.Command;
+import io.flipstore.promisecheck.cluster.Disk;
+import io.flipstore.promisecheck.cluster.Node;
+import io.flipstore.promisecheck.cluster.Operator;
+import io.flipstore.promisecheck.load.Load;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Failures of servers and their disks. */
+record ServerScenarios(Cluster cluster, Operator operator, Load load) {
+  @Scenario(
+      groupsPerZone = {1, 2},
+      serversPerGroup = 2,
+      settings = "server.transfer_rate=1MB")
+  void failServersDuringDownload() {
+    long version = operator.startSwap(SECOND.withRowCount(150_000));
+    cluster.killNodes("server-a-0");
+    cluster.pauseNodes("server-c-0");
+    load.waitForFirstFlip(version);
+    cluster.resumeNodes("server-c-0");
+    cluster.startNodes("server-a-0");
+    operator.watchVersion(version).expectSuccess();
+    load.expectServed(SECOND);
+  }
+
+  @Scenario(groupsPerZone = {1, 2})
+  void restartServersWithOldAndEmptyDisks() {
+    cluster.backUpDisks("server-a");
+    operator.completeSwap(SECOND);
+    cluster.killNodes("server-a", "server-c");
+    cluster.restoreDisks("server-a");
+    cluster.eraseDisks("server-c");
+    cluster.startNodes("server-a", "server-c");
+    load.expectServed(SECOND);
+    cluster.stopNodes("server-b");
+    load.expectServed(SECOND);
+  }
+
+  @Scenario(
+      groupsPerZone = {1, 2},
+      settings = "lookup.cache_size=0")
+  void damageServerFiles() {
+    cluster.getDisk("server-c-0").damageFiles(".partition");
+    load.expectServed(FIRST);
+    load.allowErrors();
+    cluster
+        .getNodes("server-a", "server-b")
+        .forEach(server -> server.getDisk().damageFiles(".partition"));
+    cluster.killNodes("server-c");
+    load.expectServed(FIRST);
+    operator.startSwap(SECOND);
+    cluster.startNodes("server-c");
+    load.expectRecovery(SECOND);
+  }
+
+  @Scenario(groupsPerZone = 2, confinesGateways = true)
+  void exceedDiskLimitOfOneServer() {
+    cluster.getNode("server-c-0").addSetting("server.max_disk_usage=1MB");
+    cluster.restartNodes("server-c-0");
+    operator.completeSwap(SECOND.withRowCount(60_000));
+    load.expectServed(SECOND);
+  }
+
+  /** The gateway reaches only the server with the failed disk, so its answers show the repair. */
+  @Scenario(confinesGateways = true, settings = "lookup.cache_size=0")
+  void failOneOfSeveralDisks() {
+    Node server = cluster.getNode("server-c-0");
+    List<Disk> disks =
+        Stream.of("-disk-0", "-disk-1", "-disk-2")
+            .map(suffix -> new Disk(Path.of(server.getDisk().directory() + suffix)))
+            .toList();
+    server.addSetting("server.disks=" + disks.stream().map(Disk::directory).toList());
+    load.allowErrors("gateway");
+    cluster.restartNodes(server.getId());
+    load.expectRecovery(FIRST);
+    operator.completeSwap(SECOND);
+
+    Disk failedDisk = disks.getFirst();
+    long lostBytes =
+        failedDisk.findFiles(".partition").stream().mapToLong(file -> file.toFile().length()).sum();
+    long initialBytes = cluster.sumServerMetric("downloaded_bytes_total", server.getId());
+    load.allowErrors("gateway");
+    cluster.pauseNodes(server.getId());
+    failedDisk.damageFiles(".partition");
+    failedDisk.detachDirectory();
+    cluster.resumeNodes(server.getId());
+    waitForUnavailableDisks(server, 1);
+    load.expectRecovery(SECOND);
+    long repairBytes =
+        cluster.sumServerMetric("downloaded_bytes_total", server.getId()) - initialBytes;
+    expectTrue(
+        repairBytes == lostBytes,
+        "a download of the " + lostBytes + " lost bytes, got " + repairBytes);
+    operator.completeSwap(THIRD);
+    load.expectServed(THIRD);
+
+    load.allowErrors("gateway");
+    cluster.restartNodes(server.getId());
+    load.expectRecovery(THIRD);
+    failedDisk.attachDirectory();
+    waitForUnavailableDisks(server, 0);
+    operator.rollBackTo(SECOND, "--wait");
+    load.expectServed(SECOND);
+  }
+
+  private void waitForUnavailableDisks(Node server, int expectedCount) {
+    waitUntil(
+        server + " reports " + expectedCount + " unavailable disks",
+        () -> cluster.sumServerMetric("disks_unavailable", server.getId()) == expectedCount);
+  }
+
+  /** With one group, the other replicas of the slow server's partitions are in other zones. */
+  @Scenario(serversPerGroup = 2)
+  void swapWithSlowServer() {
+    cluster.limitBandwidth(100, "server-c-0");
+    operator.completeSwap(SECOND);
+    load.getCallers().sendBulkBatches("c", 4, 0);
+    load.expectServed(SECOND);
+    cluster.healNetwork();
+
+    Command wait = operator.watchVersion(operator.startSwap(THIRD));
+    waitUntil(
+        "the swap ends",
+        () -> {
+          Fault.PAUSE.injectFor(Duration.ofMillis(400), cluster, "server-c-0");
+          return !wait.isRunning();
+        });
+    wait.expectSuccess();
+    load.expectServed(THIRD);
+  }
+
+  @Scenario
+  void startServerWithDuplicateId() {
+    cluster.addServer("duplicate", "c").copyIdentity(cluster.getNode("server-c-0"));
+    cluster.launchNodes("duplicate");
+    operator.completeSwap(SECOND);
+    load.expectServed(SECOND);
+    expectTrue(!cluster.isReady("duplicate"), "the second process with one id to be unready");
+  }
+
+  @Scenario(groupsPerZone = {1, 2})
+  void killEveryReplica() {
+    load.allowErrors();
+    cluster.killNodes("server", "coordinator");
+    load.expectFastErrors();
+    cluster.eraseDisks("server-c-0");
+    cluster.launchNodes("server");
+    load.expectFastErrors();
+    cluster.startNodes("coordinator");
+    cluster.waitUntilReady("server");
+    load.expectRecovery(FIRST);
+  }
+
+  /** Above 32 servers, a client is no longer connected to all of them. */
+  @Scenario(groupsPerZone = 2, serversPerGroup = 6, settings = "lookup.cache_size=0")
+  void restartLargeFleet() {
+    operator.completeSwap(SECOND, "--partitions=24");
+    cluster.killNodes("server-c");
+    load.expectServed(SECOND);
+    load.allowErrors();
+    cluster.killNodes("server-a", "server-b");
+    cluster.startNodes("server");
+    load.expectRecovery(SECOND);
+  }
+
+  /** Each round fails one server and one coordinator during a swap, so no lookup may fail. */
+  @Scenario(
+      groupsPerZone = {1, 2},
+      coordinatorCount = 3)
+  void injectRandomFaults() {
+    Random random = new Random(cluster.getNodes("server").size());
+    for (int generation = 2; generation <= 4; generation++) {
+      String[] ids =
+          Stream.of("server", "coordinator")
+              .map(cluster::getNodes)
+              .map(nodes -> nodes.get(random.nextInt(nodes.size())).getId())
+              .toArray(String[]::new);
+      long version = operator.startSwap(FIRST.withGeneration(generation));
+      sleepFor(Duration.ofMillis(random.nextInt(1500)));
+      Duration faultDuration = Duration.ofMillis(random.nextInt(1000, 8000));
+      List.of(Fault.KILL, Fault.PAUSE, Fault.ISOLATE)
+          .get(generation % 3)
+          .injectFor(faultDuration, cluster, ids);
+      cluster.waitUntilReady(ids);
+      operator.watchVersion(version).expectSuccess();
+      load.expectServed(FIRST.withGeneration(generation));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.flipstore.promisecheck;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.flipstore.promisecheck.cluster.Network;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code bin/promise-check} on the installation of this build. */
+class ScenariosTest {
+  private static final Path PROJECT_DIRECTORY =
+      Path.of(System.getProperty("flipstore.project.directory")).normalize();
+
+  @BeforeEach
+  void requireNamespaces() {
+    Optional<String> missingSupport = Network.findMissingSupport();
+    assumeTrue(
+        missingSupport.isEmpty() || System.getenv("FLIPSTORE_REQUIRE_TEST_TOOLS") != null,
+        missingSupport::get);
+  }
+
+  @Test
+  void keepsPromises() throws Exception {
+    int defaultSeconds = Math.min(120, 30 * Runtime.getRuntime().availableProcessors());
+    runPromiseCheck(
+        0,
+        "--start-within=" + Integer.getInteger("flipstore.test.promise.seconds", defaultSeconds));
+  }
+
+  @Test
+  void opensStateOfFirstRelease() throws Exception {
+    runPromiseCheck(0, "upgrade-from-fixture");
+  }
+
+  @Test
+  void detectsPlantedViolationOfEachPromise() throws Exception {
+    assertThat(runPromiseCheck(1, "plant-"))
+        .contains(
+            "P1_PUBLISHED_CONTENT",
+            "P1_MATCHING_CHAIN",
+            "P2_SESSION_ORDER",
+            "P3_DEADLINE",
+            "P4_AVAILABILITY")
+        .doesNotContain("PlantedViolations.java");
+  }
+
+  private static String runPromiseCheck(int expectedExitCode, String argument) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                PROJECT_DIRECTORY.resolve("bin/promise-check").toString(),
+                "--installation="
+                    + PROJECT_DIRECTORY.resolve("tools/distribution/target/flipstore"),
+                argument)
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    System.out.print(output);
+    assertThat(process.waitFor()).as("%s", output).isEqualTo(expectedExitCode);
+    return output;
+  }
+}

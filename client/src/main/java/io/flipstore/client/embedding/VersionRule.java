@@ -77,9 +77,9 @@ public final class VersionRule {
     datasetRule.tryDeliver(floor.getAndSet(Long.MAX_VALUE));
   }
 
-  private static boolean isRequestable(VersionRouting candidate, long allowedStagingVersion) {
+  private static boolean isRequestable(VersionRouting candidate, long allowedSuccessorVersion) {
     return candidate.phase() == VersionPhase.ACTIVATED
         || (candidate.phase() == VersionPhase.STAGING
-            && candidate.version() == allowedStagingVersion);
+            && candidate.version() == allowedSuccessorVersion);
   }
 }

@@ -32,8 +32,8 @@ class InputListerTest {
         "__magic_job-1/x",
         ".hive-staging_1/x"
       })
-  void refusesAnyPartOfUncommittedOutput(String stagingFile) throws IOException {
-    createFiles("job/day=1/part-0", "job/notes/a.csv", "job/" + stagingFile);
+  void refusesAnyPartOfUncommittedOutput(String temporaryFile) throws IOException {
+    createFiles("job/day=1/part-0", "job/notes/a.csv", "job/" + temporaryFile);
     for (String input : List.of("job", "job/day=1", "job/day=1/part-0", "")) {
       assertListingFails(input, "failed or is still running");
     }

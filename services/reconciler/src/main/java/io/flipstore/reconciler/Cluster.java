@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.TablePolicy;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.Routing;
@@ -79,7 +79,7 @@ public final class Cluster {
             loadDataset(name, records).recordFlip(termStartMillis, revision + 1));
     for (Table table : tables.values()) {
       for (Version version : table.getRoutedVersions()) {
-        getPlacement(version).wasActivatedBeforeTerm |= version.getStage() != VersionStage.STAGING;
+        getPlacement(version).wasActivatedBeforeTerm |= version.getState() != VersionState.STAGING;
       }
     }
     updatePlacementRoles();
@@ -134,7 +134,7 @@ public final class Cluster {
     return dataset;
   }
 
-  /** Returns the placement of a version that is not {@link VersionStage#REMOVED}. */
+  /** Returns the placement of a version that is not {@link VersionState#REMOVED}. */
   public Placement getPlacement(Version version) {
     return requireNonNull(placements.get(version.buildId));
   }

@@ -13,7 +13,7 @@ import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
@@ -29,6 +29,7 @@ import io.flipstore.reconciler.placement.TurnScheduler;
 import io.flipstore.reconciler.rollout.Dataset;
 import io.flipstore.reconciler.rollout.DatasetJoins;
 import io.flipstore.reconciler.rollout.DatasetVersion;
+import io.flipstore.reconciler.rollout.DownloadPhase;
 import io.flipstore.reconciler.rollout.LeaseIssuer;
 import io.flipstore.reconciler.rollout.Publisher;
 import io.flipstore.reconciler.rollout.Retention;
@@ -36,7 +37,6 @@ import io.flipstore.reconciler.rollout.Retirement;
 import io.flipstore.reconciler.rollout.Rollbacks;
 import io.flipstore.reconciler.rollout.Rollout;
 import io.flipstore.reconciler.rollout.StagedBuilds;
-import io.flipstore.reconciler.rollout.Staging;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.rollout.VersionLedger;
@@ -73,7 +73,7 @@ public final class Reconciler {
   private final Publisher publisher;
   private final Rollbacks rollbacks;
   private final Rollout rollout;
-  private final Staging staging;
+  private final DownloadPhase downloadPhase;
   private final Retirement retirement;
   private final Retention retention;
   private final DatasetJoins joins;
@@ -108,7 +108,7 @@ public final class Reconciler {
     publisher = new Publisher(cluster, capacity, progress);
     rollbacks = new Rollbacks(cluster, ledger, capacity);
     rollout = new Rollout(cluster, rollbacks);
-    staging = new Staging(cluster, rollout, rollbacks, progress);
+    downloadPhase = new DownloadPhase(cluster, rollout, rollbacks, progress);
     retirement = new Retirement(cluster);
     joins = new DatasetJoins(cluster, ledger, retirement, progress);
     stagedBuilds = new StagedBuilds(cluster, capacity);
@@ -378,15 +378,15 @@ public final class Reconciler {
 
   private void advanceSwap(Dataset dataset) {
     dataset.updateZones(cluster.fleet.getZoneNames());
-    DatasetVersion reserved = dataset.findNewest(VersionStage.RESERVED);
+    DatasetVersion reserved = dataset.findNewest(VersionState.RESERVED);
     if (reserved != null) {
       ledger.expireReservation(reserved);
     }
-    DatasetVersion next = dataset.findNewest(VersionStage.STAGING);
+    DatasetVersion next = dataset.findNewest(VersionState.STAGING);
     if (next != null) {
-      staging.advanceStaging(next);
+      downloadPhase.advanceVersion(next);
     }
-    DatasetVersion active = dataset.findNewest(VersionStage.ACTIVE);
+    DatasetVersion active = dataset.findNewest(VersionState.ACTIVE);
     if (active != null) {
       rollout.advanceRollout(active);
       if (!rollout.isObserving(active)) {
@@ -394,6 +394,8 @@ public final class Reconciler {
       }
     }
     // Last, so that the first leases on an automatic rollback already allow clients to move to it.
-    dataset.getVersionsInStage(VersionStage.STAGING).forEach(staging::recordIfFullyStaged);
+    dataset
+        .getVersionsInState(VersionState.STAGING)
+        .forEach(downloadPhase::recordIfFullyDownloaded);
   }
 }

@@ -141,13 +141,13 @@ final class RoutingBuilder {
   }
 
   private static VersionPhase getPhase(Version version) {
-    return switch (version.getStage()) {
+    return switch (version.getState()) {
       case STAGING -> VersionPhase.STAGING;
       case ACTIVE -> VersionPhase.ACTIVATED;
       case RETAINED -> VersionPhase.RETAINED;
       case RESERVED, REMOVED ->
           throw new IllegalArgumentException(
-              version + " is not routed in stage " + version.getStage());
+              version + " is not routed in state " + version.getState());
     };
   }
 

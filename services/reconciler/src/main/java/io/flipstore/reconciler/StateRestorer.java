@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.Routing;
@@ -219,7 +219,7 @@ public final class StateRestorer {
                   witness,
                   new KnownVersion(restoredNumber, datasetsByTable.get(name), restoredBuild),
                   VersionKind.RESTORE),
-              VersionStage.STAGING,
+              VersionState.STAGING,
               SwapOutcome.PENDING,
               null,
               List.of(),
@@ -281,7 +281,7 @@ public final class StateRestorer {
     if (version.phase() == VersionPhase.STAGING) {
       return new VersionRecord(
           publication,
-          VersionStage.REMOVED,
+          VersionState.REMOVED,
           SwapOutcome.SUPERSEDED,
           "the coordinators were restored during its swap",
           List.of(Flag.RECORDED),
@@ -294,7 +294,7 @@ public final class StateRestorer {
     routing.servers().values().forEach(server -> activatedAtMillis.put(server.zone(), epochMillis));
     return new VersionRecord(
         publication,
-        version.phase() == VersionPhase.ACTIVATED ? VersionStage.ACTIVE : VersionStage.RETAINED,
+        version.phase() == VersionPhase.ACTIVATED ? VersionState.ACTIVE : VersionState.RETAINED,
         SwapOutcome.LIVE,
         null,
         witness.settings().abandonedVersions().contains(version.version())

@@ -22,7 +22,7 @@ public final class Timing {
   public final long deadlineMillis;
   public final long leaseMillis;
   public final long rollbackMarginMillis;
-  public final long stagingMarginMillis;
+  public final long downloadMarginMillis;
   public final long flipMarginMillis;
   public final long serverTimeoutMillis;
   public final long stragglerTimeoutMillis;
@@ -33,7 +33,7 @@ public final class Timing {
     deadlineMillis = settings.deadline().toMillis();
     leaseMillis = deadlineMillis - deadlineMillis / 50;
     rollbackMarginMillis = Math.min(deadlineMillis / 8, MAX_MARGIN_MILLIS);
-    stagingMarginMillis = 2 * rollbackMarginMillis;
+    downloadMarginMillis = 2 * rollbackMarginMillis;
     flipMarginMillis = rollbackMarginMillis / 4;
     serverTimeoutMillis = settings.serverTimeout().toMillis();
     stragglerTimeoutMillis = settings.stragglerTimeout().toMillis();
@@ -48,7 +48,7 @@ public final class Timing {
 
   /** Returns how much of the time until an expiry may be planned for downloads. */
   public long getTransferBudgetMillis(long remainingMillis) {
-    return (long) ((remainingMillis - stagingMarginMillis) * SAFE_BANDWIDTH_FRACTION);
+    return (long) ((remainingMillis - downloadMarginMillis) * SAFE_BANDWIDTH_FRACTION);
   }
 
   /**

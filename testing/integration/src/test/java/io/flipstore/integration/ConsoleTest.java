@@ -15,7 +15,7 @@ import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
@@ -143,7 +143,7 @@ class ConsoleTest {
             null,
             Map.of(),
             VersionKind.PUBLISH,
-            VersionStage.ACTIVE,
+            VersionState.ACTIVE,
             SwapOutcome.PENDING,
             MARKUP,
             null,

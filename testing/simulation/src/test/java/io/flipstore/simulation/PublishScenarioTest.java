@@ -8,7 +8,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.PublishResult.State;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ClusterState;
@@ -129,10 +129,10 @@ class PublishScenarioTest extends ScenarioFixture {
 
     assertThat(requestPublish(TABLE, createLargeBuild(4)).reason())
         .contains("not enough disk space");
-    assertThat(getReconciler().getVersionStatus(TABLE, 1).stage()).isEqualTo(VersionStage.RETAINED);
+    assertThat(getReconciler().getVersionStatus(TABLE, 1).stage()).isEqualTo(VersionState.RETAINED);
 
     cluster.startSwap(TABLE, createLargeBuild(2));
-    assertThat(getReconciler().getVersionStatus(TABLE, 1).stage()).isEqualTo(VersionStage.REMOVED);
+    assertThat(getReconciler().getVersionStatus(TABLE, 1).stage()).isEqualTo(VersionState.REMOVED);
     assertOutcome(3, SwapOutcome.LIVE);
   }
 

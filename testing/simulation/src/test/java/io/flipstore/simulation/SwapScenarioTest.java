@@ -11,7 +11,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.reconciler.BuildDescription;
@@ -43,7 +43,7 @@ class SwapScenarioTest extends ScenarioFixture {
             List.of(1L, 1L, 1L), List.of(2L, 1L, 1L), List.of(2L, 2L, 1L), List.of(2L, 2L, 2L));
     assertThat(getTableStatus().versions())
         .extracting(VersionStatus::stage)
-        .containsExactly(VersionStage.RETAINED, VersionStage.ACTIVE);
+        .containsExactly(VersionState.RETAINED, VersionState.ACTIVE);
     assertThat(getReconciler().getStatus().events()).noneMatch(ClusterEvent::isWarning);
   }
 

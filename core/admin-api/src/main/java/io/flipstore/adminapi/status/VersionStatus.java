@@ -27,7 +27,7 @@ public record VersionStatus(
     @Nullable String dataset,
     Map<String, BuildId> datasetBuilds,
     VersionKind kind,
-    VersionStage stage,
+    VersionState stage,
     SwapOutcome outcome,
     @Nullable String reason,
     @Nullable Replacement replacement,

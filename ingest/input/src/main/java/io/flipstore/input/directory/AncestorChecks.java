@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /** Refuses an input that is a part of a directory that {@link DirectoryChecks} would refuse. */
 public final class AncestorChecks {
   private static final Pattern JOB_OUTPUT_NAME =
-      Pattern.compile("part-.*|\\d+_\\d+.*|.+=.*|" + DirectoryChecks.STAGING_NAME);
+      Pattern.compile("part-.*|\\d+_\\d+.*|.+=.*|" + DirectoryChecks.TEMPORARY_NAME);
 
   /** Lists the directories of one file system. */
   @FunctionalInterface
@@ -27,7 +27,7 @@ public final class AncestorChecks {
 
   private final String urlPrefix;
   private final NameLister lister;
-  private final Map<String, Optional<String>> stagingNamesByDirectory = new HashMap<>();
+  private final Map<String, Optional<String>> temporaryNamesByDirectory = new HashMap<>();
 
   /** {@code urlPrefix} precedes the paths in messages. */
   public AncestorChecks(String urlPrefix, NameLister lister) {
@@ -42,14 +42,14 @@ public final class AncestorChecks {
     while (!path.isEmpty()) {
       String directory = path.substring(0, path.lastIndexOf('/') + 1);
       isJobOutput &= JOB_OUTPUT_NAME.matcher(path.substring(directory.length())).matches();
-      Optional<String> stagingName = stagingNamesByDirectory.get(directory);
-      if (stagingName == null) {
-        stagingName = inspectDirectory(input, directory);
-        stagingNamesByDirectory.put(directory, stagingName);
+      Optional<String> temporaryName = temporaryNamesByDirectory.get(directory);
+      if (temporaryName == null) {
+        temporaryName = inspectDirectory(input, directory);
+        temporaryNamesByDirectory.put(directory, temporaryName);
       }
-      if (isJobOutput && stagingName.isPresent()) {
+      if (isJobOutput && temporaryName.isPresent()) {
         throw DirectoryChecks.createUncommittedError(
-            input, urlPrefix + directory + stagingName.get());
+            input, urlPrefix + directory + temporaryName.get());
       }
       path = directory.substring(0, directory.length() - 1);
     }
@@ -62,12 +62,12 @@ public final class AncestorChecks {
     List<String> names = listNames(directory, false);
     TableFormat.checkNoMarker(
         input, urlPrefix + directory, names, name -> listNames(directory + name + "/", true));
-    Optional<String> stagingName =
-        names.stream().filter(DirectoryChecks.STAGING_NAME.asMatchPredicate()).findFirst();
-    return stagingName.isEmpty()
+    Optional<String> temporaryName =
+        names.stream().filter(DirectoryChecks.TEMPORARY_NAME.asMatchPredicate()).findFirst();
+    return temporaryName.isEmpty()
             || listNames(directory, true).contains(DirectoryChecks.SUCCESS_MARKER)
         ? Optional.empty()
-        : stagingName;
+        : temporaryName;
   }
 
   private List<String> listNames(String directory, boolean includesFiles) throws IOException {

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 public final class DirectoryChecks {
   static final String SUCCESS_MARKER = "_SUCCESS";
   // Uncommitted output of Hadoop's committers and shell, Spark, Hive, Beam and Flink.
-  static final Pattern STAGING_NAME =
+  static final Pattern TEMPORARY_NAME =
       Pattern.compile(
           "_temporary|__magic.*|.*\\._COPYING_|\\.spark-staging.*|\\.hive-staging.*|_(task_)?tmp\\..*"
               + "|\\.temp-beam.*|beam-temp-.*|\\..*\\.inprogress.*");
@@ -84,20 +84,20 @@ public final class DirectoryChecks {
 
   private void checkCommitted(String directory) throws InputException {
     Map<String, Instant> entries = getEntries(directory);
-    Optional<String> stagingName =
-        entries.keySet().stream().filter(STAGING_NAME.asMatchPredicate()).findFirst();
-    if (stagingName.isEmpty()) {
+    Optional<String> temporaryName =
+        entries.keySet().stream().filter(TEMPORARY_NAME.asMatchPredicate()).findFirst();
+    if (temporaryName.isEmpty()) {
       return;
     }
     // A job that appends leaves the previous job's marker in place.
     Instant successTime = entries.get(SUCCESS_MARKER);
     if (successTime == null
-        || !isHidden(stagingName.get())
+        || !isHidden(temporaryName.get())
         || entries.entrySet().stream()
             .anyMatch(entry ->
                 !isHidden(entry.getKey())
                     && entry.getValue().isAfter(successTime.plus(TIME_RESOLUTION)))) {
-      throw createUncommittedError(input, directory + stagingName.get());
+      throw createUncommittedError(input, directory + temporaryName.get());
     }
   }
 
@@ -126,11 +126,11 @@ public final class DirectoryChecks {
     }
   }
 
-  static InputException createUncommittedError(String input, String stagingPath) {
+  static InputException createUncommittedError(String input, String temporaryPath) {
     return new InputException(
         input
             + ": the job that writes this input failed or is still running: "
-            + stagingPath
+            + temporaryPath
             + " exists, and no "
             + SUCCESS_MARKER
             + " file follows the data. Rerun the job or, if its output is complete, delete that path");

@@ -11,7 +11,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionInfo;
@@ -271,7 +271,7 @@ class BucketCleanerTest {
     VersionRecord version =
         new VersionRecord(
             publication,
-            VersionStage.REMOVED,
+            VersionState.REMOVED,
             SwapOutcome.ROLLED_BACK,
             null,
             List.of(VersionRecord.Flag.RECORDED),

@@ -169,7 +169,7 @@ public final class HeartbeatProcessor {
             .map(VersionReport::deadlineRemainingMillis)
             .filter(Objects::nonNull)
             .min(Long::compare)
-            .map(downloadMillis -> downloadMillis + cluster.timing.stagingMarginMillis);
+            .map(downloadMillis -> downloadMillis + cluster.timing.downloadMarginMillis);
     version.datasetVersion.expiry.addEstimate(
         cluster.nowMillis + Math.max(report.leaseRemainingMillis(), estimateMillis.orElse(0L)),
         estimateMillis.isPresent());

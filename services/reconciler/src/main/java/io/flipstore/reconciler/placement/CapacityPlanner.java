@@ -2,7 +2,7 @@ package io.flipstore.reconciler.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
@@ -129,7 +129,7 @@ public final class CapacityPlanner {
   private List<DatasetVersion> getEvictableVersions(
       @Nullable Dataset dataset, Set<BuildId> keptBuilds) {
     return cluster.datasets.values().stream()
-        .flatMap(other -> other.getVersionsInStage(VersionStage.RETAINED).stream())
+        .flatMap(other -> other.getVersionsInState(VersionState.RETAINED).stream())
         .filter(version -> !keptBuilds.containsAll(getExclusiveBuilds(List.of(version))))
         .sorted(
             Comparator.<DatasetVersion, Boolean>comparing(
@@ -218,7 +218,7 @@ public final class CapacityPlanner {
     Dataset dataset = cluster.findDataset(datasetName);
     return dataset == null
         ? Set.of()
-        : getExclusiveBuilds(dataset.getVersionsInStage(VersionStage.STAGING));
+        : getExclusiveBuilds(dataset.getVersionsInState(VersionState.STAGING));
   }
 
   private String describeShortage(List<Placement> placements, ReplicaGroup group) {

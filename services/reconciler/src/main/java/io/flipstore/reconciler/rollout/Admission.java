@@ -180,7 +180,7 @@ final class Admission {
 
   private boolean canSupersede(
       DatasetVersion version, DatasetPublishRequest request, long totalMillis) {
-    return switch (version.getStage()) {
+    return switch (version.getState()) {
       // A request that omits a table of the pending publish would discard that table's new build.
       case STAGING ->
           !version.isRollback()

@@ -27,7 +27,7 @@ final class CacheWarmUp {
     return cluster.nowMillis - version.cacheWaitStartMillis
             < (version.isRollback() ? MAX_ROLLBACK_WAIT_MILLIS : MAX_WAIT_MILLIS)
         && cluster.nowMillis
-            < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.stagingMarginMillis;
+            < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.downloadMarginMillis;
   }
 
   private static boolean isWarming(Server server, DatasetVersion version) {

@@ -3,7 +3,7 @@ package io.flipstore.reconciler.rollout;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.adminapi.status.SwapOutcome;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.Publication;
@@ -114,14 +114,14 @@ public final class Dataset {
     return cachedPlacedVersions;
   }
 
-  public List<DatasetVersion> getVersionsInStage(VersionStage stage) {
-    return getPlacedVersions().stream().filter(version -> version.getStage() == stage).toList();
+  public List<DatasetVersion> getVersionsInState(VersionState state) {
+    return getPlacedVersions().stream().filter(version -> version.getState() == state).toList();
   }
 
   /** Returns the highest version in {@code stage}. At most one is reserved and one is staging. */
-  public @Nullable DatasetVersion findNewest(VersionStage stage) {
+  public @Nullable DatasetVersion findNewest(VersionState state) {
     for (DatasetVersion version : getPlacedVersions().reversed()) {
-      if (version.getStage() == stage) {
+      if (version.getState() == state) {
         return version;
       }
     }
@@ -140,7 +140,7 @@ public final class Dataset {
   /** Like {@link #getLiveVersions()}, as it was before version {@code number} became active. */
   List<Version> getLiveVersionsBelow(long number) {
     Map<String, Version> versionsByTable = new TreeMap<>();
-    for (DatasetVersion active : getVersionsInStage(VersionStage.ACTIVE)) {
+    for (DatasetVersion active : getVersionsInState(VersionState.ACTIVE)) {
       if (active.number < number) {
         if (active.hasExplicitDataset()) {
           // It replaces the dataset's older versions, but not those of tables that joined later.
@@ -200,7 +200,7 @@ public final class Dataset {
             .map(publication ->
                 new VersionRecord(
                     publication,
-                    VersionStage.RESERVED,
+                    VersionState.RESERVED,
                     SwapOutcome.PENDING,
                     null,
                     List.of(),

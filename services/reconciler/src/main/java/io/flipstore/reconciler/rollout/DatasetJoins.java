@@ -4,7 +4,7 @@ import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.status.DatasetStatus;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.Comparator;
@@ -48,7 +48,7 @@ public final class DatasetJoins {
       }
       dataset = joinTables(definition);
     }
-    DatasetVersion active = dataset.findNewest(VersionStage.ACTIVE);
+    DatasetVersion active = dataset.findNewest(VersionState.ACTIVE);
     return new DatasetStatus(
         dataset.name,
         dataset.getTableNames(),

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;
@@ -39,7 +39,7 @@ public final class DatasetVersion {
   private final List<Version> tableVersions = new ArrayList<>();
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
   private final Map<String, Long> activatedAtMillis;
-  private VersionStage stage;
+  private VersionState stage;
   private SwapOutcome outcome;
   private @Nullable String reason;
   private @Nullable Long publishedAtMillis;
@@ -110,13 +110,13 @@ public final class DatasetVersion {
                         version.publication.build().contentDigest(), version.buildId.value())));
   }
 
-  public VersionStage getStage() {
+  public VersionState getState() {
     return stage;
   }
 
   /** Returns whether servers download the version and hold leases on it. */
   boolean isServed() {
-    return stage == VersionStage.STAGING || stage == VersionStage.ACTIVE;
+    return stage == VersionState.STAGING || stage == VersionState.ACTIVE;
   }
 
   public boolean isPending() {
@@ -193,7 +193,7 @@ public final class DatasetVersion {
    * Deletes the version from each table's history, unless it is placed or lacks a publish record.
    */
   void deleteIfObsolete() {
-    if (stage == VersionStage.REMOVED
+    if (stage == VersionState.REMOVED
         && tableVersions.stream().allMatch(version -> version.hasFlag(Flag.RECORDED))) {
       tableVersions.forEach(version -> version.table.removeVersion(version));
     }
@@ -214,8 +214,8 @@ public final class DatasetVersion {
   }
 
   private void applyTransition(VersionTransition transition) {
-    stage = transition.getNextStage(stage);
-    if (stage == VersionStage.REMOVED && !wasPublished()) {
+    stage = transition.getNextState(stage);
+    if (stage == VersionState.REMOVED && !wasPublished()) {
       // A number that was never committed needs no publish record.
       tableVersions.forEach(version -> version.addFlag(Flag.RECORDED));
     }

@@ -3,7 +3,7 @@ package io.flipstore.reconciler.rollout;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.Lease;
 import io.flipstore.adminapi.heartbeat.VersionReport;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.ArrayList;
@@ -57,9 +57,9 @@ public final class LeaseIssuer {
   }
 
   private static boolean isIncomplete(DatasetVersion version) {
-    return version.getStage() == VersionStage.STAGING
+    return version.getState() == VersionState.STAGING
         && !version.hasFlag(Flag.FULLY_STAGED)
-        && !Staging.prefersErrorsToStaleData(version);
+        && !DownloadPhase.prefersErrorsToStaleData(version);
   }
 
   private long getDurationMillis(Version version, Heartbeat heartbeat) {
@@ -82,14 +82,16 @@ public final class LeaseIssuer {
     }
     return Math.max(
         0,
-        estimateSwapExpiryMillis(version) - cluster.timing.stagingMarginMillis - cluster.nowMillis);
+        estimateSwapExpiryMillis(version)
+            - cluster.timing.downloadMarginMillis
+            - cluster.nowMillis);
   }
 
   /** Returns when the active version that {@code pendingVersion} replaces loses its leases. */
   public static long estimateSwapExpiryMillis(DatasetVersion pendingVersion) {
     long expiryMillis = pendingVersion.initialDeadlineMillis;
     for (DatasetVersion older : pendingVersion.getDataset().getPlacedVersions()) {
-      if (older.number < pendingVersion.number && older.getStage() == VersionStage.ACTIVE) {
+      if (older.number < pendingVersion.number && older.getState() == VersionState.ACTIVE) {
         expiryMillis = older.expiry.getEstimatedMillis();
       }
     }

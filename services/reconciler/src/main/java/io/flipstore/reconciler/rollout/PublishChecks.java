@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.PrintableText;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
@@ -155,7 +155,7 @@ final class PublishChecks {
   private static List<Version> getCurrentVersions(Table table) {
     return table.getPlacedVersions().stream()
         .filter(version ->
-            version.getStage() != VersionStage.RETAINED && !version.hasFlag(Flag.ABANDONED))
+            version.getState() != VersionState.RETAINED && !version.hasFlag(Flag.ABANDONED))
         .toList();
   }
 }

@@ -9,7 +9,7 @@ import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.PublishResult.State;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
@@ -187,7 +187,7 @@ public final class Publisher {
 
   public PublishResult describeVersion(Version version) {
     DatasetVersion shared = version.datasetVersion;
-    boolean isRemoved = version.getStage() == VersionStage.REMOVED;
+    boolean isRemoved = version.getState() == VersionState.REMOVED;
     if (isRemoved && !shared.wasPublished()) {
       return PublishResult.create(
           version.table.name,

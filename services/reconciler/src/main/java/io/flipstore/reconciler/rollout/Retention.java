@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.status.TablePolicy;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.state.StagedBuildRecord;
@@ -97,14 +97,14 @@ public final class Retention {
   public List<BuildId> purgeTable(Table table) {
     Set<BuildId> buildsInUse =
         table.getPlacedVersions().stream()
-            .filter(version -> version.getStage() != VersionStage.RETAINED)
+            .filter(version -> version.getState() != VersionState.RETAINED)
             .map(version -> version.buildId)
             .collect(Collectors.toSet());
     Set<BuildId> purgedBuilds = new LinkedHashSet<>();
     for (Version version : table.getVersions()) {
       if (!buildsInUse.contains(version.buildId)) {
         version.addFlag(Flag.PURGED);
-        if (version.getStage() == VersionStage.RETAINED) {
+        if (version.getState() == VersionState.RETAINED) {
           version.datasetVersion.evictFiles();
         }
         purgedBuilds.add(version.buildId);

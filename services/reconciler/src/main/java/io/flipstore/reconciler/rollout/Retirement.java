@@ -3,7 +3,7 @@ package io.flipstore.reconciler.rollout;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.adminapi.status.SwapOutcome;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
@@ -23,7 +23,7 @@ public final class Retirement {
 
   public void retireOlderVersions(DatasetVersion newest) {
     Dataset dataset = newest.getDataset();
-    List<DatasetVersion> activeVersions = dataset.getVersionsInStage(VersionStage.ACTIVE);
+    List<DatasetVersion> activeVersions = dataset.getVersionsInState(VersionState.ACTIVE);
     if ((activeVersions.size() == 1 && !newest.isPending()) || !hasDrained(dataset)) {
       return;
     }
@@ -33,7 +33,7 @@ public final class Retirement {
         retireVersion(version, newest);
       }
     }
-    if (newest.isPending() && dataset.getVersionsInStage(VersionStage.ACTIVE).size() == 1) {
+    if (newest.isPending() && dataset.getVersionsInState(VersionState.ACTIVE).size() == 1) {
       newest.finishSwap(
           SwapOutcome.LIVE,
           newest.isRollback() ? describeUnreachableZones() : null,
@@ -89,7 +89,7 @@ public final class Retirement {
   private static void removeSurplusVersions(DatasetVersion newest) {
     Map<String, Long> contentIds = newest.getContentIds();
     List<DatasetVersion> surplus =
-        new ArrayList<>(newest.getDataset().getVersionsInStage(VersionStage.RETAINED));
+        new ArrayList<>(newest.getDataset().getVersionsInState(VersionState.RETAINED));
     surplus.stream()
         .filter(version ->
             !version.getContentIds().equals(contentIds)

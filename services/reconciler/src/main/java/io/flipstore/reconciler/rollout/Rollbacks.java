@@ -4,7 +4,7 @@ import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
@@ -185,7 +185,7 @@ public final class Rollbacks {
       return "was dropped";
     }
     // Only a pending version can be cancelled although it gives a table its first build.
-    DatasetVersion newest = version.getDataset().findNewest(VersionStage.ACTIVE);
+    DatasetVersion newest = version.getDataset().findNewest(VersionState.ACTIVE);
     return version
         .getDataset()
         .getLiveVersionsBelow(

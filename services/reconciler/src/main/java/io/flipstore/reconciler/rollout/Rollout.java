@@ -1,6 +1,6 @@
 package io.flipstore.reconciler.rollout;
 
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
@@ -114,7 +114,7 @@ public final class Rollout {
     version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
     if (!version.isPending()
         || version.isRollback()
-        || version.getDataset().findNewest(VersionStage.STAGING) != null) {
+        || version.getDataset().findNewest(VersionState.STAGING) != null) {
       return;
     }
     List<Version> predecessors = version.getDataset().getLiveVersionsBelow(version.number);

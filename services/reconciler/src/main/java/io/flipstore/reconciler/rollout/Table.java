@@ -3,7 +3,7 @@ package io.flipstore.reconciler.rollout;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.TablePolicy;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.StagedBuildRecord;
@@ -102,7 +102,7 @@ public final class Table {
     if (cachedPlacedVersions == null) {
       cachedPlacedVersions =
           versions.values().stream()
-              .filter(version -> version.getStage() != VersionStage.REMOVED)
+              .filter(version -> version.getState() != VersionState.REMOVED)
               .toList();
     }
     return cachedPlacedVersions;
@@ -110,15 +110,15 @@ public final class Table {
 
   public List<Version> getRoutedVersions() {
     return getPlacedVersions().stream()
-        .filter(version -> version.getStage() != VersionStage.RESERVED)
+        .filter(version -> version.getState() != VersionState.RESERVED)
         .toList();
   }
 
   /** Returns the highest version in {@code stage}. At most one is reserved and one is staging. */
-  public @Nullable Version findNewest(VersionStage stage) {
+  public @Nullable Version findNewest(VersionState state) {
     Version newest = null;
     for (Version version : getPlacedVersions()) {
-      if (version.getStage() == stage) {
+      if (version.getState() == state) {
         newest = version;
       }
     }
@@ -127,8 +127,8 @@ public final class Table {
 
   /** Returns the newest active version, or the rollback that is about to replace it. */
   public @Nullable Version findCurrentVersion() {
-    Version staging = findNewest(VersionStage.STAGING);
-    Version live = findNewest(VersionStage.ACTIVE);
+    Version staging = findNewest(VersionState.STAGING);
+    Version live = findNewest(VersionState.ACTIVE);
     return live == null || (staging != null && staging.datasetVersion.isRollback())
         ? staging
         : live;

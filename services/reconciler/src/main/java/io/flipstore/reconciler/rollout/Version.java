@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.status.SwapLatency;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord;
@@ -42,8 +42,8 @@ public final class Version {
     return number <= table.getDroppedVersion();
   }
 
-  public VersionStage getStage() {
-    return isDropped() ? VersionStage.REMOVED : datasetVersion.getStage();
+  public VersionState getState() {
+    return isDropped() ? VersionState.REMOVED : datasetVersion.getState();
   }
 
   /** Returns whether servers download the version and hold leases on it. */

@@ -2,7 +2,7 @@ package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.UnwrittenRecord;
@@ -49,9 +49,9 @@ public final class VersionLedger {
     long epochMillis = cluster.clock.getEpochMillis();
     long expiryMillis = cluster.nowMillis + cluster.timing.leaseMillis;
     for (DatasetVersion older : version.getDataset().getPlacedVersions()) {
-      if (older.getStage() == VersionStage.ACTIVE) {
+      if (older.getState() == VersionState.ACTIVE) {
         older.expiry.limitTo(expiryMillis);
-      } else if (older.number < version.number && older.getStage() != VersionStage.RETAINED) {
+      } else if (older.number < version.number && older.getState() != VersionState.RETAINED) {
         older.abortSwap(outcome, reason, epochMillis);
       }
     }
@@ -92,7 +92,7 @@ public final class VersionLedger {
   public void confirmRecord(Version tableVersion) {
     tableVersion.addFlag(Flag.RECORDED);
     DatasetVersion version = tableVersion.datasetVersion;
-    if (version.getStage() == VersionStage.RESERVED
+    if (version.getState() == VersionState.RESERVED
         && version.getTableVersions().stream().allMatch(other -> other.hasFlag(Flag.RECORDED))) {
       commitVersion(version, SwapOutcome.SUPERSEDED, "superseded by version " + version.number);
     }
@@ -101,7 +101,7 @@ public final class VersionLedger {
   /** Abandons a publish record. A reserved version is rejected; its number is never reused. */
   public void rejectRecord(Version tableVersion, String reason) {
     tableVersion.addFlag(Flag.RECORDED);
-    if (tableVersion.datasetVersion.getStage() == VersionStage.RESERVED) {
+    if (tableVersion.datasetVersion.getState() == VersionState.RESERVED) {
       tableVersion.datasetVersion.abortSwap(
           SwapOutcome.REJECTED, reason, cluster.clock.getEpochMillis());
       cluster.updatePlacementRoles();

@@ -1,16 +1,16 @@
 package io.flipstore.reconciler.rollout;
 
-import static io.flipstore.adminapi.status.VersionStage.ACTIVE;
-import static io.flipstore.adminapi.status.VersionStage.REMOVED;
-import static io.flipstore.adminapi.status.VersionStage.RESERVED;
-import static io.flipstore.adminapi.status.VersionStage.RETAINED;
-import static io.flipstore.adminapi.status.VersionStage.STAGING;
+import static io.flipstore.adminapi.status.VersionState.ACTIVE;
+import static io.flipstore.adminapi.status.VersionState.REMOVED;
+import static io.flipstore.adminapi.status.VersionState.RESERVED;
+import static io.flipstore.adminapi.status.VersionState.RETAINED;
+import static io.flipstore.adminapi.status.VersionState.STAGING;
 
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import java.util.Set;
 
 /**
- * The life cycle of a version. Its stage changes only by these transitions.
+ * The life cycle of a version. Its state changes only by these transitions.
  *
  * <pre>
  * RESERVED --COMMIT--&gt; STAGING --ACTIVATE--&gt; ACTIVE --RETIRE--&gt; RETAINED --EVICT--&gt; REMOVED
@@ -31,20 +31,20 @@ enum VersionTransition {
   DROP(Set.of(RESERVED, STAGING, ACTIVE, RETAINED), REMOVED);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of returns an immutable set.
-  private final Set<VersionStage> sourceStages;
+  private final Set<VersionState> sourceStates;
 
-  private final VersionStage targetStage;
+  private final VersionState targetState;
 
-  VersionTransition(Set<VersionStage> sourceStages, VersionStage targetStage) {
-    this.sourceStages = sourceStages;
-    this.targetStage = targetStage;
+  VersionTransition(Set<VersionState> sourceStates, VersionState targetState) {
+    this.sourceStates = sourceStates;
+    this.targetState = targetState;
   }
 
-  /** Throws {@link IllegalStateException} if the transition is not allowed from {@code stage}. */
-  VersionStage getNextStage(VersionStage stage) {
-    if (!sourceStages.contains(stage)) {
-      throw new IllegalStateException("Transition " + this + " is not allowed from stage " + stage);
+  /** Throws {@link IllegalStateException} if the transition is not allowed from {@code state}. */
+  VersionState getNextState(VersionState state) {
+    if (!sourceStates.contains(state)) {
+      throw new IllegalStateException("Transition " + this + " is not allowed from state " + state);
     }
-    return targetStage;
+    return targetState;
   }
 }

@@ -1,7 +1,7 @@
 package io.flipstore.reconciler.state;
 
 import io.flipstore.adminapi.status.TablePolicy;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public record TableSettings(
         table.policy(),
         table.versions().stream()
             .filter(version ->
-                version.stage() != VersionStage.REMOVED
+                version.stage() != VersionState.REMOVED
                     && version.flags().contains(VersionRecord.Flag.ABANDONED))
             .map(version -> version.publication().version())
             .toList());

@@ -2,7 +2,7 @@ package io.flipstore.reconciler.state;
 
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.SwapOutcome;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record VersionRecord(
     Publication publication,
-    VersionStage stage,
+    VersionState stage,
     SwapOutcome outcome,
     @Nullable String reason,
     List<Flag> flags,

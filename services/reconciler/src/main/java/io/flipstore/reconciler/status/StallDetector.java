@@ -2,16 +2,16 @@ package io.flipstore.reconciler.status;
 
 import io.flipstore.adminapi.status.SwapBlocker;
 import io.flipstore.adminapi.status.SwapStall;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.rollout.Coverage;
 import io.flipstore.reconciler.rollout.DatasetVersion;
+import io.flipstore.reconciler.rollout.DownloadPhase;
 import io.flipstore.reconciler.rollout.LeaseIssuer;
 import io.flipstore.reconciler.rollout.Rollout;
-import io.flipstore.reconciler.rollout.Staging;
 import io.flipstore.reconciler.rollout.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,10 +97,10 @@ final class StallDetector {
     if (version.wasActivated() || zones.stream().noneMatch(this::blocksFirstFlip)) {
       return SwapStall.Action.FORCED_FLIP;
     }
-    if (version.getDataset().findNewest(VersionStage.ACTIVE) == null) {
+    if (version.getDataset().findNewest(VersionState.ACTIVE) == null) {
       return SwapStall.Action.REJECTION;
     }
-    return Staging.isRolledBackAtDeadline(version)
+    return DownloadPhase.isRolledBackAtDeadline(version)
         ? SwapStall.Action.AUTOMATIC_ROLLBACK
         : SwapStall.Action.FORCED_FLIP;
   }

@@ -16,7 +16,7 @@ import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.SwapStall;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
@@ -268,7 +268,7 @@ public final class StatusReporter {
   private static List<Version> getCurrentVersions(Table table) {
     return table.getVersions().stream()
         .filter(version ->
-            version.getStage() != VersionStage.REMOVED
+            version.getState() != VersionState.REMOVED
                 || version.number == table.getHighestVersion())
         .toList();
   }

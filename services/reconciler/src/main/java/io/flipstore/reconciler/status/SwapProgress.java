@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.adminapi.status.SwapBlocker;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.ZoneProgress;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
@@ -129,7 +129,7 @@ public final class SwapProgress {
 
   /** {@code blockers} is the result of {@link #getBlockers}. */
   public String describeWait(DatasetVersion version, List<SwapBlocker> blockers) {
-    if (version.getStage() == VersionStage.RESERVED) {
+    if (version.getState() == VersionState.RESERVED) {
       return "writing the publish record to the blob store";
     }
     if (!blockers.isEmpty()) {

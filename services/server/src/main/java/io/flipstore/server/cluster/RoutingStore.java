@@ -50,9 +50,9 @@ public final class RoutingStore {
    * lease override could serve a retired version, and pre-flip coordinator disks would pass the
    * start gate.
    */
-  record CriticalState(long epoch, List<VersionState> versions) {}
+  record CriticalState(long epoch, List<CriticalVersion> versions) {}
 
-  record VersionState(
+  record CriticalVersion(
       String table,
       long version,
       BuildId buildId,
@@ -183,11 +183,11 @@ public final class RoutingStore {
   }
 
   private static CriticalState getCriticalState(Routing routing) {
-    List<VersionState> versions = new ArrayList<>();
+    List<CriticalVersion> versions = new ArrayList<>();
     for (TableRouting table : routing.tables().values()) {
       for (VersionRouting version : table.versions()) {
         versions.add(
-            new VersionState(
+            new CriticalVersion(
                 table.name(),
                 version.version(),
                 version.buildId(),

@@ -6,7 +6,7 @@ import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.ServerStatus;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
@@ -183,7 +183,7 @@ final class PurgeCommand extends TableCommand {
     Stream<BuildId> placedBuildIds =
         client.getTableStatus(table).versions().stream()
             .filter(version ->
-                version.stage() != VersionStage.RETAINED && version.stage() != VersionStage.REMOVED)
+                version.stage() != VersionState.RETAINED && version.stage() != VersionState.REMOVED)
             .map(VersionStatus::buildId);
     return Stream.concat(placedBuildIds, waitingBuildIds.stream()).toList();
   }

@@ -6,7 +6,7 @@ import io.flipstore.adminapi.admin.StageRequest;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.adminapi.status.TableStatus;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,11 +62,11 @@ final class StageCommand extends TableCommand {
     return status.versions().reversed().stream()
         .filter(version ->
             version.buildId().equals(buildId)
-                && (version.stage() == VersionStage.STAGING
-                    || version.stage() == VersionStage.ACTIVE))
+                && (version.stage() == VersionState.STAGING
+                    || version.stage() == VersionState.ACTIVE))
         .map(version ->
             new Report(
-                table, buildId, version.stage() == VersionStage.ACTIVE, null, version.version()))
+                table, buildId, version.stage() == VersionState.ACTIVE, null, version.version()))
         .findFirst()
         .orElseThrow(
             () -> createFailure(describeBuild() + " is no longer staged; see 'flipstore status'"));

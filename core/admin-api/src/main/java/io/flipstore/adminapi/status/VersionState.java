@@ -1,7 +1,7 @@
 package io.flipstore.adminapi.status;
 
 /** The position of a version in its life cycle. */
-public enum VersionStage {
+public enum VersionState {
   /** The number is taken, and the publish record is not yet confirmed. */
   RESERVED,
   /** Published, and not yet activated by any zone. */

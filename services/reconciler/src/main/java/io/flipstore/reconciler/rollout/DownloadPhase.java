@@ -2,7 +2,7 @@ package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
-import io.flipstore.adminapi.status.VersionStage;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
@@ -17,28 +17,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a staging version gets its first flip, and what happens if it is not ready in time.
  */
-public final class Staging {
+public final class DownloadPhase {
   private final Cluster cluster;
   private final Rollout rollout;
   private final Rollbacks rollbacks;
   private final SwapProgress progress;
 
-  public Staging(Cluster cluster, Rollout rollout, Rollbacks rollbacks, SwapProgress progress) {
+  public DownloadPhase(
+      Cluster cluster, Rollout rollout, Rollbacks rollbacks, SwapProgress progress) {
     this.cluster = cluster;
     this.rollout = rollout;
     this.rollbacks = rollbacks;
     this.progress = progress;
   }
 
-  public void advanceStaging(DatasetVersion version) {
+  public void advanceVersion(DatasetVersion version) {
 
-    DatasetVersion live = version.getDataset().findNewest(VersionStage.ACTIVE);
+    DatasetVersion live = version.getDataset().findNewest(VersionState.ACTIVE);
     long remainingMillis =
         (live == null ? version.initialDeadlineMillis : live.expiry.getSafeMillis())
             - cluster.nowMillis;
     // A rollback answers an incident, so it waits neither for second copies nor for other zones.
     boolean mayWaitForCopies =
-        !version.isRollback() && remainingMillis > cluster.timing.stagingMarginMillis;
+        !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
     if (mayWaitForCopies
         && getReachableZones()
             .anyMatch(zone ->
@@ -53,7 +54,7 @@ public final class Staging {
     if (firstZone != null
         && (version.isRollback()
             || getReachableZones().noneMatch(zone -> isBlocking(zone, version)))) {
-      if (remainingMillis > cluster.timing.stagingMarginMillis
+      if (remainingMillis > cluster.timing.downloadMarginMillis
           && CacheWarmUp.delaysFlip(cluster, version, firstZone)) {
         return;
       }
@@ -81,7 +82,7 @@ public final class Staging {
   }
 
   /** Allows servers to send clients to {@code version} once every new file has been verified. */
-  public void recordIfFullyStaged(DatasetVersion version) {
+  public void recordIfFullyDownloaded(DatasetVersion version) {
     if (!version.hasFlag(Flag.FULLY_STAGED)
         && getChangedVersions(version)
             .allMatch(changed ->
@@ -140,7 +141,7 @@ public final class Staging {
   private String describeFailure(DatasetVersion version) {
     boolean isDeadlineUnknown =
         LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis
-            > cluster.timing.stagingMarginMillis;
+            > cluster.timing.downloadMarginMillis;
     String cause =
         isDeadlineUnknown
             ? "it was not staged when a new leader found no lease that proves time is left before its deadline"

@@ -1,8 +1,8 @@
 package io.flipstore.server;
 
 import io.flipstore.runtime.Configuration;
-import io.flipstore.server.lookup.DirectFiles;
 import io.flipstore.server.lookup.LookupSettings;
+import io.flipstore.server.lookup.system.DirectFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.flipstore.server.canary;
 
-import io.flipstore.server.lookup.KeyProber;
-import io.flipstore.server.lookup.ProbeResult;
+import io.flipstore.server.lookup.cache.KeyProber;
+import io.flipstore.server.lookup.cache.ProbeResult;
 import java.util.List;
 
 /** Asks a server which of {@code keys} a version holds. */

@@ -7,7 +7,7 @@ import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.runtime.http.HttpException;
-import io.flipstore.server.lookup.ProbeResult;
+import io.flipstore.server.lookup.cache.ProbeResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

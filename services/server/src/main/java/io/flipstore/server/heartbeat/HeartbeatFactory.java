@@ -13,7 +13,7 @@ import io.flipstore.server.cluster.RoutingStore;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.LookupServer;
-import io.flipstore.server.lookup.VersionTraffic;
+import io.flipstore.server.lookup.catalog.VersionTraffic;
 import io.flipstore.server.storage.Inventory;
 import java.util.ArrayList;
 import java.util.BitSet;

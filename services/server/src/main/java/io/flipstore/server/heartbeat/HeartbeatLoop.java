@@ -7,7 +7,7 @@ import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ServingState;
-import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.system.BootClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

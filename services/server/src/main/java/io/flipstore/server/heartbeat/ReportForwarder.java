@@ -3,7 +3,7 @@ package io.flipstore.server.heartbeat;
 import io.flipstore.adminapi.heartbeat.LookupReportBatch;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.runtime.RepeatedErrorLog;
-import io.flipstore.server.lookup.ClientReports;
+import io.flipstore.server.lookup.routing.ClientReports;
 import java.util.List;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;

@@ -3,7 +3,7 @@ package io.flipstore.server.heartbeat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.adminapi.heartbeat.ServerResources;
-import io.flipstore.server.lookup.LookupStatistics;
+import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.transfer.TransferContext;
 

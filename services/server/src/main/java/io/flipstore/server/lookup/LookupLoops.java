@@ -4,6 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.net.Transport;
+import io.flipstore.server.lookup.loop.LookupLoop;
+import io.flipstore.server.lookup.loop.LoopLoad;
+import io.flipstore.server.lookup.loop.LoopScaler;
+import io.flipstore.server.lookup.request.SharedState;
+import io.flipstore.server.lookup.system.IoUring;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;

@@ -6,6 +6,28 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.server.lookup.cache.CacheWarmer;
+import io.flipstore.server.lookup.cache.KeyProber;
+import io.flipstore.server.lookup.cache.RecordCache;
+import io.flipstore.server.lookup.catalog.Catalog;
+import io.flipstore.server.lookup.catalog.CatalogEntry;
+import io.flipstore.server.lookup.catalog.ServedVersion;
+import io.flipstore.server.lookup.catalog.VersionTraffic;
+import io.flipstore.server.lookup.disk.DescriptorCache;
+import io.flipstore.server.lookup.disk.Disk;
+import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.endpoint.LookupEndpoint;
+import io.flipstore.server.lookup.endpoint.PrefaceHandler;
+import io.flipstore.server.lookup.loop.ConnectionMover;
+import io.flipstore.server.lookup.loop.LookupLoop;
+import io.flipstore.server.lookup.loop.LoopScaler;
+import io.flipstore.server.lookup.request.Connection;
+import io.flipstore.server.lookup.request.LookupStatistics;
+import io.flipstore.server.lookup.request.SharedState;
+import io.flipstore.server.lookup.routing.ClientReports;
+import io.flipstore.server.lookup.routing.RoutingRelay;
+import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.lookup.system.IoUring;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -71,7 +93,7 @@ public final class LookupServer implements AutoCloseable {
             new RoutingRelay(routingLog),
             new RecordCache(settings.cacheSize().bytes()),
             damageListener);
-    cacheWarmer = new CacheWarmer(shared);
+    cacheWarmer = new CacheWarmer(shared.cache, () -> shared.catalog);
     loops = new LookupLoops(settings, shared, ringOpener);
     getFallbacks().forEach(LOGGER::warn);
     loops.acceptLoop.scheduleWithFixedDelay(
@@ -175,7 +197,7 @@ public final class LookupServer implements AutoCloseable {
   }
 
   public KeyProber createProber() {
-    return new KeyProber(shared);
+    return new KeyProber(shared.cache, () -> shared.catalog);
   }
 
   public ClientReports getClientReports() {

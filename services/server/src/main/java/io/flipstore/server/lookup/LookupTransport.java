@@ -1,6 +1,7 @@
 package io.flipstore.server.lookup;
 
 import io.flipstore.protocol.net.Transport;
+import io.flipstore.server.lookup.system.IoUring;
 import java.io.IOException;
 
 /** How the lookup loops wait for their sockets and read the disk. */

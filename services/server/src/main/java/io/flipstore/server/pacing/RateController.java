@@ -1,7 +1,7 @@
 package io.flipstore.server.pacing;
 
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.lookup.LatencyHistogram;
+import io.flipstore.server.lookup.disk.LatencyHistogram;
 import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.flipstore.server.pacing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.lookup.LatencyHistogram;
+import io.flipstore.server.lookup.disk.LatencyHistogram;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.Semaphore;

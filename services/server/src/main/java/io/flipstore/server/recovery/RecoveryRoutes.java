@@ -8,7 +8,7 @@ import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpService;
 import io.flipstore.server.cluster.RoutingStore;
 import io.flipstore.server.cluster.ServingState;
-import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.system.BootClock;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

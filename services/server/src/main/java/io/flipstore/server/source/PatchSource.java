@@ -5,7 +5,7 @@ import io.flipstore.format.PatchReader;
 import io.flipstore.format.PatchSpec;
 import io.flipstore.objectstore.BlobDownload;
 import io.flipstore.objectstore.BucketLayout;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;

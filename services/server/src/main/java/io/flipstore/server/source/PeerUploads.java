@@ -8,7 +8,7 @@ import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.HttpService;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;

@@ -1,7 +1,7 @@
 package io.flipstore.server.storage;
 
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.flipstore.server.storage;
 
 import io.flipstore.format.PartitionIndex;
-import io.flipstore.server.lookup.Libc;
+import io.flipstore.server.lookup.system.Libc;
 import io.flipstore.server.pacing.TransferPacer;
 import java.io.Closeable;
 import java.io.IOException;

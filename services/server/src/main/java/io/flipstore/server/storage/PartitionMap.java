@@ -1,6 +1,6 @@
 package io.flipstore.server.storage;
 
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.BitSet;

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.lookup.DirectFiles;
-import io.flipstore.server.lookup.Disk;
-import io.flipstore.server.lookup.Libc;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.Disk;
+import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.system.DirectFiles;
+import io.flipstore.server.lookup.system.Libc;
 import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.pacing.TransferPacer;
 import java.io.IOException;

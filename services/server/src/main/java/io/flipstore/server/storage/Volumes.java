@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.lookup.Disk;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.Disk;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.pacing.RateLimiter;
 import java.io.IOException;
 import java.nio.file.FileStore;

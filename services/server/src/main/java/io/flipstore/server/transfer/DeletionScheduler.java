@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.adminapi.heartbeat.TransferTurnRules;
 import io.flipstore.runtime.RepeatedErrorLog;
-import io.flipstore.server.lookup.BootClock;
+import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.storage.Volume;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.flipstore.server.transfer;
 
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionInfo;
-import io.flipstore.server.lookup.Disk;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.Disk;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.plan.BuildProgress;
 import io.flipstore.server.storage.BuildIdentity;
 import io.flipstore.server.storage.BuildKey;

@@ -4,7 +4,7 @@ import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.plan.TransferPlan;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.BuildKey;

@@ -5,7 +5,7 @@ import io.flipstore.format.FileVerifier;
 import io.flipstore.format.PartitionIndex;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.runtime.RepeatedErrorLog;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.PartitionSource;
 import io.flipstore.server.source.SourceException;

@@ -1,6 +1,6 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
 import java.io.IOException;

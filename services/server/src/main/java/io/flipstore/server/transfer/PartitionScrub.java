@@ -2,7 +2,7 @@ package io.flipstore.server.transfer;
 
 import io.flipstore.format.FileVerifier;
 import io.flipstore.format.PartitionInfo;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.pacing.TransferPacer;
 import io.flipstore.server.storage.PacedFile;
 import java.io.IOException;

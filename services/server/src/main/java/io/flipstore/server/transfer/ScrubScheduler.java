@@ -2,7 +2,7 @@ package io.flipstore.server.transfer;
 
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.pacing.TransferPacer;
 import java.time.Duration;
 import java.util.Map;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.lookup.BootClock;
-import io.flipstore.server.lookup.Libc;
+import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.lookup.system.Libc;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,7 +2,7 @@ package io.flipstore.server.transfer;
 
 import io.flipstore.format.Manifest;
 import io.flipstore.runtime.FilePermissions;
-import io.flipstore.server.lookup.OpenPartition;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;

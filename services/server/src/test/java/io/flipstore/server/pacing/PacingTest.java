@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.flipstore.runtime.Configuration;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.lookup.LatencyHistogram;
+import io.flipstore.server.lookup.disk.LatencyHistogram;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,0 +1,141 @@
+package io.flipstore.server.lookup.loop;
+
+import io.flipstore.server.lookup.request.DiskReader;
+import io.flipstore.server.lookup.system.IoUring;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One I/O cycle of a {@link LookupLoop}: it reads the ready sockets, and then starts all new disk
+ * reads and collects the finished ones in one system call. Confined to that loop.
+ */
+final class LookupIoHandler implements IoHandler {
+  private final IoHandler sockets;
+  private final SocketContext socketContext = new SocketContext();
+  private @Nullable IoUring ring;
+  private @Nullable IoUringDiskReader ringReader;
+  private long waitNanos;
+
+  LookupIoHandler(IoHandler sockets) {
+    this.sockets = sockets;
+  }
+
+  /** Takes ownership of {@code opened}, for the readers created from now on. It needs epoll. */
+  void attachRing(IoUring opened) throws IOException {
+    try {
+      sockets
+          .register(new RingWakeUp(new FileDescriptor(opened.getDescriptor())))
+          .submit(EpollIoOps.EPOLLIN);
+    } catch (Exception e) {
+      opened.close();
+      throw new IOException("Cannot add the ring to epoll: " + e.getMessage(), e);
+    }
+    ring = opened;
+    ringReader = new IoUringDiskReader(opened);
+  }
+
+  /** Returns a reader on the ring, or {@code blockingReader} if there is none. */
+  DiskReader createReader(DiskReader.Listener listener, DiskReader blockingReader) {
+    return ringReader == null ? blockingReader : ringReader.createReader(listener, blockingReader);
+  }
+
+  /** Returns how long the last cycle waited for events. */
+  long getWaitNanos() {
+    return waitNanos;
+  }
+
+  @Override
+  public int run(IoHandlerContext context) {
+    socketContext.loopContext = context;
+    socketContext.activeNanos = 0;
+    long startNanos = System.nanoTime();
+    int eventCount = sockets.run(socketContext);
+    waitNanos = System.nanoTime() - startNanos - socketContext.activeNanos;
+    if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
+      ring.submitReads();
+      eventCount += ring.handleCompletions(ringReader);
+    }
+    return eventCount;
+  }
+
+  @Override
+  public void initialize() {
+    sockets.initialize();
+  }
+
+  @Override
+  public void prepareToDestroy() {
+    sockets.prepareToDestroy();
+  }
+
+  @Override
+  public void destroy() {
+    sockets.destroy();
+    if (ring != null) {
+      ring.close();
+    }
+  }
+
+  @Override
+  public IoRegistration register(IoHandle handle) throws Exception {
+    return sockets.register(handle);
+  }
+
+  @Override
+  public void wakeup() {
+    sockets.wakeup();
+  }
+
+  @Override
+  public boolean isCompatible(Class<? extends IoHandle> handleType) {
+    return sockets.isCompatible(handleType);
+  }
+
+  /** Ends the wait for sockets when a read finishes. */
+  private record RingWakeUp(FileDescriptor fd) implements EpollIoHandle {
+    @Override
+    public void handle(IoRegistration registration, IoEvent event) {}
+
+    @Override
+    public void close() {}
+  }
+
+  @SuppressWarnings("NullAway.Init") // run sets loopContext first.
+  private final class SocketContext implements IoHandlerContext {
+    IoHandlerContext loopContext;
+    long activeNanos;
+
+    @Override
+    public boolean canBlock() {
+      return (ring == null || ring.getQueuedCount() == 0) && loopContext.canBlock();
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return loopContext.delayNanos(currentTimeNanos);
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return loopContext.deadlineNanos();
+    }
+
+    @Override
+    public boolean shouldReportActiveIoTime() {
+      return true;
+    }
+
+    @Override
+    public void reportActiveIoTime(long nanos) {
+      activeNanos = nanos;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.flipstore.server.lookup.loop;
+
+import io.flipstore.protocol.net.Transport;
+import io.flipstore.server.lookup.request.LookupWorker;
+import io.flipstore.server.lookup.request.SharedState;
+import io.flipstore.server.lookup.system.IoUring;
+import io.flipstore.server.lookup.system.Libc;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop with its {@link LookupWorker}. It measures its own load, and returns to its sockets
+ * during a long series of tasks.
+ */
+public final class LookupLoop extends SingleThreadIoEventLoop {
+  /** The shortest that Linux allows, so that a lookup preempts transfers and the JIT compiler. */
+  private static final long TIME_SLICE_NANOS = 100_000;
+
+  private static final long TASK_BUDGET_NANOS = 300_000;
+
+  public final LoopLoad load;
+  public final LookupWorker worker;
+
+  /** Why the disk is read from the thread pool although a ring was requested. */
+  public final @Nullable Throwable ringFailure;
+
+  private final LookupIoHandler handler = (LookupIoHandler) ioHandler();
+  private long ioEndNanos;
+  private boolean hasRunTask;
+
+  /** Starts the loop. {@code ringOpener} runs on it, and may throw {@link IOException}. */
+  public LookupLoop(
+      String threadName,
+      Transport transport,
+      SharedState shared,
+      LoopLoad load,
+      Executor readPool,
+      @Nullable Callable<IoUring> ringOpener) {
+    super(
+        null,
+        new DefaultThreadFactory(threadName, true),
+        executor -> new LookupIoHandler(transport.createIoHandlerFactory().newHandler(executor)));
+    this.load = load;
+    ringFailure =
+        ringOpener == null
+            ? null
+            : submit(
+                    () -> {
+                      handler.attachRing(ringOpener.call());
+                      return true;
+                    })
+                .awaitUninterruptibly()
+                .cause();
+    worker =
+        new LookupWorker(
+            shared,
+            listener ->
+                handler.createReader(listener, new ThreadPoolDiskReader(readPool, this, listener)));
+  }
+
+  public void shortenTimeSlice() {
+    if (Libc.IS_AVAILABLE) {
+      execute(() -> Libc.setThreadScheduling(Libc.SCHED_OTHER, TIME_SLICE_NANOS));
+    }
+  }
+
+  @Override
+  protected int runIo() {
+    long startNanos = System.nanoTime();
+    long taskNanos = hasRunTask ? startNanos - ioEndNanos : 0;
+    int eventCount = super.runIo();
+    ioEndNanos = System.nanoTime();
+    hasRunTask = false;
+    load.recordCycle(taskNanos, ioEndNanos - startNanos - handler.getWaitNanos());
+    return eventCount;
+  }
+
+  @Override
+  protected @Nullable Runnable pollTask() {
+    if (hasRunTask && System.nanoTime() - ioEndNanos > TASK_BUDGET_NANOS && !isShuttingDown()) {
+      return null;
+    }
+    Runnable task = super.pollTask();
+    hasRunTask |= task != null;
+    return task;
+  }
+}

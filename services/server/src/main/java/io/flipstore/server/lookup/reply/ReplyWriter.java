@@ -1,0 +1,190 @@
+package io.flipstore.server.lookup.reply;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one connection's replies into few socket writes, and bounds the memory of those that the
+ * client has not read yet. Confined to the connection's event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public // A failed write closes the channel.
+final class ReplyWriter {
+  public static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(1);
+  private static final int MIN_BUFFER_BYTES = 256;
+  private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
+  private static final int MAX_LARGE_BUFFER_BYTES = 1 << 20;
+  private static final long ALLOCATION_RETRY_MILLIS = 2;
+
+  /** Longer than TCP's minimum retransmission timeout. */
+  private static final long PROGRESS_TIMEOUT_MILLIS = 250;
+
+  private final Channel channel;
+  private final BufferBudget largeBufferBudget;
+  private final Runnable capacityListener;
+  private final ChannelExecutor executor;
+  private final Runnable scheduledFlush;
+  private @Nullable ByteBuf pending;
+  private int expectedBytes = MIN_BUFFER_BYTES;
+  private boolean isFlushScheduled;
+  private boolean isDelayedFlushScheduled;
+  private int largeBufferBytes;
+  private boolean isAwaitingBudget;
+  private boolean isProgressCheckScheduled;
+  private long sentBufferCount;
+
+  /**
+   * Creates the writer of {@code channel}.
+   *
+   * @param largeBufferBudget shared by all connections
+   * @param capacityListener runs after a large buffer is released
+   */
+  public ReplyWriter(Channel channel, BufferBudget largeBufferBudget, Runnable capacityListener) {
+    this.channel = channel;
+    this.largeBufferBudget = largeBufferBudget;
+    this.capacityListener = capacityListener;
+    executor = new ChannelExecutor(channel);
+    scheduledFlush = executor.bindTask(this::runScheduledFlush);
+  }
+
+  /** Returns whether the client reads fast enough for more work to be done for it. */
+  public boolean hasCapacity() {
+    return channel.isWritable() && largeBufferBytes < MAX_LARGE_BUFFER_BYTES && !isAwaitingBudget;
+  }
+
+  /** Returns the buffer to which the next frame is appended. */
+  public ByteBuf getBuffer() {
+    if (pending != null && pending.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
+      flush();
+    }
+    if (pending == null) {
+      pending = channel.alloc().directBuffer(expectedBytes);
+    }
+    return pending;
+  }
+
+  /** Sends the pending frames and then {@code payload}, without copying it, and releases it. */
+  public void writePayload(ByteBuf payload) {
+    writePending();
+    channel.writeAndFlush(payload, channel.voidPromise());
+  }
+
+  public void flush() {
+    if (writePending()) {
+      channel.flush();
+    }
+  }
+
+  /** Flushes once the event loop has handled the completions that are ready now. */
+  public void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      channel.eventLoop().execute(scheduledFlush);
+    }
+  }
+
+  /**
+   * Returns a buffer for {@link #releaseAfterFlush}. If the budget is used up, it returns null, and
+   * {@link #hasCapacity} is false until the next try is due.
+   */
+  public @Nullable ByteBuf allocateLargeBuffer(int capacity) {
+    ByteBuf buffer = largeBufferBudget.allocateBuffer(channel.alloc(), capacity);
+    if (buffer != null) {
+      largeBufferBytes += capacity;
+      return buffer;
+    }
+    isAwaitingBudget = true;
+    executor.schedule(
+        () -> {
+          isAwaitingBudget = false;
+          capacityListener.run();
+        },
+        ALLOCATION_RETRY_MILLIS,
+        MILLISECONDS);
+    return null;
+  }
+
+  /** Releases {@code buffer}. It counts against the budget until all earlier replies are sent. */
+  public void releaseAfterFlush(ByteBuf buffer) {
+    int capacity = buffer.capacity();
+    buffer.release();
+    writePending();
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(future -> {
+          largeBufferBudget.releaseBytes(capacity);
+          largeBufferBytes -= capacity;
+          sentBufferCount++;
+          capacityListener.run();
+        });
+    scheduleProgressCheck();
+  }
+
+  /**
+   * Closes the connection if its client reads nothing while others wait for the memory that it
+   * holds.
+   */
+  private void scheduleProgressCheck() {
+    if (isProgressCheckScheduled || largeBufferBytes == 0) {
+      return;
+    }
+    isProgressCheckScheduled = true;
+    long progress = getSendProgress();
+    long refusalCount = largeBufferBudget.getRefusalCount();
+    executor.schedule(
+        () -> {
+          isProgressCheckScheduled = false;
+          if (!channel.isWritable()
+              && getSendProgress() == progress
+              && largeBufferBudget.getRefusalCount() > refusalCount) {
+            channel.close();
+          } else {
+            scheduleProgressCheck();
+          }
+        },
+        PROGRESS_TIMEOUT_MILLIS,
+        MILLISECONDS);
+  }
+
+  /** Returns a number that changes whenever the socket accepts bytes of a large buffer. */
+  private long getSendProgress() {
+    ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+    return (sentBufferCount << Integer.SIZE) + (outbound == null ? 0 : outbound.currentProgress());
+  }
+
+  /** Flushes within {@link #FLUSH_DELAY_NANOS}, so that further replies share the write. */
+  public void scheduleDelayedFlush() {
+    if (!isDelayedFlushScheduled) {
+      isDelayedFlushScheduled = true;
+      executor.schedule(this::runDelayedFlush, FLUSH_DELAY_NANOS, NANOSECONDS);
+    }
+  }
+
+  private void runDelayedFlush() {
+    isDelayedFlushScheduled = false;
+    flush();
+  }
+
+  private void runScheduledFlush() {
+    isFlushScheduled = false;
+    flush();
+  }
+
+  private boolean writePending() {
+    ByteBuf frames = pending;
+    if (frames == null) {
+      return false;
+    }
+    pending = null;
+    expectedBytes =
+        Math.clamp(2L * frames.writerIndex(), MIN_BUFFER_BYTES, 2 * FLUSH_THRESHOLD_BYTES);
+    channel.write(frames, channel.voidPromise());
+    return true;
+  }
+}

@@ -1,0 +1,313 @@
+package io.flipstore.server.lookup.request;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.Lane;
+import io.flipstore.protocol.wire.LoadSignal;
+import io.flipstore.protocol.wire.LookupReport;
+import io.flipstore.protocol.wire.ProtocolException;
+import io.flipstore.protocol.wire.Subscription;
+import io.flipstore.server.lookup.reply.ChannelExecutor;
+import io.flipstore.server.lookup.reply.ReplyWriter;
+import io.flipstore.server.lookup.routing.RoutingSubscriber;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection: its handshake, frame dispatch and back pressure. Confined to its event
+ * loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public // Nothing can be done about a failed close.
+final class Connection extends ByteToMessageDecoder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+  /** The time allowed for reading replies once they have backed up. */
+  private static final long CLIENT_TIMEOUT_SECONDS = 30;
+
+  /** The longest time for which a revoked token still works. */
+  private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
+
+  private static final double MIN_REPORTED_LOAD_INCREASE = 0.05;
+
+  final ReplyWriter replies;
+
+  /** Owned by {@link ReadScheduler}. */
+  int runningReadCount;
+
+  private final Channel channel;
+  private final SharedState shared;
+  private LookupWorker worker;
+  private int pendingLookupCount;
+  private @Nullable Runnable idleListener;
+  private @Nullable String token;
+  private Predicate<String> readableTables = table -> false;
+  private long authorizationExpiryNanos;
+  private @Nullable Future<?> clientTimeout;
+  private long helloTimeoutNanos;
+  private final LoadSignal reportedLoad = new LoadSignal();
+  private boolean hasSentTimedLookup;
+  private @Nullable RoutingSubscriber subscriber;
+  private boolean isClosed;
+
+  public Connection(Channel channel, SharedState shared, LookupWorker worker) {
+    this.channel = channel;
+    this.shared = shared;
+    this.worker = worker;
+    replies =
+        new ReplyWriter(
+            channel, shared.largeBufferBudget, () -> this.worker.resumeConnection(this));
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    shared.statistics.connections.increment();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    isClosed = true;
+    shared.statistics.connections.decrement();
+    cancelSubscription();
+    setClientTimeout(false);
+    worker.resumeConnection(this);
+    super.channelInactive(context);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+    setClientTimeout(!channel.isWritable());
+    worker.resumeConnection(this);
+  }
+
+  // The superclass would request another read whenever decode() emits no message, which is
+  // always, and so would defeat the back pressure above.
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeOnFailure(cause);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    long nowNanos = shared.clock.getAsLong();
+    try {
+      if (token != null && nowNanos >= authorizationExpiryNanos) {
+        authorizeToken(token, nowNanos);
+      }
+      int frameSize;
+      while (!isClosed
+          && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
+        int frameIndex = in.readerIndex();
+        FrameType type = Frames.getType(in, frameIndex);
+        if (type.isLookup() && token != null) {
+          worker.startLookups(this, in, nowNanos);
+        } else {
+          handleControlFrame(
+              type,
+              Frames.getRequestId(in, frameIndex),
+              Frames.slicePayload(in, frameIndex),
+              nowNanos);
+          in.readerIndex(frameIndex + frameSize);
+        }
+      }
+    } catch (ProtocolException e) {
+      closeWithError(ErrorCode.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
+    } finally {
+      replies.flush();
+    }
+    if (isClosed) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  /** Sets the lane and time limits of {@code read} from its frame, or else from the HELLO frame. */
+  void readLookupLimits(ByteBuf frames, int frameIndex, DiskRead read) {
+    if (Frames.getType(frames, frameIndex) == FrameType.TIMED_LOOKUP) {
+      read.lane = Frames.getLookupLane(frames, frameIndex);
+      read.timeoutNanos = Frames.getLookupTimeoutNanos(frames, frameIndex);
+      read.maxWaitNanos = Frames.getLookupMaxWaitNanos(frames, frameIndex);
+      hasSentTimedLookup = true;
+    } else {
+      read.lane = Lane.INTERACTIVE;
+      read.timeoutNanos = helloTimeoutNanos;
+      read.maxWaitNanos = helloTimeoutNanos - helloTimeoutNanos / 4;
+    }
+  }
+
+  /** Returns whether the client knows the LOAD and LARGE_VALUE frames. */
+  boolean hasSentTimedLookup() {
+    return hasSentTimedLookup;
+  }
+
+  /** Adds a LOAD frame to the next flush, if the share is above the one that the client knows. */
+  void reportLoad(LoadSignal signal, long nowNanos) {
+    double share = signal.getShare(nowNanos);
+    if (share > reportedLoad.getShare(nowNanos) + MIN_REPORTED_LOAD_INCREASE
+        && hasSentTimedLookup
+        && !isClosed) {
+      reportedLoad.setShare(share, nowNanos);
+      signal.writeFrame(replies.getBuffer(), nowNanos);
+      replies.scheduleFlush();
+    }
+  }
+
+  public boolean isAuthenticated() {
+    return token != null && !isClosed;
+  }
+
+  /** Sets the worker of the event loop to which the channel is moving. */
+  public void setWorker(LookupWorker nextWorker) {
+    worker = nextWorker;
+  }
+
+  /** Returns the count of lookups that are queued or wait for the disk. */
+  public int getPendingLookupCount() {
+    return pendingLookupCount;
+  }
+
+  /** Sets what runs when the last pending lookup finishes. */
+  public void setIdleListener(@Nullable Runnable listener) {
+    idleListener = listener;
+  }
+
+  void addPendingLookup() {
+    pendingLookupCount++;
+  }
+
+  void removePendingLookup() {
+    if (--pendingLookupCount == 0 && idleListener != null) {
+      idleListener.run();
+    }
+  }
+
+  boolean canReadTable(String table) {
+    return readableTables.test(table);
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Sends a GOAWAY frame from the event loop. Thread-safe. */
+  public void scheduleGoAway() {
+    new ChannelExecutor(channel)
+        .execute(() -> {
+          writeGoAwayIfDraining();
+          replies.flush();
+        });
+  }
+
+  void closeOnFailure(Throwable cause) {
+    if (cause instanceof IOException || cause.getCause() instanceof IOException) {
+      LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    } else if (!isClosed) {
+      LOGGER.warn("Closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    isClosed = true;
+    channel.close();
+  }
+
+  private void handleControlFrame(FrameType type, int requestId, ByteBuf payload, long nowNanos) {
+    if (type != FrameType.HELLO && token == null) {
+      throw new ProtocolException("Unexpected " + type + " frame: HELLO must be sent first");
+    }
+    switch (type) {
+      case HELLO -> {
+        Hello hello = Hello.readPayload(payload);
+        token = hello.token();
+        helloTimeoutNanos =
+            hello.timeoutMillis() == Hello.UNKNOWN_TIMEOUT
+                ? Long.MAX_VALUE
+                : MILLISECONDS.toNanos(hello.timeoutMillis());
+        if (authorizeToken(token, nowNanos)) {
+          shared.unauthenticatedChannels.removeChannel(channel);
+          shared.endpoint.identity().writeFrame(replies.getBuffer());
+          writeGoAwayIfDraining();
+        }
+      }
+      case PING -> Frames.writeHeader(replies.getBuffer(), FrameType.PONG, requestId, 0);
+      case SUBSCRIBE -> {
+        cancelSubscription();
+        subscriber =
+            new RoutingSubscriber(
+                channel, replies, shared.relay, Subscription.readPayload(payload));
+        subscriber.start();
+      }
+      case UNSUBSCRIBE -> cancelSubscription();
+      case REPORT ->
+          shared.clientReports.addReport(LookupReport.readPayload(payload), readableTables);
+      default -> throw new ProtocolException("Unexpected " + type + " frame from a client");
+    }
+  }
+
+  private boolean authorizeToken(String presented, long nowNanos) {
+    Predicate<String> tables = shared.endpoint.authorizer().findReadableTables(presented);
+    if (tables == null) {
+      closeWithError(ErrorCode.UNAUTHENTICATED, "The token is missing, unknown or revoked");
+      return false;
+    }
+    readableTables = tables;
+    authorizationExpiryNanos = nowNanos + AUTHORIZATION_LIFETIME_NANOS;
+    return true;
+  }
+
+  private void cancelSubscription() {
+    if (subscriber != null) {
+      subscriber.cancel();
+    }
+  }
+
+  private void writeGoAwayIfDraining() {
+    if (shared.isDraining && token != null && !isClosed) {
+      Frames.writeHeader(replies.getBuffer(), FrameType.GOAWAY, Frames.CONNECTION_REQUEST_ID, 0);
+    }
+  }
+
+  private void closeWithError(ErrorCode code, String message) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    cancelSubscription();
+    shared.statistics.recordError(code);
+    new ErrorReply(code, 0, 0, message)
+        .writeFrame(replies.getBuffer(), Frames.CONNECTION_REQUEST_ID);
+    replies.flush();
+    setClientTimeout(true);
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void setClientTimeout(boolean isRunning) {
+    if (clientTimeout != null) {
+      clientTimeout.cancel(false);
+    }
+    Runnable close = channel::close;
+    clientTimeout =
+        isRunning && channel.isOpen()
+            ? channel.eventLoop().schedule(close, CLIENT_TIMEOUT_SECONDS, SECONDS)
+            : null;
+  }
+}

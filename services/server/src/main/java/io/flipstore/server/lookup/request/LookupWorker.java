@@ -1,0 +1,283 @@
+package io.flipstore.server.lookup.request;
+
+import io.flipstore.format.Extent;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.format.RecordSearcher;
+import io.flipstore.format.SearchResult;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Lane;
+import io.flipstore.server.lookup.cache.RecordCache;
+import io.flipstore.server.lookup.catalog.Catalog;
+import io.flipstore.server.lookup.catalog.CatalogEntry;
+import io.flipstore.server.lookup.disk.Disk;
+import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.reply.ReplyWriter;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the lookups of one event loop, from the record cache or the disk. Confined to that loop.
+ */
+public final class LookupWorker implements ReadScheduler.Listener {
+  /** One for each disk in use, so that a slow or hung disk takes no slots of the others. */
+  private final @Nullable ReadScheduler[] schedulers = new ReadScheduler[Disk.MAX_COUNT];
+
+  private final Function<DiskReader.Listener, DiskReader> readerFactory;
+  private final SharedState shared;
+  private final RecordSearcher searcher = new RecordSearcher();
+  private final LookupBatch batch = new LookupBatch();
+  private final ScratchBuffer cachedReplies =
+      new ScratchBuffer(
+          LookupBatch.MAX_LOOKUP_COUNT * (Frames.HEADER_BYTES + RecordCache.BUCKET_BYTES));
+
+  @SuppressWarnings("UnusedVariable") // Storing the sum keeps the compiler from removing the loads.
+  private int loadedSum;
+
+  public LookupWorker(SharedState shared, Function<DiskReader.Listener, DiskReader> readerFactory) {
+    this.shared = shared;
+    this.readerFactory = readerFactory;
+    schedulers[0] = new ReadScheduler(this, shared.clock, readerFactory);
+  }
+
+  ReadScheduler getScheduler(Disk disk) {
+    ReadScheduler scheduler = schedulers[disk.getIndex()];
+    if (scheduler == null) {
+      scheduler = new ReadScheduler(this, shared.clock, readerFactory);
+      schedulers[disk.getIndex()] = scheduler;
+    }
+    return scheduler;
+  }
+
+  /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
+  void resumeConnection(Connection connection) {
+    for (ReadScheduler scheduler : schedulers) {
+      if (scheduler != null) {
+        scheduler.resumeConnection(connection);
+      }
+    }
+  }
+
+  public boolean isIdle() {
+    return Arrays.stream(schedulers).allMatch(scheduler -> scheduler == null || scheduler.isIdle());
+  }
+
+  /**
+   * Consumes one or more LOOKUP frames that had arrived by {@code nowNanos}. The caller flushes.
+   *
+   * @param in starts with a complete LOOKUP frame
+   */
+  void startLookups(Connection connection, ByteBuf in, long nowNanos) {
+    Catalog catalog = shared.catalog;
+    batch.readFrames(in, catalog);
+    shared.statistics.lookups.add(batch.lookupCount);
+    if (batch.lookupCount > 1) {
+      // One after the other, each lookup would wait for main memory twice.
+      loadedSum = shared.cache.loadEntries(batch.hashes, batch.lookupCount);
+    }
+    cachedReplies.clear();
+    for (int index = 0; index < batch.lookupCount; index++) {
+      startLookup(connection, catalog, index, nowNanos);
+    }
+    if (cachedReplies.isReadable()) {
+      connection
+          .replies
+          .getBuffer()
+          .writeBytes(cachedReplies.array(), 0, cachedReplies.writerIndex());
+    }
+  }
+
+  private void startLookup(Connection connection, Catalog catalog, int index, long nowNanos) {
+    int frameIndex = batch.frameIndexes[index];
+    int requestId = Frames.getRequestId(batch.frames, frameIndex);
+    CatalogEntry entry = catalog.findEntry(batch.frames, frameIndex);
+    if (entry == null) {
+      writeError(connection, requestId, ErrorCode.UNKNOWN_VERSION, null);
+      return;
+    }
+    ErrorCode refusal =
+        connection.canReadTable(entry.served.table())
+            ? entry.findRefusal(nowNanos)
+            : ErrorCode.PERMISSION_DENIED;
+    if (refusal != null) {
+      writeError(connection, requestId, refusal, entry);
+      return;
+    }
+    long hash = batch.hashes[index];
+    OpenPartition partition = entry.findPartition(hash);
+    if (partition == null) {
+      writeError(connection, requestId, ErrorCode.PARTITION_NOT_HELD, entry);
+      return;
+    }
+    int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
+    int keyLength = batch.keyLengths[index];
+    int valueOffset = cachedReplies.writerIndex() + Frames.HEADER_BYTES;
+    int valueLength =
+        shared.cache.findValue(
+            partition.getFileId(),
+            hash,
+            batch.frames.array(),
+            keyOffset,
+            keyLength,
+            cachedReplies.array(),
+            valueOffset);
+    boolean isCached = valueLength != RecordCache.NOT_CACHED;
+    entry.traffic.recordLookup(isCached, batch.frames.array(), keyOffset, keyLength);
+    if (isCached) {
+      shared.statistics.cacheHits.increment();
+      writeAnswerHeader(cachedReplies, requestId, valueLength);
+      cachedReplies.writerIndex(valueOffset + Math.max(valueLength, 0));
+      return;
+    }
+    ReadScheduler scheduler = getScheduler(partition.getDisk());
+    DiskRead read = scheduler.acquireRead();
+    connection.readLookupLimits(batch.frames, frameIndex, read);
+    read.connection = connection;
+    read.requestId = requestId;
+    read.entry = entry;
+    read.partition = partition;
+    read.key = keyLength <= DiskRead.POOLED_KEY_BYTES ? read.pooledKey : new byte[keyLength];
+    batch.frames.getBytes(keyOffset, read.key, 0, keyLength);
+    read.keyLength = keyLength;
+    read.hash = hash;
+    read.arrivalNanos = nowNanos;
+    read.extent = null;
+    read.blockRange = partition.getIndex().findRange(hash);
+    read.fileOffset = PartitionIndex.getRangeOffset(read.blockRange);
+    read.length = PartitionIndex.getRangeLength(read.blockRange);
+    Extent extent = read.lane == Lane.LARGE_VALUE ? shared.extents.findExtent(read) : null;
+    if (extent != null) {
+      read.selectExtent(extent);
+    }
+    scheduler.admitRead(read, nowNanos);
+  }
+
+  @Override
+  public boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos) {
+    shared.statistics.diskReads.increment();
+    if (read.extent == null) {
+      shared.statistics.recordReadLatency(nowNanos - read.arrivalNanos);
+      read.partition.getDisk().getReadLatencies().recordLatency(nowNanos - read.arrivalNanos);
+    }
+    if (failure != null) {
+      failRead(read, failure);
+      return false;
+    }
+    // The lease may have ended, or the version retired, while the read ran.
+    CatalogEntry current = shared.catalog.findEntry(read.entry.version, read.entry.buildId);
+    if (current == null) {
+      refuseRead(read, ErrorCode.UNKNOWN_VERSION);
+      return false;
+    }
+    read.entry = current;
+    ErrorCode refusal = current.findRefusal(nowNanos);
+    if (refusal != null) {
+      refuseRead(read, refusal);
+      return false;
+    }
+    SearchResult result;
+    try {
+      PartitionIndex index = read.partition.getIndex();
+      result =
+          read.extent == null
+              ? searcher.searchBlocks(
+                  index, read.blockRange, read.data, 0, read.key, read.keyLength, read.hash)
+              : searcher.searchExtent(index, read.extent, read.data, 0, read.key, read.keyLength);
+    } catch (IOException e) {
+      failRead(read, e);
+      return false;
+    }
+    if (result == SearchResult.OUT_OF_LINE) {
+      Extent extent = searcher.getExtent();
+      if (extent.getReadLength() > read.lane.getMaxReadBytes()
+          && read.connection.hasSentTimedLookup()) {
+        shared.extents.putExtent(read, extent);
+        Frames.writeHeader(
+            read.connection.replies.getBuffer(), FrameType.LARGE_VALUE, read.requestId, 0);
+        read.connection.replies.scheduleFlush();
+        return false;
+      }
+      read.selectExtent(extent);
+      return true;
+    }
+    writeAnswer(read, result == SearchResult.FOUND);
+    return false;
+  }
+
+  @Override
+  public void refuseRead(DiskRead read, ErrorCode code) {
+    writeError(read.connection, read.requestId, code, read.entry);
+    read.connection.replies.scheduleFlush();
+  }
+
+  private void failRead(DiskRead read, IOException failure) {
+
+    refuseRead(read, ErrorCode.READ_FAILED);
+    if (OpenPartition.isDamage(failure) && read.partition.markDamaged()) {
+      shared.damageListener.accept(read.partition, failure);
+    }
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // The value is in read.data itself or in the searcher's buffer.
+  private void writeAnswer(DiskRead read, boolean isFound) {
+    Connection connection = read.connection;
+    ByteBuffer value = isFound ? searcher.getValueBuffer() : read.data;
+    int valueOffset = isFound ? searcher.getValueOffset() : 0;
+    int valueLength = isFound ? searcher.getValueLength() : RecordCache.ABSENT;
+    shared.cache.putValue(
+        read.partition.getFileId(),
+        read.hash,
+        read.key,
+        read.keyLength,
+        value,
+        valueOffset,
+        valueLength);
+    ByteBuf out = connection.replies.getBuffer();
+    writeAnswerHeader(out, read.requestId, valueLength);
+    if (isFound && read.largeBuffer != null && value == read.data) {
+      connection.replies.writePayload(
+          read.largeBuffer.retainedSlice(
+              read.largeBuffer.readerIndex() + valueOffset, valueLength));
+    } else if (isFound) {
+      out.writeBytes(value.limit(valueOffset + valueLength).position(valueOffset));
+      value.clear();
+    }
+    long queuedNanos = read.startNanos - read.arrivalNanos;
+    if (connection.getPendingLookupCount() > 1
+        && queuedNanos > 2 * ReplyWriter.FLUSH_DELAY_NANOS
+        && queuedNanos < read.timeoutNanos / 4) {
+      // Under a backlog, a socket write for each reply would cost a third of the throughput.
+      connection.replies.scheduleDelayedFlush();
+    } else if (connection.runningReadCount == 0) {
+      connection.replies.flush();
+    } else {
+      connection.replies.scheduleFlush();
+    }
+  }
+
+  private static void writeAnswerHeader(ByteBuf out, int requestId, int valueLength) {
+    if (valueLength == RecordCache.ABSENT) {
+
+      Frames.writeHeader(out, FrameType.ABSENT, requestId, 0);
+    } else {
+
+      Frames.writeHeader(out, FrameType.VALUE, requestId, valueLength);
+    }
+  }
+
+  private void writeError(
+      Connection connection, int requestId, ErrorCode code, @Nullable CatalogEntry entry) {
+    shared.statistics.recordError(code);
+    boolean namesSuccessor = code == ErrorCode.LEASE_EXPIRED || code == ErrorCode.VERSION_RETIRED;
+    long successorVersion = entry != null && namesSuccessor ? entry.served.successorVersion() : 0;
+    new ErrorReply(code, shared.relay.getRevision(), successorVersion, "")
+        .writeFrame(connection.replies.getBuffer(), requestId);
+  }
+}

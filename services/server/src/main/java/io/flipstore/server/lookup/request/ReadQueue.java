@@ -1,0 +1,117 @@
+package io.flipstore.server.lookup.request;
+
+import io.flipstore.protocol.wire.Lane;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of one lane that wait for a slot. Connections take turns, so one client's backlog does
+ * not delay the others. Confined to one event loop.
+ */
+final class ReadQueue {
+  private static final int MAX_BYTES_PER_CONNECTION = 2 << 20;
+  private static final int MAX_BYTES = 8 << 20;
+
+  /** A connection may queue this much whatever the others have queued. */
+  private static final int MIN_BYTES_PER_CONNECTION = 16 << 10;
+
+  private static final int READ_OVERHEAD_BYTES = 200;
+
+  private static final class Backlog {
+    final ArrayDeque<DiskRead> reads = new ArrayDeque<>(2);
+    int byteCount;
+    boolean isRunnable;
+  }
+
+  private final IdentityHashMap<Connection, Backlog> backlogs = new IdentityHashMap<>();
+  private final ArrayDeque<Backlog> runnableBacklogs = new ArrayDeque<>();
+  private int runnableReadCount;
+  private int byteCount;
+
+  /** Returns the count of reads, except those of connections that cannot take more replies. */
+  int getRunnableReadCount() {
+    return runnableReadCount;
+  }
+
+  /**
+   * Returns an upper bound of the queued reads that start before a new one of {@code connection}.
+   */
+  int countReadsAhead(Connection connection) {
+    Backlog backlog = runnableReadCount == 0 ? null : backlogs.get(connection);
+    int turnCount = backlog == null ? 1 : backlog.reads.size() + 1;
+    return Math.min(runnableReadCount, turnCount * runnableBacklogs.size());
+  }
+
+  boolean isFull(Connection connection) {
+    Backlog backlog = byteCount < MAX_BYTES_PER_CONNECTION ? null : backlogs.get(connection);
+    return backlog != null
+        && backlog.byteCount
+            >= (byteCount < MAX_BYTES ? MAX_BYTES_PER_CONNECTION : MIN_BYTES_PER_CONNECTION);
+  }
+
+  void addRead(DiskRead read) {
+    Backlog backlog = backlogs.computeIfAbsent(read.connection, _ -> new Backlog());
+    if (read.extent != null && read.lane != Lane.LARGE_VALUE) {
+      // The lookup has already waited in this queue for its block read.
+      backlog.reads.addFirst(read);
+    } else {
+      backlog.reads.addLast(read);
+    }
+    countRead(backlog, read, 1);
+    resumeBacklog(backlog);
+  }
+
+  void resumeConnection(Connection connection) {
+    Backlog backlog = backlogs.get(connection);
+    if (backlog != null) {
+      resumeBacklog(backlog);
+    }
+  }
+
+  /**
+   * Returns the next read. A connection that cannot take more replies is skipped until it is
+   * resumed.
+   */
+  @Nullable DiskRead pollRead() {
+    for (Backlog backlog; (backlog = runnableBacklogs.pollFirst()) != null; ) {
+      Connection connection = backlog.reads.getFirst().connection;
+      if (connection.isClosed() || connection.replies.hasCapacity()) {
+        return removeRead(backlog);
+      }
+      backlog.isRunnable = false;
+      runnableReadCount -= backlog.reads.size();
+    }
+    return null;
+  }
+
+  private DiskRead removeRead(Backlog backlog) {
+    DiskRead read = backlog.reads.removeFirst();
+    countRead(backlog, read, -1);
+    DiskRead next = backlog.reads.peekFirst();
+    if (next == null) {
+      backlogs.remove(read.connection);
+    } else if (read.lane == Lane.BATCH && next.arrivalNanos == read.arrivalNanos) {
+      // Keys that arrived together share a turn: interleaved batches would all finish last.
+      runnableBacklogs.addFirst(backlog);
+    } else {
+      runnableBacklogs.addLast(backlog);
+    }
+    return read;
+  }
+
+  private void resumeBacklog(Backlog backlog) {
+    if (!backlog.isRunnable) {
+      backlog.isRunnable = true;
+      runnableReadCount += backlog.reads.size();
+      runnableBacklogs.addLast(backlog);
+    }
+  }
+
+  private void countRead(Backlog backlog, DiskRead read, int sign) {
+    int bytes = sign * (READ_OVERHEAD_BYTES + read.keyLength);
+    backlog.byteCount += bytes;
+    byteCount += bytes;
+    runnableReadCount += backlog.isRunnable ? sign : 0;
+  }
+}

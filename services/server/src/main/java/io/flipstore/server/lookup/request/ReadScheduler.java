@@ -1,0 +1,220 @@
+package io.flipstore.server.lookup.request;
+
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.protocol.wire.CongestionDetector;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.Lane;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds and orders the disk reads of one event loop, and owns their buffers.
+ *
+ * <p>At most {@link #SLOT_COUNT} reads run, and batches get only half of the slots. The rest wait
+ * in a {@link ReadQueue} per lane. A lookup is refused on arrival if its predicted wait exceeds the
+ * limit that it carries, and dropped from the queue once its client has abandoned it.
+ */
+public final class ReadScheduler implements DiskReader.Listener {
+  /** Deep enough to saturate a disk; more would only move the queue where it is not fair. */
+  public static final int SLOT_COUNT = 64;
+
+  private static final int BATCH_SLOT_COUNT = SLOT_COUNT / 2;
+  private static final int SLOT_BYTES = PartitionIndex.ALIGNMENT_BYTES;
+
+  /** Receives the outcome of each scheduled read. */
+  interface Listener {
+    /**
+     * Consumes {@code read.data}. Returns true after setting up a further read of the same lookup.
+     */
+    boolean processRead(DiskRead read, @Nullable IOException failure, long nowNanos);
+
+    void refuseRead(DiskRead read, ErrorCode code);
+  }
+
+  private final Listener listener;
+  private final LongSupplier clock;
+  private final DiskReader reader;
+  private final MemorySegment slotMemory =
+      Arena.ofAuto().allocate((long) SLOT_COUNT * SLOT_BYTES, SLOT_BYTES);
+  private final ByteBuffer[] slotBuffers = new ByteBuffer[SLOT_COUNT];
+  private final ArrayDeque<DiskRead> pool = new ArrayDeque<>();
+  private final ReadQueue interactiveQueue = new ReadQueue();
+  private final ReadQueue batchQueue = new ReadQueue();
+  private final CongestionDetector congestion = new CongestionDetector();
+  private long freeSlotBits = -1L;
+  private int runningBatchReadCount;
+  private boolean isDispatching;
+
+  ReadScheduler(
+      Listener listener,
+      LongSupplier clock,
+      Function<DiskReader.Listener, DiskReader> readerFactory) {
+    this.listener = listener;
+    this.clock = clock;
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      slotBuffers[slot] = slotMemory.asSlice((long) slot * SLOT_BYTES, SLOT_BYTES).asByteBuffer();
+    }
+    reader = readerFactory.apply(this);
+  }
+
+  /** Returns an object to fill in for {@link #admitRead}. */
+  DiskRead acquireRead() {
+    DiskRead read = pool.pollLast();
+    return read != null ? read : new DiskRead();
+  }
+
+  /** Starts, queues or refuses the first read of a lookup. */
+  void admitRead(DiskRead read, long nowNanos) {
+    read.connection.addPendingLookup();
+    read.connection.reportLoad(congestion.getSignal(), nowNanos);
+    int aheadCount =
+        Long.bitCount(~freeSlotBits)
+            + (read.lane == Lane.BATCH
+                ? batchQueue.getRunnableReadCount()
+                : interactiveQueue.countReadsAhead(read.connection));
+    if (congestion.predictWaitNanos(aheadCount, nowNanos) > read.maxWaitNanos
+        || getQueue(read).isFull(read.connection)) {
+
+      refuseRead(read, ErrorCode.OVERLOADED);
+    } else if (hasFreeSlot(read.lane) && !isBacklogged() && read.connection.replies.hasCapacity()) {
+      startRead(read, nowNanos);
+    } else {
+      getQueue(read).addRead(read);
+      dispatchReads(nowNanos);
+    }
+  }
+
+  /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
+  void resumeConnection(Connection connection) {
+    interactiveQueue.resumeConnection(connection);
+    batchQueue.resumeConnection(connection);
+    dispatchReads(clock.getAsLong());
+  }
+
+  boolean isIdle() {
+    return freeSlotBits == -1L;
+  }
+
+  @Override
+  public void completeRead(DiskRead read, @Nullable IOException failure) {
+    long nowNanos = clock.getAsLong();
+    Connection connection = read.connection;
+    read.partition.endRead();
+    connection.runningReadCount--;
+    connection.reportLoad(congestion.getSignal(), nowNanos);
+    boolean needsFurtherRead = false;
+    try {
+      needsFurtherRead = listener.processRead(read, failure, nowNanos);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      connection.closeOnFailure(e);
+    }
+    freeSlotBits |= 1L << read.slot;
+    runningBatchReadCount -= read.lane == Lane.BATCH ? 1 : 0;
+    if (read.largeBuffer != null) {
+      connection.replies.releaseAfterFlush(read.largeBuffer);
+      read.largeBuffer = null;
+    }
+    if (needsFurtherRead) {
+      getQueue(read).addRead(read);
+    } else {
+      recordLookup(read, nowNanos);
+      recycleRead(read);
+    }
+    dispatchReads(nowNanos);
+  }
+
+  private void recordLookup(DiskRead read, long nowNanos) {
+    if (read.lane != Lane.LARGE_VALUE) {
+      congestion.recordRead(
+          read.lane, read.arrivalNanos, read.startNanos, isBacklogged(), nowNanos);
+    }
+  }
+
+  private ReadQueue getQueue(DiskRead read) {
+    return read.lane == Lane.BATCH ? batchQueue : interactiveQueue;
+  }
+
+  private boolean isBacklogged() {
+    return interactiveQueue.getRunnableReadCount() + batchQueue.getRunnableReadCount() > 0;
+  }
+
+  private boolean hasFreeSlot(Lane lane) {
+    return freeSlotBits != 0 && (lane != Lane.BATCH || runningBatchReadCount < BATCH_SLOT_COUNT);
+  }
+
+  private void dispatchReads(long nowNanos) {
+    if (isDispatching) {
+      return;
+    }
+    isDispatching = true;
+    try {
+      for (DiskRead read; (read = pollNextRead()) != null; ) {
+        if (nowNanos - read.arrivalNanos < read.timeoutNanos) {
+          startRead(read, nowNanos);
+        } else {
+          refuseRead(read, ErrorCode.OVERLOADED);
+        }
+      }
+    } finally {
+      isDispatching = false;
+    }
+  }
+
+  private @Nullable DiskRead pollNextRead() {
+    DiskRead read = hasFreeSlot(Lane.BATCH) ? batchQueue.pollRead() : null;
+    return read == null && hasFreeSlot(Lane.INTERACTIVE) ? interactiveQueue.pollRead() : read;
+  }
+
+  private void startRead(DiskRead read, long nowNanos) {
+    if (read.connection.isClosed() || !read.partition.beginRead()) {
+      refuseRead(read, ErrorCode.PARTITION_NOT_HELD);
+      return;
+    }
+    read.slot = Long.numberOfTrailingZeros(freeSlotBits);
+    if (read.length <= SLOT_BYTES) {
+      read.data = slotBuffers[read.slot];
+      read.dataAddress = slotMemory.address() + (long) read.slot * SLOT_BYTES;
+    } else {
+      ByteBuf buffer = read.connection.replies.allocateLargeBuffer(read.length + SLOT_BYTES);
+      if (buffer == null) {
+        read.partition.endRead();
+        getQueue(read).addRead(read);
+        return;
+      }
+      read.largeBuffer = buffer;
+      int padding = -buffer.nioBuffer(0, 1).alignmentOffset(0, SLOT_BYTES) & (SLOT_BYTES - 1);
+      read.data = buffer.setIndex(padding, padding + read.length).nioBuffer();
+      read.dataAddress = MemorySegment.ofBuffer(read.data).address();
+    }
+    freeSlotBits &= ~(1L << read.slot);
+    read.connection.runningReadCount++;
+    runningBatchReadCount += read.lane == Lane.BATCH ? 1 : 0;
+    read.startNanos = nowNanos;
+    reader.submitRead(read);
+  }
+
+  private void refuseRead(DiskRead read, ErrorCode code) {
+    if (!read.connection.isClosed()) {
+      listener.refuseRead(read, code);
+    }
+    recycleRead(read);
+  }
+
+  @SuppressWarnings("NullAway") // A pooled object must not keep a closed partition's index alive.
+  private void recycleRead(DiskRead read) {
+    read.connection.removePendingLookup();
+    read.connection = null;
+    read.entry = null;
+    read.partition = null;
+    read.key = null;
+    read.data = null;
+    pool.addLast(read);
+  }
+}

@@ -1,0 +1,85 @@
+package io.flipstore.server.lookup.routing;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.server.lookup.system.BootClock;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Passes a server's routing on to the clients that subscribe to it. Thread-safe. */
+public final class RoutingRelay {
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private final Executor encoder =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("routing-relay", true));
+  private final RoutingLog log;
+  private final Set<RoutingSubscriber> subscribers = ConcurrentHashMap.newKeySet();
+  private volatile long confirmedAtNanos = NEVER;
+
+  public RoutingRelay(RoutingLog log) {
+    this.log = log;
+  }
+
+  public Routing getRouting() {
+    return log.getRouting();
+  }
+
+  public long getRevision() {
+    return log.getRouting().revision();
+  }
+
+  void addSubscriber(RoutingSubscriber subscriber) {
+    subscribers.add(subscriber);
+  }
+
+  void removeSubscriber(RoutingSubscriber subscriber) {
+    subscribers.remove(subscriber);
+  }
+
+  public void confirmRouting(long heartbeatSentAtNanos) {
+    confirmedAtNanos = heartbeatSentAtNanos;
+    long revision = getRevision();
+    for (RoutingSubscriber subscriber : subscribers) {
+      if (subscriber.getPushedRevision() < revision) {
+        subscriber.schedulePush();
+      }
+    }
+  }
+
+  public void sendKeepAlives() {
+    subscribers.forEach(RoutingSubscriber::schedulePush);
+  }
+
+  /** Encoding a snapshot takes milliseconds, and so may the wait for the log's lock. */
+  CompletableFuture<RoutingPush> createPushAsync(long clientRevision) {
+    return CompletableFuture.supplyAsync(() -> createPush(clientRevision), encoder);
+  }
+
+  private RoutingPush createPush(long clientRevision) {
+    // The age is read first, so that it never describes a later revision than the one sent.
+    long confirmed = confirmedAtNanos;
+    long ageMillis =
+        confirmed == NEVER
+            ? Long.MAX_VALUE
+            : TimeUnit.NANOSECONDS.toMillis(BootClock.readNanos() - confirmed);
+    synchronized (log) {
+      return new RoutingPush(
+          getRevision(),
+          Math.clamp(ageMillis, 0, Integer.MAX_VALUE),
+          log.getUpdatesSince(clientRevision));
+    }
+  }
+}

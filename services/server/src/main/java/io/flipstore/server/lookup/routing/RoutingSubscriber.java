@@ -1,0 +1,135 @@
+package io.flipstore.server.lookup.routing;
+
+import io.flipstore.protocol.wire.RoutingPush;
+import io.flipstore.protocol.wire.Subscription;
+import io.flipstore.protocol.wire.Subscription.LargeUpdateMode;
+import io.flipstore.server.lookup.reply.ChannelExecutor;
+import io.flipstore.server.lookup.reply.ReplyWriter;
+import io.flipstore.server.lookup.system.BootClock;
+import io.netty.channel.Channel;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends one connection's ROUTING frames, one push at a time. The relay's thread encodes the
+ * updates, and the event loop serves lookups between their fragments. Confined to that loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public // Tasks fail only once the event loop has stopped.
+final class RoutingSubscriber {
+  private static final long BACKLOG_RETRY_MICROS = 1000;
+
+  private final Channel channel;
+  private final ChannelExecutor executor;
+  private final ReplyWriter replies;
+  private final RoutingRelay relay;
+  private LargeUpdateMode mode;
+  private volatile long pushedRevision;
+  private boolean isPushing;
+  private boolean isPushDue;
+  private volatile boolean isCancelled;
+
+  public RoutingSubscriber(
+      Channel channel, ReplyWriter replies, RoutingRelay relay, Subscription subscription) {
+    this.channel = channel;
+    executor = new ChannelExecutor(channel);
+    this.replies = replies;
+    this.relay = relay;
+    mode = subscription.mode();
+    pushedRevision = subscription.revision();
+  }
+
+  public void start() {
+    relay.addSubscriber(this);
+    schedulePush();
+  }
+
+  public void cancel() {
+    isCancelled = true;
+    relay.removeSubscriber(this);
+  }
+
+  /** Returns the newest revision that this client has or was sent. Thread-safe. */
+  long getPushedRevision() {
+    return pushedRevision;
+  }
+
+  /** Thread-safe. */
+  void schedulePush() {
+    executor.execute(this::startPush);
+  }
+
+  // A client whose replies have backed up catches up at the first keep-alive after they drain.
+  private void startPush() {
+    isPushDue = isPushing;
+    if (!isPushing && !isCancelled && channel.isWritable()) {
+      isPushing = true;
+      long startNanos = BootClock.readNanos();
+      relay
+          .createPushAsync(pushedRevision)
+          .thenAcceptAsync(push -> sendPush(push, startNanos), executor);
+    }
+  }
+
+  private void sendPush(RoutingPush push, long startNanos) {
+    boolean isLarge =
+        push.updates().stream().mapToLong(update -> update.length).sum()
+            > RoutingPush.MAX_FRAGMENT_BYTES;
+    LargeUpdateMode pushMode = isLarge ? mode : LargeUpdateMode.ONE_FRAME;
+    if (mode == LargeUpdateMode.FRAGMENT_ONCE) {
+      mode = LargeUpdateMode.OMIT;
+    }
+    if (pushMode != LargeUpdateMode.OMIT && !push.updates().isEmpty()) {
+      pushedRevision = push.revision();
+    }
+    switch (pushMode) {
+      case ONE_FRAME -> finishPush(push, push.updates(), startNanos);
+      case OMIT -> finishPush(push, List.of(), startNanos);
+      case FRAGMENT_ONCE -> sendFragment(push, 0, 0, startNanos);
+    }
+  }
+
+  private void sendFragment(RoutingPush push, int updateIndex, int offset, long startNanos) {
+    if (isCancelled || updateIndex == push.updates().size()) {
+      finishPush(push, List.of(), startNanos);
+      return;
+    }
+    if (!channel.isWritable()) {
+      executor.schedule(
+          () -> sendFragment(push, updateIndex, offset, startNanos),
+          BACKLOG_RETRY_MICROS,
+          TimeUnit.MICROSECONDS);
+      return;
+    }
+    byte[] update = push.updates().get(updateIndex);
+    int end = Math.min(update.length, offset + RoutingPush.MAX_FRAGMENT_BYTES);
+    var fragment =
+        new RoutingPush.Fragment(update.length, offset, Arrays.copyOfRange(update, offset, end));
+    new RoutingPush(0, 0, List.of(), fragment).writeFrame(replies.getBuffer());
+    replies.flush();
+    boolean isLast = end == update.length;
+    // Unlike execute, schedule lets the loop read its sockets first.
+    executor.schedule(
+        () ->
+            sendFragment(
+                push, isLast ? updateIndex + 1 : updateIndex, isLast ? 0 : end, startNanos),
+        0,
+        TimeUnit.MICROSECONDS);
+  }
+
+  private void finishPush(RoutingPush push, List<byte[]> updates, long startNanos) {
+    if (isCancelled) {
+      return;
+    }
+    long ageMillis =
+        push.ageMillis() + TimeUnit.NANOSECONDS.toMillis(BootClock.readNanos() - startNanos);
+    new RoutingPush(push.revision(), Math.clamp(ageMillis, 0, Integer.MAX_VALUE), updates)
+        .writeFrame(replies.getBuffer());
+    replies.flush();
+    isPushing = false;
+    if (isPushDue) {
+      startPush();
+    }
+  }
+}

@@ -182,6 +182,7 @@ final class RoleRunner implements RoleSource {
   private void runTerm(ConsensusEngine.Member running) throws InterruptedException {
     try (StateStore store = running.startTerm()) {
       LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, store, metrics);
+      loop.recordElection(ensemble.self().id());
       TableRecorder recorder = new TableRecorder(loop, bucket);
       BuildDeleter deleter = new BuildDeleter(loop, blobStore);
       BucketCleaner cleaner = new BucketCleaner(loop, blobStore, bucket, deleter);

@@ -10,6 +10,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.membership.Fleet;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.rollout.Dataset;
 import io.flipstore.reconciler.rollout.Table;
@@ -87,6 +88,17 @@ public final class Cluster {
 
   void readClock() {
     nowMillis = clock.getMonotonicMillis();
+  }
+
+  /**
+   * Returns whether this leader is too new to tell a failed server from one that is reconnecting.
+   */
+  public boolean isAwaitingReports() {
+    return !isSoftStateRebuilt && nowMillis - termStartMillis <= 2 * timing.serverTimeoutMillis;
+  }
+
+  public boolean isAwaitingReport(Server server) {
+    return isAwaitingReports() && server.isAwaited();
   }
 
   public Table getTable(String name) {

@@ -80,6 +80,7 @@ public final class Reconciler {
   private final StagedBuilds stagedBuilds;
   private final RoutingBuilder routing;
   private final StatusReporter status;
+  private final SwapProgress progress;
   private boolean isBusy = true;
 
   /**
@@ -104,7 +105,7 @@ public final class Reconciler {
     serverOperations = new ServerOperations(cluster, repairer);
     ledger = new VersionLedger(cluster);
     CapacityPlanner capacity = new CapacityPlanner(cluster, turns);
-    SwapProgress progress = new SwapProgress(cluster, turns, capacity);
+    progress = new SwapProgress(cluster, turns, capacity);
     publisher = new Publisher(cluster, capacity, progress);
     rollbacks = new Rollbacks(cluster, ledger, capacity);
     rollout = new Rollout(cluster, rollbacks);
@@ -140,6 +141,7 @@ public final class Reconciler {
       cluster.updatePlacementRoles();
     }
     turns.scheduleTurns();
+    progress.measureDownloads();
     routing.updateRouting();
     isBusy =
         !cluster.isSoftStateRebuilt
@@ -333,7 +335,7 @@ public final class Reconciler {
 
   public ClusterStatus getStatus() {
     cluster.readClock();
-    return status.getClusterStatus(failures.isSelfSuspecting(), publisher.getWaitingRequests());
+    return status.getClusterStatus(failures.isRepairSuspended(), publisher.getWaitingRequests());
   }
 
   /** Returns a table with its whole recorded history. */
@@ -364,6 +366,11 @@ public final class Reconciler {
 
   public void setSwapLatency(String table, long version, SwapLatency latency) {
     cluster.getTable(table).getVersion(version).setLatency(latency);
+  }
+
+  /** Adds the start of this term to the events. */
+  public void recordElection(String coordinatorId) {
+    cluster.events.addRecovery("Coordinator %s became the leader", coordinatorId);
   }
 
   /** Adds a warning to the events that the status shows. */

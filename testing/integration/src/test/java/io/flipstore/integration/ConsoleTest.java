@@ -125,12 +125,12 @@ class ConsoleTest {
         1,
         false,
         ZONES.stream()
-            .map(zone -> new ZoneStatus(zone, true, zone.equals("a") ? 334 : 333, 333, 0, 0))
+            .map(zone -> new ZoneStatus(zone, true, zone.equals("a") ? 334 : 333, 333, 0, 0, 0))
             .toList(),
         List.of(createTable()),
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
         List.of(),
-        List.of(new ClusterEvent(1, 0, true, MARKUP)),
+        List.of(new ClusterEvent(1, 0, true, false, MARKUP)),
         null);
   }
 

@@ -2,6 +2,7 @@ package io.flipstore.adminapi.status;
 
 import io.flipstore.protocol.BuildId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacedBuildId the table's previous staged build, which this one removed from the servers
  * @param isReady whether a publish would need no download in any reachable zone
+ * @param incompleteZones the zones, reachable or not, that are not known to hold every partition
  * @param blockers the servers that have not finished, worst first, at most ten
  */
 public record StagedBuildStatus(
@@ -19,5 +21,10 @@ public record StagedBuildStatus(
     long requestedAtMillis,
     @Nullable BuildId replacedBuildId,
     boolean isReady,
+    List<String> incompleteZones,
     List<ZoneProgress> zones,
-    List<SwapBlocker> blockers) {}
+    List<SwapBlocker> blockers) {
+  public StagedBuildStatus {
+    incompleteZones = Objects.requireNonNullElse(incompleteZones, List.of()); // Absent in 0.2.0.
+  }
+}

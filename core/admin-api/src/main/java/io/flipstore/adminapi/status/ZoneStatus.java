@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
  * One zone.
  *
  * @param isReachable whether the leader hears from at least half of the zone's servers
+ * @param awaitedServerCount the servers that a new leader has not heard from yet, and that may be
+ *     serving. While it is positive, {@code isReachable} and {@code liveServerCount} are
+ *     provisional
  * @param transferGroup the replica group whose turn it is to transfer
  * @param missingCopyCount how many of the {@code swap.groups_per_zone} copies of some table are
  *     assigned to no servers
@@ -15,5 +18,6 @@ public record ZoneStatus(
     boolean isReachable,
     int serverCount,
     int liveServerCount,
+    int awaitedServerCount,
     @Nullable Integer transferGroup,
     int missingCopyCount) {}

@@ -87,6 +87,11 @@ public final class LeaderLoop {
     reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
   }
 
+  /** Adds the start of this term to the events. Call it before {@link #runCycles}. */
+  public void recordElection(String coordinatorId) {
+    reconciler.recordElection(coordinatorId);
+  }
+
   /** Runs cycles until {@code isLeader} is false or a commit fails. Later calls are refused. */
   public void runCycles(BooleanSupplier isLeader, CommitListener listener)
       throws IOException, InterruptedException {

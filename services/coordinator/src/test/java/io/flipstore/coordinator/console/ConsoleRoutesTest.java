@@ -38,7 +38,7 @@ class ConsoleRoutesTest {
             List.of(createTable("visible"), createTable("hidden")),
             List.of(),
             List.of(),
-            List.of(new ClusterEvent(1, 0, false, "Dropped table hidden")),
+            List.of(new ClusterEvent(1, 0, false, false, "Dropped table hidden")),
             null);
     LookupHistogram histogram = new LookupHistogram();
     histogram.recordCall(1, 1, 0, 0);

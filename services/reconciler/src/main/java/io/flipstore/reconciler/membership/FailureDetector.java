@@ -35,7 +35,7 @@ public final class FailureDetector {
   }
 
   private final Cluster cluster;
-  private boolean isSelfSuspecting = true;
+  private boolean isRepairSuspended;
   private long lastSelfSuspicionMillis;
   private long firstLiveMillis = Timing.DISTANT_FUTURE;
 
@@ -44,8 +44,9 @@ public final class FailureDetector {
     lastSelfSuspicionMillis = cluster.termStartMillis;
   }
 
-  public boolean isSelfSuspecting() {
-    return isSelfSuspecting;
+  /** Returns whether most servers are unresponsive although they have had time to report. */
+  public boolean isRepairSuspended() {
+    return isRepairSuspended;
   }
 
   public void detectFailures() {
@@ -77,7 +78,7 @@ public final class FailureDetector {
     server.setLiveness(Liveness.LIVE);
     if (server.getRecord().availability() != Availability.AVAILABLE) {
       server.setAvailability(Availability.AVAILABLE);
-      cluster.events.addInfo("Server %s is available again", server.id);
+      cluster.events.addRecovery("Server %s is available again", server.id);
     }
   }
 
@@ -103,7 +104,11 @@ public final class FailureDetector {
 
   private void updateZone(Zone zone, ServerCounts counts) {
     boolean isReachable = counts.liveCount() > 0 && !counts.isMostlyUnresponsive();
-    if (zone.isReachable && !isReachable) {
+    if (isReachable && zone.hasOutage) {
+      zone.hasOutage = false;
+      cluster.events.addRecovery("Zone %s is reachable again", zone.name);
+    } else if (!zone.hasOutage && counts.isMostlyUnresponsive() && !cluster.isAwaitingReports()) {
+      zone.hasOutage = true;
       cluster.events.addWarning(
           "Zone %s is unreachable: %d servers are unresponsive and %d live",
           zone.name, counts.unresponsiveCount(), counts.liveCount());
@@ -122,8 +127,12 @@ public final class FailureDetector {
       }
       zone.lastMassTimeoutMillis = cluster.nowMillis;
     }
-    zone.isUnstable =
+    boolean isUnstable =
         cluster.nowMillis - zone.lastMassTimeoutMillis < 3 * cluster.timing.serverTimeoutMillis;
+    if (zone.isUnstable && !isUnstable) {
+      cluster.events.addRecovery("Zone %s is stable again", zone.name);
+    }
+    zone.isUnstable = isUnstable;
     if (!isReachable || counts.isMostlyLate()) {
       zone.lastUnreachableMillis = cluster.nowMillis;
     }
@@ -133,12 +142,16 @@ public final class FailureDetector {
   }
 
   private void updateSelfSuspicion(ServerCounts counts) {
-    if (counts.isMostlyUnresponsive() && !isSelfSuspecting) {
+    boolean isSuspended = counts.isMostlyUnresponsive() && !cluster.isAwaitingReports();
+    if (isSuspended && !isRepairSuspended) {
       cluster.events.addWarning(
           "The leader suspends repair: %d servers are unresponsive and %d live",
           counts.unresponsiveCount(), counts.liveCount());
+    } else if (!isSuspended && isRepairSuspended) {
+      cluster.events.addRecovery(
+          "The leader resumes repair: %d servers are live", counts.liveCount());
     }
-    isSelfSuspecting = counts.isMostlyUnresponsive();
+    isRepairSuspended = isSuspended;
     if (counts.isMostlyLate()) {
       lastSelfSuspicionMillis = cluster.nowMillis;
     }

@@ -20,6 +20,9 @@ public final class Zone {
   /** Whether the leader hears from at least half of the servers that it expects. */
   public boolean isReachable;
 
+  /** Whether an event has reported the zone as unreachable, and none has reported its recovery. */
+  boolean hasOutage;
+
   long lastUnreachableMillis;
 
   /**

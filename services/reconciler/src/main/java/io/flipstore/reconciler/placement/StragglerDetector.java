@@ -74,6 +74,8 @@ public final class StragglerDetector {
       }
       progress.penaltyEndMillis = cluster.nowMillis + PENALTY_WINDOW_COUNT * windowMillis;
       progress.moveBackoffEndMillis = cluster.nowMillis + progress.moveBackoffMillis;
+    } else if (progress.isStraggler) {
+      cluster.events.addRecovery("Server %s is no longer a straggler", server.id);
     }
     progress.isStraggler = isStraggler;
   }

@@ -35,6 +35,10 @@ public final class TransferProgress {
     return bytesPerSecond;
   }
 
+  public long getDownloadedBytes() {
+    return completedBytes + partialBytes;
+  }
+
   public long getPartialBytes() {
     return partialBytes;
   }

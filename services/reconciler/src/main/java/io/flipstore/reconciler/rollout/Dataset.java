@@ -118,7 +118,7 @@ public final class Dataset {
     return getPlacedVersions().stream().filter(version -> version.getState() == state).toList();
   }
 
-  /** Returns the highest version in {@code stage}. At most one is reserved and one is staging. */
+  /** Returns the highest version in {@code state}. At most one is reserved and one is staging. */
   public @Nullable DatasetVersion findNewest(VersionState state) {
     for (DatasetVersion version : getPlacedVersions().reversed()) {
       if (version.getState() == state) {

@@ -114,7 +114,7 @@ public final class Table {
         .toList();
   }
 
-  /** Returns the highest version in {@code stage}. At most one is reserved and one is staging. */
+  /** Returns the highest version in {@code state}. At most one is reserved and one is staging. */
   public @Nullable Version findNewest(VersionState state) {
     Version newest = null;
     for (Version version : getPlacedVersions()) {

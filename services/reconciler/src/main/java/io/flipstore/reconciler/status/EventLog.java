@@ -29,12 +29,17 @@ public final class EventLog {
 
   @FormatMethod
   public void addInfo(String format, Object... arguments) {
-    addEvent(false, String.format(Locale.ROOT, format, arguments));
+    addEvent(false, false, String.format(Locale.ROOT, format, arguments));
   }
 
   @FormatMethod
   public void addWarning(String format, Object... arguments) {
-    addEvent(true, String.format(Locale.ROOT, format, arguments));
+    addEvent(true, false, String.format(Locale.ROOT, format, arguments));
+  }
+
+  @FormatMethod
+  public void addRecovery(String format, Object... arguments) {
+    addEvent(false, true, String.format(Locale.ROOT, format, arguments));
   }
 
   public List<ClusterEvent> getEventsSince(long sequence) {
@@ -53,7 +58,7 @@ public final class EventLog {
     return List.copyOf(events.reversed().stream().limit(count).toList().reversed());
   }
 
-  private void addEvent(boolean isWarning, String message) {
+  private void addEvent(boolean isWarning, boolean isRecovery, String message) {
     if (events.size() == CAPACITY) {
       events.removeFirst();
     }
@@ -64,6 +69,7 @@ public final class EventLog {
             ++lastSequence,
             clock.getEpochMillis(),
             isWarning,
+            isRecovery,
             PrintableText.escapeControls(
                 message.length() > MAX_MESSAGE_LENGTH
                     ? message.substring(0, MAX_MESSAGE_LENGTH) + "..."

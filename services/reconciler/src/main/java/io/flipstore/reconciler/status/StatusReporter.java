@@ -81,7 +81,7 @@ public final class StatusReporter {
     for (Zone zone : cluster.fleet.getZones()) {
       Version version = table.findActiveVersion(zone);
       if (version != null) {
-        if (!isAwaitingReports(zone)) {
+        if (countAwaitedServers(zone) == 0) {
           coverage.add(getZoneCoverage(version, zone));
         }
         long dataTimeMillis =
@@ -239,6 +239,7 @@ public final class StatusReporter {
                         && (server.heartbeat == null
                             || !server.heartbeat.process().isCertificateExpired()))
                 .count(),
+        countAwaitedServers(zone),
         zone.transferGroup == null ? null : zone.transferGroup.index,
         Math.max(0, cluster.settings.groupsPerZone() - copyCount));
   }
@@ -254,12 +255,15 @@ public final class StatusReporter {
       if ((named.equals(version) || !named.publication.isCarried())
           && current != null
           && !current.buildId.equals(named.buildId)) {
+        boolean isRolledBack = version.hasFlag(VersionRecord.Flag.ABANDONED);
         return new Replacement(
-            version.hasFlag(VersionRecord.Flag.ABANDONED)
-                ? SwapOutcome.ROLLED_BACK
-                : SwapOutcome.REPLACED,
-            "it went live, but table %s now has version %d (build %s)"
-                .formatted(named.table.name, current.number, current.buildId));
+            isRolledBack ? SwapOutcome.ROLLED_BACK : SwapOutcome.REPLACED,
+            "it went live, but %stable %s now has version %d (build %s)"
+                .formatted(
+                    isRolledBack ? "was rolled back; " : "",
+                    named.table.name,
+                    current.number,
+                    current.buildId));
       }
     }
     return null;
@@ -273,11 +277,8 @@ public final class StatusReporter {
         .toList();
   }
 
-  /** Returns whether this leader is too new to know what the servers of {@code zone} serve. */
-  private boolean isAwaitingReports(Zone zone) {
-    return !cluster.isSoftStateRebuilt
-        && cluster.nowMillis - cluster.termStartMillis <= 2 * cluster.timing.serverTimeoutMillis
-        && zone.getServers().stream().anyMatch(Server::isAwaited);
+  private int countAwaitedServers(Zone zone) {
+    return (int) zone.getServers().stream().filter(cluster::isAwaitingReport).count();
   }
 
   private ZoneCoverage getZoneCoverage(Version version, Zone zone) {

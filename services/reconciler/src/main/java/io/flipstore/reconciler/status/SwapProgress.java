@@ -26,6 +26,7 @@ import io.flipstore.runtime.ByteSize;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Explains how far a pending version has come and what it waits for. */
@@ -35,11 +36,18 @@ public final class SwapProgress {
   private final Cluster cluster;
   private final TurnScheduler turns;
   private final CapacityPlanner capacity;
+  private final DownloadRates rates;
 
   public SwapProgress(Cluster cluster, TurnScheduler turns, CapacityPlanner capacity) {
     this.cluster = cluster;
     this.turns = turns;
     this.capacity = capacity;
+    rates = new DownloadRates(cluster, turns);
+  }
+
+  /** Updates the rates that estimates use from the heartbeats since the previous call. */
+  public void measureDownloads() {
+    rates.sampleHeartbeats();
   }
 
   ZoneProgress getZoneProgress(Version version, Zone zone) {
@@ -93,6 +101,11 @@ public final class SwapProgress {
             && reachable.stream()
                 .allMatch(coverage -> coverage.isComplete() && !coverage.isGrowing()),
         cluster.fleet.getZones().stream()
+            .filter(
+                zone -> !zone.getServers().isEmpty() && !new Coverage(placement, zone).isComplete())
+            .map(zone -> zone.name)
+            .toList(),
+        cluster.fleet.getZones().stream()
             .map(zone -> getZoneProgress(placement, zone, false, new Coverage(placement, zone)))
             .toList(),
         getBlockers(List.of(placement), _ -> false));
@@ -107,7 +120,7 @@ public final class SwapProgress {
         .flatMap(placement -> placement.getAllocations().stream())
         .filter(allocation -> isUnfinished(allocation) && !isFlipped.test(allocation.server.zone))
         .sorted(
-            Comparator.comparing(SwapProgress::isFaulty)
+            Comparator.comparing(this::isFaulty)
                 .thenComparingLong(Allocation::getRemainingBytes)
                 .reversed())
         .limit(MAX_BLOCKER_COUNT)
@@ -164,6 +177,7 @@ public final class SwapProgress {
   /** Returns at most the time until the deadline, which ends a swap whatever its progress. */
   public long estimateRemainingMillis(DatasetVersion version) {
     List<Placement> placements = getPlacements(version);
+    ToLongFunction<Server> bytesPerSecond = rates.estimateRates();
     return Math.min(
         capacity.estimateFlipMillis()
             + version.getTableVersions().stream()
@@ -172,7 +186,8 @@ public final class SwapProgress {
                 .orElse(0)
             + capacity.estimateTransferMillis(server ->
                 placements.stream()
-                    .mapToLong(placement -> estimateServerMillis(placement, server))
+                    .mapToLong(placement ->
+                        estimateServerMillis(placement, server, bytesPerSecond.applyAsLong(server)))
                     .max()
                     .orElse(0)),
         requireNonNullElse(findDeadlineRemainingMillis(version), cluster.timing.deadlineMillis));
@@ -183,7 +198,8 @@ public final class SwapProgress {
   }
 
   /** Assumes that a server divides its rate evenly between the builds that it is downloading. */
-  private static long estimateServerMillis(Placement placement, Server server) {
+  private static long estimateServerMillis(
+      Placement placement, Server server, long bytesPerSecond) {
     Allocation allocation = placement.findAllocation(server);
     long ownBytes = allocation == null ? 0 : allocation.getExpectedDownloadBytes();
     if (ownBytes == 0) {
@@ -192,26 +208,24 @@ public final class SwapProgress {
     long bytes =
         server.allocations.sumDownloadBytes(ownBytes)
             + (placement.getRole().isServed() ? 0 : ownBytes);
-    Long measuredRate = server.progress.isIdle() ? null : server.progress.findBytesPerSecond();
-    return bytes
-        * 1000
-        / (measuredRate != null && measuredRate > 0
-            ? measuredRate
-            : server.getMaxTransferBytesPerSecond());
+    return bytes * 1000 / bytesPerSecond;
   }
 
   static boolean isUnfinished(Allocation allocation) {
     return allocation.hasPendingPartitions() || !allocation.server.isLive();
   }
 
-  private static boolean isFaulty(Allocation allocation) {
-    return !allocation.server.isLive()
+  private boolean isFaulty(Allocation allocation) {
+    return (!allocation.server.isLive() && !cluster.isAwaitingReport(allocation.server))
         || allocation.server.progress.isStraggler
         || allocation.findProblem() != null;
   }
 
   private String describeAllocation(Allocation allocation) {
     Server server = allocation.server;
+    if (cluster.isAwaitingReport(server)) {
+      return "it has not reported to the new leader yet";
+    }
     if (!server.isLive()) {
       return "no heartbeat for %d s%s"
           .formatted(

@@ -8,6 +8,7 @@ import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +22,7 @@ final class StageCommand extends TableCommand {
       String table,
       BuildId buildId,
       boolean isReady,
+      List<String> incompleteZones,
       @Nullable BuildId replacedBuildId,
       @Nullable Long version) {}
 
@@ -57,7 +59,13 @@ final class StageCommand extends TableCommand {
       if (waitsUntilReady && !staged.isReady()) {
         timeout.printProgress(SwapFormatter.formatStagedBuild(staged));
       }
-      return new Report(table, buildId, staged.isReady(), staged.replacedBuildId(), null);
+      return new Report(
+          table,
+          buildId,
+          staged.isReady(),
+          staged.incompleteZones(),
+          staged.replacedBuildId(),
+          null);
     }
     return status.versions().reversed().stream()
         .filter(version ->
@@ -66,7 +74,12 @@ final class StageCommand extends TableCommand {
                     || version.stage() == VersionState.ACTIVE))
         .map(version ->
             new Report(
-                table, buildId, version.stage() == VersionState.ACTIVE, null, version.version()))
+                table,
+                buildId,
+                version.stage() == VersionState.ACTIVE,
+                List.of(),
+                null,
+                version.version()))
         .findFirst()
         .orElseThrow(
             () -> createFailure(describeBuild() + " is no longer staged; see 'flipstore status'"));
@@ -77,7 +90,9 @@ final class StageCommand extends TableCommand {
       return describeBuild() + " is already published as version " + report.version();
     }
     return describeBuild()
-        + (report.isReady() ? " is staged" : " is being staged")
+        + (report.isReady()
+            ? " is staged" + SwapFormatter.formatIncompleteZones(report.incompleteZones())
+            : " is being staged")
         + (report.replacedBuildId() == null
             ? ""
             : ". It replaced staged build " + report.replacedBuildId());

@@ -16,6 +16,7 @@ import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.build.BuildSummary;
 import io.flipstore.runtime.ByteSize;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 /** The text output of {@code status}. It stays short on a large, healthy cluster. */
 final class StatusFormatter {
   private static final int MAX_SERVER_COUNT = 20;
-  private static final int MAX_WARNING_COUNT = 5;
+  private static final int MAX_EVENT_COUNT = 5;
 
   private StatusFormatter() {}
 
@@ -52,7 +53,7 @@ final class StatusFormatter {
             status.tables().isEmpty() ? "No tables" : formatTables(status.tables()),
             formatSwaps(status),
             formatServers(status.servers(), listsAllServers),
-            formatWarnings(status.events()))
+            formatEvents(status.events()))
         .filter(section -> !section.isEmpty())
         .collect(Collectors.joining("\n\n"));
   }
@@ -74,8 +75,12 @@ final class StatusFormatter {
     TextTable text = new TextTable("ZONE", "LIVE SERVERS", "TRANSFERRING");
     for (ZoneStatus zone : zones) {
       text.addRow(
-          zone.name() + (zone.isReachable() ? "" : " (unreachable)"),
-          zone.liveServerCount() + " of " + zone.serverCount(),
+          zone.name()
+              + (zone.isReachable() || zone.awaitedServerCount() > 0 ? "" : " (unreachable)"),
+          zone.awaitedServerCount() > 0
+              ? "unknown (%d of %d have not reported to the new leader yet)"
+                  .formatted(zone.awaitedServerCount(), zone.serverCount())
+              : zone.liveServerCount() + " of " + zone.serverCount(),
           zone.transferGroup() == null ? "-" : "group " + zone.transferGroup());
     }
     return zones.isEmpty() ? "No servers" : text.toString();
@@ -221,13 +226,15 @@ final class StatusFormatter {
         || !server.problems().isEmpty();
   }
 
-  private static String formatWarnings(List<ClusterEvent> events) {
+  /** Lists the last warnings and, so that a past fault does not read as current, recoveries. */
+  private static String formatEvents(List<ClusterEvent> events) {
     List<String> lines =
-        events.reversed().stream()
-            .filter(ClusterEvent::isWarning)
-            .limit(MAX_WARNING_COUNT)
+        Stream.concat(
+                events.reversed().stream().filter(ClusterEvent::isWarning).limit(MAX_EVENT_COUNT),
+                events.reversed().stream().filter(ClusterEvent::isRecovery).limit(MAX_EVENT_COUNT))
+            .sorted(Comparator.comparingLong(ClusterEvent::sequence))
             .map(event -> Formats.formatTime(event.occurredAtMillis()) + "  " + event.message())
             .toList();
-    return lines.isEmpty() ? "" : "RECENT WARNINGS\n" + String.join("\n", lines.reversed());
+    return lines.isEmpty() ? "" : "RECENT WARNINGS AND RECOVERIES\n" + String.join("\n", lines);
   }
 }

@@ -64,8 +64,12 @@ final class SwapFormatter {
             ByteSize.format(staged.sizeBytes()),
             Formats.formatTime(staged.requestedAtMillis()),
             staged.isReady()
-                ? "ready to publish"
+                ? "ready to publish" + formatIncompleteZones(staged.incompleteZones())
                 : formatZones(staged.zones()) + formatBlockers(staged.blockers()));
+  }
+
+  static String formatIncompleteZones(List<String> zones) {
+    return zones.isEmpty() ? "" : ", except in zone " + String.join(", ", zones) + " (unreachable)";
   }
 
   private static String formatZones(List<ZoneProgress> zones) {

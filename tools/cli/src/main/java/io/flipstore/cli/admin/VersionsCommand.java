@@ -45,7 +45,7 @@ final class VersionsCommand extends TableCommand {
           Formats.formatTime(version.timings().publishedAtMillis()),
           LatencyFormatter.formatCell(latency.before()),
           LatencyFormatter.formatCell(latency.during()),
-          version.reason());
+          version.replacement() == null ? version.reason() : version.replacement().reason());
     }
     return text
         + (status.dataset() == null ? "" : "\nThe table belongs to dataset " + status.dataset())

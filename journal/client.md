@@ -75,7 +75,7 @@ The last column is commit b908e48; the two before it have one of its mechanisms 
 | 400 ms round trip and a paused server, sparse | 0 / 116% | 0.02% / 22% | 0 / 118% | 0.03% / 22% |
 | The same, dense | 0 / 116% | 0.4% / 12% | 0 / 119% | 0.4% / 12% |
 
-With real processes (CPU-limited as in docs/client.md, during a transfer turn; old and new clients alternated on one cluster), failed lookups at 75% of
+With real processes (CPU-limited as in docs/client.md at `5cdcb9d`, during a transfer turn; old and new clients alternated on one cluster), failed lookups at 75% of
 capacity fell from 71, 76 and 67% to 0, and hedges and failovers from 111-115% to 4%. At 130% they fell from 88-90% to 80-84%, and
 from 37-48% to 9-13%. In one rehearsal on a busy machine, with half the quota and a shorter server warm-up, the new client's first run also
 collapsed at a rate that its next run exceeded; the cause was not identified.
@@ -123,7 +123,7 @@ timeouts in 2 of 5 runs on commit 08d6259, and in 1 of 5 on fba96e2. The model r
 | Both | 0 | 454 |
 | Both, and such a duplicate does not raise the delay: commit 95c4458 | 0 | 31 |
 
-Commit 95c4458 passed that scenario 13 times of 13, and every model test, and was then reverted. On the throttled real servers (docs/client.md), with clients
+Commit 95c4458 passed that scenario 13 times of 13, and every model test, and was then reverted. On the throttled real servers (docs/client.md at `1235179`), with clients
 alternating on one cluster, it sent 146-148% extra requests at 130% of capacity, against 47-69%, and lost 91-93% of lookups, against 77-83%. At 70% it lost lookups in 3 of 7 runs
 (0.2%, 1% and 15%), and the older clients in none of 9. All three losses were on the slower of two clusters, where the older clients ran three times.
 The model did not show this.
@@ -178,7 +178,7 @@ The rules add work to every lookup. With 512 in flight, four alternating runs ga
 
 Wrong method: a cgroup limit on IOPS. Once it throttled, the servers completed 12,500 reads a second instead of 18,000, so every variant seemed to collapse.
 
-The unmodified programs, with CPU-limited servers (docs/client.md has the method). An old and a new cluster ran at the same time, each at a share of its own capacity:
+The unmodified programs, with CPU-limited servers (docs/client.md at `5cdcb9d` has the method). An old and a new cluster ran at the same time, each at a share of its own capacity:
 
 | Failed lookups | `dc9a84e` | `7e8bba0` |
 |---|---|---|

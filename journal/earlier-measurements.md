@@ -1,7 +1,256 @@
+# Earlier measurements
+
+docs/reference/performance.md has the current figures. This file keeps the earlier ones: first those of release 0.2.0, then those from before it.
+In the first part, "the release" is 0.1.0 (`1a36fec`), and the commands are those of commit `8320343`.
+
+# Measurements of release 0.2.0
+
+Every figure is measured unless it says otherwise, on shared virtual machines whose speed varies by up to a factor of two; compare
+only within a table. Load is open loop, latency runs from the intended send time, and every answer is checked.
+[Running benchmarks](../docs/internals/benchmarks.md) describes the tools. [Sizing](../docs/reference/sizing.md) extrapolates from these figures.
+
+## 30 servers with one copy per zone
+
+2 billion keys (101 GB) in 20 tables on 30 four-core servers, with TLS and default settings. 24 clients send 500,000 Zipf lookups/s,
+30% for absent keys. One run each, with `testing/benchmarks/multi-host/scenarios/thirty-servers.sh`.
+The first two rows ran on other machines than the rest. The network is a tunnel that uses the machines' cores. A TCP echo on it misses the latency limits, so
+**this run cannot show them**. Latencies are the p99 of the worst 10-second window and zone, in ms.
+
+| Swap | Commit | Time until all tables are live | Lookups: steady; swap | Echo: steady; swap | Failed lookups |
+|---|---|---|---|---|---|
+| 8% of rows changed; 17.7 GB downloaded, 304 GB staged | `dcd56fe` | **79 s** (goal: 45) | 20; 38 | 19; 24 | 0 |
+| The same at 1 million lookups/s | `dcd56fe` | 144 s | 365; 350 | 375; 385 | **4** of 252 million |
+| 8% changed; a server and the leader killed for a minute, a disk limited to 2,000 operations/s | Before `4fa34da` | 160 s | 34; 43 | 32; 33 | 0 |
+| No patches; all 304 GB downloaded | Before `4fa34da` | **162 s** (goal: 120) | 34; 48 | 32; 40 | 0 |
+| 8% changed, with one zone's servers killed | `6cdd892` | 204 s until the other zones flipped | 36; **76** | 34; 40 | **2** of 351 million |
+
+None of 1.1 billion answers was wrong. In the first row, the swap p99 is **1.9 times** the steady p99 (goal: 1.15), 6% of answers crossed
+zones (goal: 1%), and servers downloaded about 0.1% more than the replicas need. The last three rows predate the pacer's tolerance of stalls.
+No larger fleet has been measured on this code.
+
+![Lookups and the echo through the swap of the first row](images/swap-latency.svg)
+
+## Faults and overload with one copy per zone
+
+`testing/benchmarks/measure-tail`; single runs, every answer checked, none wrong. Not confirmed on separate machines.
+
+One 32-core AMD EPYC VM, 9 servers at 15,000 uncached lookups/s each (eight with files in memory), continuous swaps. Worst window and zone, p90 / p99 in ms; no echo ran beside it.
+
+| Fault | 9 clients | 2,001 clients |
+|---|---|---|
+| None | 1.98 / 5.89 (0.5% cross-zone, 3.6% hedges) | 19 / 91 |
+| Disk gives a quarter of the reads | 2.26 / 8.38 | 90,000 failed |
+| Replies 12 ms late | 2.78 / 8.06 | 61 / 303 |
+| 5% packet loss | 1.89 / 5.31 | 26 / 114, 26 failed |
+| Stalls of 12 ms in every 50 | 1.98 / 5.89 | 17 / 83 |
+| Cut off; killed | 1.67 / 5.06; 1.73 / 4.35 | 76,121; 73,199 failed |
+
+With 9 clients no lookup failed, and every fault stayed within 1.5x of no fault, but the absolute limits were missed even without a fault. With 2,001 clients the goal is missed; the run used 20 cores on average, set-up included.
+At 4,000 lookups/s per server, 2,001 clients still lost lookups (slow disk 16,264; kill 6,369). Without the 1 ms delay line, on a quieter host, they lost none, with p99 7.5 (no fault), 4.9 and 11.6 ms. So the delay line is the probable cause, which is not proven.
+With every replica cut off, a gateway returned errors in 2.8 to 4.0 ms from 0.5 s on.
+
+Noisy 8-core VMs that also ran the load. Goodput is relative to a 3-second closed-loop run, which varied by 2x when CPU-bound.
+
+| Goodput | 200% | 300% | Batches of 100: 200%; 300% | 200%, 10 ms timeout |
+|---|---|---|---|---|
+| Disk-bound, 9 clients | 88% (an earlier build 105%) | 64% | 107%; 114% | 82% |
+| CPU-bound, 9 clients | 116% | 133% | 79%; 81% | 153% (an earlier build 39%) |
+| Disk-bound, 600 clients | 57% | | 37% | 23% |
+| CPU-bound, 600 clients | 128% | | 31% | 51% |
+
+Requests per lookup were at most 0.94, except 1.20 in the last cell. Lookups still failed one second after the overload in 8 of the 16 runs.
+Small-key p99 was 69 and 121 ms beside 4 and 64 readers of 16 MiB values (82% of the 64 readers' calls failed), and 14 and 28 ms beside 1 and 4 readers of 10,000-key batches: all misses.
+One reader's 130 `getAll` calls of 10,000 keys of 1 KiB, and 539,526 GETs from 100 pipelines of 1,000, had no error.
+Two groups per zone (`GROUPS_PER_ZONE=2`), two alternating pairs on a noisy VM, are inconclusive. No-fault p99, release then current: 23.6 and 24.3 ms; 4.7 and 8.0 ms. In the noisier pair, cross-zone answers rose from 0 to 6.9%.
+
+## Staging under load
+
+One server with its own disk and no other replica answers 25,000 lookups/s, with default settings except that the record cache is off. The bucket is in memory.
+32-core AMD EPYC virtual machine, three runs of 3 GB at `dcd56fe`. The host was noisy in the first two runs and quiet in the third.
+Latencies are those of the worst one-second window, in ms.
+
+`STAGED_KEYS=60000000 CHANGED_PERCENT=8 testing/benchmarks/measure-staging MEMORY_DIR DISK_DIR default`
+
+| Phase | MB/s | p90 | p99 | Server CPU, s/GB |
+|---|---|---|---|---|
+| Steady | | 1.8, 1.1, 0.6 | 5.7, 3.7, 3.3 | |
+| Full download | 886, 457, 1,259 | 2.9, 3.0, 2.0 | 6.2, 6.2, 5.3 | 1.6-2.0 |
+| Patch, 8% changed | 630, 540, 856 | 2.6, 2.4, 1.5 | 7.5, 6.8, 6.8 | 1.4-1.7 |
+
+No lookup failed. **1.4 GB/s and the latency limits are missed.** In three runs at `84bc45e`, each after `measure-write-roofline DISK_DIR 1 '^1m, depth 1'`,
+full downloads reached 57 to 86% of fio's rate and patches 70 to 93%; the goal is 80%.
+With TLS, on 8 cores shared with the bucket, a full download reached 352-527 MB/s against 592-776 without (160-211 on a noisy machine).
+
+## Swap tail between machines
+
+Two 4-core servers, one per zone; one of them answers 17,000 lookups/s from another machine (`multi-host/scenarios/pacing.sh`). Every value changes. Windows are 5 s.
+
+| Setting | MB/s | Worst swap p99 over worst steady p99 |
+|---|---|---|
+| Default | 136, 146, 111, 137 | 2.7, 1.7, 2.3, 2.3 |
+| `transfer_rate=40MB`, one earlier run | 39 | about 1.0 |
+
+**1.15 is missed.** The network is a tunnel that uses the server's cores, and the tail also rose with the partitions in memory, so disk writes are not the cause.
+
+## Restart
+
+`testing/benchmarks/measure-server-restart DIR 20 12288` and `DIR 200 1`; 8-core virtual machine, cold page cache, from the kill to readiness, three runs. The goal is 15 s.
+
+| Files | Seconds | Descriptors (limit 20,000) | Peak memory |
+|---|---|---|---|
+| 20,488, with the indexes of 6 TB in sparse files | 10.5-12.0 | 6,700 | 2.7 GB |
+| 82,001 tiny files in 200 tables | 12.6-13.1 | 10,141 | 1.3 GB |
+
+## Patches
+
+Bytes that a real server downloads, in percent of the bytes that it stages. 5 million records, one run per cell. Half of the
+differing rows have a new value, and a quarter each is added and removed (at 40%, 6.25% each). Goal: 10 at 8%.
+
+`testing/benchmarks/measure-patches DIR 5000000 'binary tiny hex uuid base64 mixed' '0 1 8 15 40 100'`
+
+| Rows that differ | 0% | 1% | 8% | 15% | 40% | 100% |
+|---|---|---|---|---|---|---|
+| binary | 0.8 | 1.4 | **5.8** | 10.2 | 27.0 | 100 |
+| tiny | 2.5 | 3.2 | **7.8** | 12.2 | 26.6 | 100 |
+| hex | 1.0 | 1.6 | **5.6** | 9.6 | 24.3 | 100 |
+| uuid | 1.0 | 1.5 | **5.4** | 9.2 | 22.8 | 100 |
+| base64 | 0.8 | 1.4 | **5.7** | 10.0 | 26.5 | 100 |
+| mixed | 0.3 | 1.1 | **5.3** | 10.2 | 30.9 | 100 |
+
+Builder: median (range) of five alternating pairs on an 8-core AMD EPYC virtual machine, with the blob service and temporary files in memory.
+`testing/benchmarks/run PatchBuildBenchmark CONFIG 30000000 BINARY 8 100` (100000000 TINY, 8000000 MIXED)
+
+| | Goal | binary | tiny | mixed |
+|---|---|---|---|---|
+| Added CPU at 8%, s/GB | 4 | 2.5 (2.1-4.5) | **4.8 (2.3-6.5), missed** | 3.6 (2.7-4.7) |
+| Added build time when every value changes | 10% | 3% (0-5) | -4% (-15 to 4) | 2% (1-13) |
+
+Server, at 8% (`testing/benchmarks/run PatchCodecBenchmark 8 BINARY TINY`; `measure-patches DIR 60000000 binary '8 100'`; no lookups):
+
+| | Goal | Measured |
+|---|---|---|
+| Apply and verify, in memory, s/GB (0.70 is SHA-256) | 1 | binary 0.85; **tiny 1.11, missed** |
+| The whole server process while it stages, s/GB | | 1.7-2.4, of which about 1.3 applies and verifies: **missed**. A full download takes 1.9-2.1 |
+| Staging rate, files in memory (32 cores) | 1.4 GB/s | 2.0-2.3 |
+| Staging rate, own disk (8 cores) | or 80% of the roofline | 0.72-0.98, where `dd` reads and writes 0.71-0.93 at once. A full download from loopback: 1.15-1.30 |
+
+When every value changes there is no patch, so servers pay nothing.
+
+Build speed without upload: 29 million 50-byte records/s on 16 cores (25.9-29.7; `testing/benchmarks/run BuildBenchmark 150000000`).
+
+## Server CPU per lookup
+
+`testing/benchmarks/compare-peers DIRECTORY`: 50 loopback connections, no TLS, uniform keys, every answer checked. AMD EPYC virtual
+machines, on which the release costs about twice what it did in its own measurements; compare only within a table.
+
+| Uncached lookups at 17,000/s, four loops, 32 cores, three alternating runs | CPU per lookup, us | p99, ms |
+|---|---|---|
+| The release's read path (`be1e35a`) | 76, 72, 59 | 0.83, 0.85, 0.48 |
+| `e10d9ec` | 45, 45, 43 | 0.61, 0.53, 0.78 |
+
+That is 0.63 of the cost; the goal of half is missed. Three quarters of it is in the kernel. On a noisy host all loops stay in use and
+the gain disappears (73 against 76 us; 67 to 95 for `e7dca5a`, which was not measured on a quiet host).
+
+Peers, at `276ab0e`, on a noisy 8-core machine, one thread each: CPU us per lookup, median (range) of three alternating rounds.
+Kvrocks has all 40 million records in the page cache; Flipstore reads the disk.
+
+| Workload | Flipstore | Peer | Floor |
+|---|---|---|---|
+| Uncached, saturated | 25.1 (23.5-25.4) | Kvrocks 50.2 (45.1-56.3) | Echo plus fio 19.6 |
+| Uncached, pipeline 16 | 15.5 (15.2-20.1) | Kvrocks 28.6 (23.4-35.0) | 9.9 |
+| Uncached, 17,000/s, up to four loops | 67 (54-75), p99 3.3 ms | Kvrocks 46 (45-46), p99 8.9 ms | Echo 21 |
+| Cached | 12.8 (10.6-14.4) | Valkey 13.0 (11.6-13.2) | Echo 10.6 |
+| Cached, pipeline 16 | 1.29 (1.07-1.78) | Valkey 1.36 (1.32-1.75) | Echo 0.76 |
+
+Saturation reaches 78% of the floor's rate; the goal was 90%. Twice Kvrocks holds only at the median without pipelining, and the cost at
+saturation is no lower than the release's. There is no lead over Valkey.
+
+## A flip when the load depends on the cache
+
+`RATE=60000 KEYS=100000 testing/benchmarks/measure-cached-flip`: one server, 8 cores, disk limited to 20,000 reads/s, a swap and a
+rollback, 5-second windows, three alternating runs.
+
+| | Failed lookups | Worst swap p99, ms | Worst steady p99, ms | Swap, s |
+|---|---|---|---|---|
+| `1a36fec` | 110,000 to 114,000 | Over every limit | 14.8, 13.4, 16.0 | 4 |
+| `276ab0e` | 0 | 13.2, 25.9, 2.2 | 1.6, 2.9, 1.9 | 15 |
+
+The goal of 1.25 times steady held in one run of three.
+
+## Client CPU per lookup
+
+`testing/benchmarks/measure-client-cpu`: four loopback servers, 8 cores, three alternating runs; without the load generator, JIT and GC.
+
+| Lookups/s | Calling thread, us | Event loop, us | The same for `1a36fec` |
+|---|---|---|---|
+| 250 | 28 to 33 | 184 to 187 | 31 to 40; 200 to 206 |
+| 25,000 | 2.6 to 2.8 | 28 to 30 | 2.7; 25 to 30 |
+
+## Metadata at the partition counts of 20 TB
+
+Real processes and tiny files, 2,048 partitions per table, on six 8-core AMD EPYC virtual machines with a tunnelled network, without
+TLS. The three coordinators and the clients share one machine. One run per column; the first spans several commits, and its probes ran
+during rebalancing. `testing/benchmarks/metadata/measure-metadata prepare DIR 200 30 1 2 HOST...` (`20 300 2 2`).
+
+| | Goal | 200 tables, 30 servers, 3 copies, up to two versions | 20 tables, 300 servers, 6 copies, one version |
+|---|---|---|---|
+| Commits over 50 ms | None | **10 of 8,737 in a swap**, under 100 ms; one after a failover under 250 ms | 0 of 10,356 in a publish |
+| Failover, to the first answer | 5 s | Killed 2.3-3.7 s (4 times), paused 4.9 s (once) | 1.9-2.1 s (3 times), 3.6 s (once) |
+| The same, until all servers are live | | Killed 3.9-5.7 s, paused 9.3 s | 3.0-4.1 s, 6.4 s |
+| Client ready: in a new JVM; a second one | 1 s | **1.46-1.48 s**; 0.18-0.29 s | **1.20-1.30 s**; 0.10-0.13 s |
+| Routing snapshot | | 4.9 MB | 0.6 MB |
+| Slowest ping while its loop sends one: median, maximum of 40 | 1 ms | **1.2, 7.3 ms** (0.6, 4.1 without) | 0.5, **11.8 ms** (0.3, 1.5 without) |
+| Leader cores: publishing; the 10 s after a failover | 1 | **1.1-1.4; 2.4-3.4** | **1.2; 2.4-4.1**. Idle 0.3 |
+| Live heap: leader, client, server | | 123, 12, 249 MB | 49, 5 MB, not measured |
+| Descriptors: leader, server | | 225; 10,126 under a limit of 20,000 | 506; not measured |
+| Lookups | | 1.5 million checked, none wrong or failed | Not checked |
+
+Three versions were not run at these sizes. 1,002 server processes on five such machines ran out of CPU and memory, and
+**did not finish their first publish**.
+
+## Datasets
+
+`testing/benchmarks/snapshot/measure-snapshot`: chains of two cached lookups on loopback, plain and in a snapshot alternately, closed loop, every answer checked. Three runs on one 8-core AMD EPYC virtual machine with two servers.
+
+| | Two plain lookups | Added by the snapshot | Goal of under 5% |
+|---|---|---|---|
+| `readSnapshot`, median latency | 371 to 463 us | 0.2 to 0.5% | Met |
+| `readSnapshotAsync`, client CPU per chain with 256 in flight | 3.5 to 5.2 us | 0.6 to 0.9 us (16 to 22%) | Missed, probably because of the extra futures |
+
+The fault simulation passed 100,000 seeds with a dataset of three tables (seeds 11,000,000 to 11,099,999; the command is in [correctness](../docs/internals/correctness.md#the-simulation)).
+
+## Latency reports
+
+On an 8-core AMD EPYC virtual machine that also ran the cluster. The command is `testing/benchmarks/measure-reports MODE`.
+
+| Mode | Measure | Result |
+|---|---|---|
+| `record` | Recording one call, 1 or 200 tables | 24-39 ns in six runs: about 2% of a saturated client's CPU time per lookup |
+| `volume` | Reports to each coordinator with 2,001 clients, 200 tables and 9 servers | 149 kB/s in one run. The leader counted all 800,886 calls, including the 122,592 that failed on the overloaded machine. Its `/metrics` had 2.9 MB |
+
+Four servers per zone forward reports, so 1,000 servers should give about 200 kB/s; that is extrapolated. End-to-end comparisons (`cpu`) varied
+by a factor of two and do not resolve the cost. With 2,001 clients in one overloaded JVM, p99 was 46-51 ms with reports and 29-66 ms without.
+
+## CSV parsing
+
+Millions of records per second on one thread of a 2-vCPU AMD EPYC VM: the median and range of three JVMs, each the median of
+five alternating runs (`testing/benchmarks/run CsvBenchmark DIR 4000000`). FastCSV is faster where quotes are dense.
+
+| Rows | Flipstore | FastCSV 4.4.1 with a callback handler |
+|---|---|---|
+| Two plain fields | 9.9 (8.5-10.0) | 7.1 (6.3-7.3) |
+| A quoted JSON value | 2.5 (2.3-2.5) | 2.7 (2.4-2.8) |
+| Two of twelve fields | 4.2 (4.0-4.7) | 3.0 (2.8-3.3) |
+
+## Promise check
+
+`bin/promise-check --old-installation DIR`, one run of commit `1320242` on five 8-core virtual machines, in 10 minutes: all 101 scenarios pass, with 14.4 million checked answers
+and the upgrades from `1a36fec`. The 20 refreshes of two renumbered tables under faults, with one and with two groups, gave no mismatch and no error in 74,686 reads of both tables.
+
 # Measurements before one copy per zone
 
 These runs used two replica groups per zone, fixed pacing and no patches. Each names its commit. They are the "before" of the entries
-on patches, pacing and replica choice; docs/performance.md has the current figures.
+on patches, pacing and replica choice.
 
 ## Performance
 
@@ -35,7 +284,7 @@ Each run swaps twice in a row, except the last, which swaps once. A TCP echo ran
 | MB/s per transferring server, median | 136 | 132 | 132 | 130 |
 | Publish to retired | 54, 52 s | 53, 57 s | 71, 59 s | 88 s |
 
-![Lookups and the echo through two swaps on separate machines](../docs/images/swap-latency-dense.svg)
+![Lookups and the echo through two swaps on separate machines](images/swap-latency-dense.svg)
 
 About 200 further machines joined the same network around the time of the third run. Extrapolated from the swaps without a fault,
 70 GB per server takes 20 to 27 minutes on this network, which gave an unpaced download 148 MB/s.
@@ -228,7 +477,7 @@ and p99 were 2.9, 10.3 and 32, against the echo's 2.8, 9.7 and 33. Hedges added 
 A transferring server downloaded at a median of 41 MB/s, since the blob hosts set the pace. That is below the 100 MB/s of
 the smaller runs.
 
-![Lookups and the echo through two swaps on 396 servers](../docs/images/swap-latency-fleet.svg)
+![Lookups and the echo through two swaps on 396 servers](images/swap-latency-fleet.svg)
 
 New load processes then raised the rate every 10 s, without a swap and with two servers still dead. **None of 94 million lookups failed.**
 

@@ -1,6 +1,6 @@
 # The fleet run
 
-Sizes: 30, 99, 1,000, 211, 39 and 466 virtual machines, whose network is a user-space tunnel. docs/scale.md has the results. This
+Sizes: 30, 99, 1,000, 211, 39 and 466 virtual machines, whose network is a user-space tunnel. docs/scale.md at `332a470` has the results. This
 entry has the plan's wrong guesses and the two failures that only the largest size showed.
 
 ## Rehearsals

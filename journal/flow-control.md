@@ -2,7 +2,7 @@
 
 With one group per zone, a slow disk gave a p99 of 246 ms and 5% packet loss 127 ms. Hedges stayed in the zone, and twelve
 classes of penalties, spills and windows each handled one case. They are replaced by one cost function, one budget, a window per
-server and a load signal. docs/client.md has the rules, and docs/performance.md the measurements.
+server and a load signal. docs/client.md at `437a9b1` has the rules, and docs/performance.md at `437a9b1` the measurements.
 
 The model was corrected first: its servers take turns among connections and run the real `CongestionDetector`. The figures below are
 from that model unless they say otherwise. Rival designs were not compared on real processes.

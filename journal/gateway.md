@@ -33,7 +33,7 @@ Two surprises in Netty 4.2.20, both found by tests:
 - `HttpServerCodec` closes a connection at 128 pipelined requests. The limit is lifted; the reply queue pauses reads instead.
 - After a caller half-closes, a write that fills the socket buffer can fail with `epoll_ctl: No such file or directory`
   (13 of 40 runs with 10 MiB of replies). The connection closes, so the caller sees a truncated stream and no wrong
-  answer. Not worked around; docs/gateway.md states it.
+  answer. Not worked around; docs/gateway.md at `e9404c2` states it.
 
 ## Cost
 Callers' and servers' sockets share one event loop, so a lookup never changes threads. Goals were 100,000 pipelined lookups per
@@ -68,7 +68,7 @@ of every application host, so it was removed; 5b5e510 has it as `gateway.busy_po
 None of the variants has been measured on an idle machine.
 
 ## Where the added latency comes from
-A second look, with all paths running at the same time so that they share the host's noise (docs/gateway.md has the table).
+A second look, with all paths running at the same time so that they share the host's noise (docs/gateway.md at `03a8ae4` has the table).
 
 | Guess | Test | Result |
 |---|---|---|

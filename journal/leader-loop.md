@@ -58,7 +58,7 @@ per pending version. Routing deltas took 13% to write, at 55 MB/s.
 The total hardly moved: the rest is flat and mostly cache misses, and the other load on the machine differed. The next cost was
 the number of revisions. Each batch of heartbeats made one, and each repeats the header of every version of every changed table.
 The readiness of staged partitions is now published twice per heartbeat interval; flips and assignments still go out at once.
-Deltas fell from 55-68 to 46 MB/s. docs/scale-one-machine.md has the CPU use afterwards, but on a quiet machine without the
+Deltas fell from 55-68 to 46 MB/s. docs/scale-one-machine.md at `317a47a` has the CPU use afterwards, but on a quiet machine without the
 profiler, where the old code was not run: the gain of these changes is not isolated.
 
 ## Routing after a failover

@@ -17,7 +17,7 @@ The wrong guess was that the archive alone would share the classes. The JVM relo
 most of its pages private. Fixing the address weakens address randomization, so only large local clusters do it.
 
 The next limit is threads: 23 per idle server, against a default `kernel.pid_max` of 32,768. A server's first download added 7.
-The guess was the download threads, but five belonged to the AWS SDK's timer pool, which is now one shared thread. docs/cli.md has the results for whole clusters.
+The guess was the download threads, but five belonged to the AWS SDK's timer pool, which is now one shared thread. docs/cli.md at `d723740` has the results for whole clusters.
 
 ## Start-up of commands
 
@@ -49,7 +49,7 @@ On two cores the background dump competed with the first commands: `local start`
 
 ## 1,000 servers with clients
 
-docs/scale-one-machine.md has the figures. The first attempt, 999 servers with 2,028 clients, saturated the machine: the run queue
+docs/scale-one-machine.md at `d723740` has the figures. The first attempt, 999 servers with 2,028 clients, saturated the machine: the run queue
 stayed near or above 100 on 32 cores, so its flip and failover times mostly measure scheduling delay. The two dimensions were
 then run separately, and each met the control plane's goals. That does not show that both together would on real machines.
 

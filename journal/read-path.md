@@ -40,7 +40,7 @@ the buffer group before a channel initializer runs. One run each, with one chang
 Only prefetching is a gain beyond the drift between the two equal runs. The other three are a few lines each and stay.
 
 On three 8-core machines the result was 769, 719 and 683 at pipeline 16, against Valkey's 703, 687 and 599: a smaller lead than on
-the 32-core machine of docs/performance.md.
+the 32-core machine of docs/performance.md at `c5162ef`.
 
 ## Why not twice Valkey at pipeline 16
 
@@ -58,13 +58,13 @@ stay only because they replace the second decoding loop of the prefetcher. Separ
 cache sets, and lost in every round, probably to a second address translation under nested paging.
 
 The profile of that last build had 43% of its time in the kernel, and about a third waiting for the cache entries' memory. An echo server,
-which does no lookup at all, reaches only 1.6 to 2.0 times Valkey's rate at pipeline 16 (docs/performance.md), so the goal is at or above this machine's roofline.
+which does no lookup at all, reaches only 1.6 to 2.0 times Valkey's rate at pipeline 16 (docs/performance.md at `08d6259`), so the goal is at or above this machine's roofline.
 
 ## Load shedding
 
 Commit fba96e2 removed shedding for a time: with one zone nearly stopped and another healthy, the promise check lost lookups in 4 of 5 runs,
 against 3 of 10 without it. The cause was in the client (client.md, "A slow zone beside a healthy one"), and shedding returned with that fix.
-The figures here are from before the fix; docs/client.md has the present ones.
+The figures here are from before the fix; docs/client.md at `08bddc3` has the present ones.
 
 **Problem.** At 130% of capacity 80-84% of lookups failed (client.md, "Overload"). The queue limit in bytes held about 3 s of work,
 so the server answered lookups that had timed out. But a long queue is also what a large `getAll`, a closed-loop caller or a short
@@ -83,7 +83,7 @@ pause produces, and those succeed. Only the last two options were built; the oth
 The timeout travels in `HELLO`, whose trailing bytes released servers ignore. A deadline in each `LOOKUP` would need a new frame type.
 The check uses the clock reading that the lookup or the completion already took.
 
-Real processes (docs/client.md has the method); an old and a new cluster, loaded alternately. "First" is the form without the pause rule.
+Real processes (docs/client.md at `7936e09` has the method); an old and a new cluster, loaded alternately. "First" is the form without the pause rule.
 The rows marked * ran while other work could use the machine.
 
 | Load | Old | New |

@@ -2,7 +2,7 @@
 
 **Problem.** A download competes with lookups for the disk, the network and the CPU. Which of the countermeasures earn their code?
 
-Two set-ups were used, both described in docs/performance.md: *dense* (12 servers on separate machines) and *small* (2 servers
+Two set-ups were used, both described in earlier-measurements.md: *dense* (12 servers on separate machines) and *small* (2 servers
 on one 8-core machine). Figures are the p99 of the worst 10-second window, in ms.
 
 ## What the test network can show
@@ -38,7 +38,7 @@ Small runs, alternating on one machine per row:
 
 - **Pacing with direct writes** is the one large gain: 8 to 12 times on the quiet machine.
 - **The control did not reach 200 ms.** In the dense runs the network limited an unpaced download to about the paced rate,
-  and 16 GB of memory held all data, so no page cache was flushed. Under a memory limit it reached 18 to 48 ms (docs/performance.md).
+  and 16 GB of memory held all data, so no page cache was flushed. Under a memory limit it reached 18 to 48 ms (docs/performance.md at `7d77f60`).
   This disk takes about 2 GB/s, so that transfer lasts only a quarter of a window.
 - **Adaptive against fixed** shows no difference beyond the noise. Adaptive stays the default because it equals fixed until reads
   take over 2 ms, which a slower disk would cause. Three later pairs at a 2 GB/s limit did not separate them either, except for one slow run of fixed.

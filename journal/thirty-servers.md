@@ -1,6 +1,6 @@
 # The first run on 30 servers with TLS and patches
 
-The figures are in docs/performance.md. This entry has what they showed.
+The figures are in docs/performance.md at `d74306d`. This entry has what they showed.
 
 ## Patches alone did not shorten the swap
 Patches cut the download from 304 GB to 17.7 GB, yet that swap took 169 s and the one without patches 162 s. The guess behind the 45 s

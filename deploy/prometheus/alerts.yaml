@@ -7,62 +7,62 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} stops answering in {{ $value | humanizeDuration }}"
-          runbook: docs/runbook.md#flipstoreleaseexpiring
+          runbook: docs/reference/runbook.md#flipstoreleaseexpiring
       - alert: FlipstoreNoLeader
         expr: absent(flipstore_coordinator_is_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No coordinator is the leader, so leases are not renewed"
-          runbook: docs/runbook.md#flipstorenoleader
+          runbook: docs/reference/runbook.md#flipstorenoleader
       - alert: FlipstoreCoordinatorDown
         expr: sum(flipstore_coordinator_has_quorum) < 3
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Only {{ $value }} coordinators are in the quorum"
-          runbook: docs/runbook.md#flipstorecoordinatordown
+          runbook: docs/reference/runbook.md#flipstorecoordinatordown
       - alert: FlipstoreDeadlineSlackLow
         expr: flipstore_coordinator_deadline_slack_seconds < 300
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "The swap of {{ $labels.table }} may miss its deadline"
-          runbook: docs/runbook.md#flipstoredeadlineslacklow
+          runbook: docs/reference/runbook.md#flipstoredeadlineslacklow
       - alert: FlipstoreSwapFailed
         expr: flipstore_coordinator_last_swap_failed == 1
         labels: {severity: warning}
         annotations:
           summary: "The last swap of {{ $labels.table }} failed"
-          runbook: docs/runbook.md#flipstoreswapfailed
+          runbook: docs/reference/runbook.md#flipstoreswapfailed
       - alert: FlipstoreCoverageLost
         expr: flipstore_coordinator_coverage_ratio < 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Zone {{ $labels.zone }} has no replica of some partitions of {{ $labels.table }}"
-          runbook: docs/runbook.md#flipstorecoveragelost
+          runbook: docs/reference/runbook.md#flipstorecoveragelost
       - alert: FlipstoreCopiesMissing
         expr: flipstore_coordinator_missing_copies > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "Zone {{ $labels.zone }} lacks {{ $value }} of its configured copies"
-          runbook: docs/runbook.md#flipstorecopiesmissing
+          runbook: docs/reference/runbook.md#flipstorecopiesmissing
       - alert: FlipstoreServersDown
         expr: flipstore_coordinator_servers{health=~"unavailable|lost"} > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers in zone {{ $labels.zone }} are {{ $labels.health }}"
-          runbook: docs/runbook.md#flipstoreserversdown
+          runbook: docs/reference/runbook.md#flipstoreserversdown
       - alert: FlipstoreBuildOld
         expr: flipstore_coordinator_build_age_seconds > 36 * 3600
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The data of {{ $labels.table }} is {{ $value | humanizeDuration }} old"
-          runbook: docs/runbook.md#flipstorebuildold
+          runbook: docs/reference/runbook.md#flipstorebuildold
       - alert: FlipstoreDiskSpaceLow
         expr: flipstore_server_disk_free_bytes / (flipstore_server_disk_free_bytes + flipstore_server_disk_used_bytes) < 0.1
           or flipstore_coordinator_disk_free_bytes < 2e9
@@ -71,20 +71,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is running out of disk space"
-          runbook: docs/runbook.md#flipstorediskspacelow
+          runbook: docs/reference/runbook.md#flipstorediskspacelow
       - alert: FlipstoreDiskUnavailable
         expr: flipstore_server_disks_unavailable > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a failed or hung disk"
-          runbook: docs/runbook.md#flipstorediskunavailable
+          runbook: docs/reference/runbook.md#flipstorediskunavailable
       - alert: FlipstoreDamagedFiles
         expr: increase(flipstore_server_damaged_files_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged partition files"
-          runbook: docs/runbook.md#flipstoredamagedfiles
+          runbook: docs/reference/runbook.md#flipstoredamagedfiles
       - alert: FlipstoreClientP99High
         expr: histogram_quantile(0.99, sum by (table, zone, le) (rate(flipstore_client_lookup_seconds_bucket[1m]))) > 0.005
           and sum by (table, zone) (rate(flipstore_client_lookup_seconds_count[1m])) >= 10
@@ -93,7 +93,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The p99 of {{ $labels.table }} in zone {{ $labels.zone }} is {{ $value | humanizeDuration }}"
-          runbook: docs/runbook.md#flipstoreclientp99high
+          runbook: docs/reference/runbook.md#flipstoreclientp99high
       - alert: FlipstoreClientP90High
         expr: histogram_quantile(0.9, sum by (table, zone, le) (rate(flipstore_client_lookup_seconds_bucket[1m]))) > 0.002
           and sum by (table, zone) (rate(flipstore_client_lookup_seconds_count[1m])) >= 10
@@ -102,7 +102,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p90 of {{ $labels.table }} in zone {{ $labels.zone }} is {{ $value | humanizeDuration }}"
-          runbook: docs/runbook.md#flipstoreclientp90high
+          runbook: docs/reference/runbook.md#flipstoreclientp90high
       - alert: FlipstoreClientErrors
         expr: sum by (table, zone) (rate(flipstore_client_keys_total{result="error"}[5m]))
           / sum by (table, zone) (rate(flipstore_client_keys_total[5m])) > 0.0001
@@ -111,24 +111,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the lookups of {{ $labels.table }} from zone {{ $labels.zone }} fail"
-          runbook: docs/runbook.md#flipstoreclienterrors
+          runbook: docs/reference/runbook.md#flipstoreclienterrors
       - alert: FlipstoreLookupErrors
         expr: sum(rate(flipstore_gateway_lookup_errors_total[5m])) / sum(rate(flipstore_gateway_lookups_total[5m])) > 0.0001
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of gateway lookups fail"
-          runbook: docs/runbook.md#flipstorelookuperrors
+          runbook: docs/reference/runbook.md#flipstorelookuperrors
       - alert: FlipstoreLeaseOverrideActive
         expr: max(flipstore_server_lease_override_remaining_seconds) > 0
         labels: {severity: warning}
         annotations:
           summary: "Servers may answer past their leases for {{ $value | humanizeDuration }}"
-          runbook: docs/runbook.md#flipstoreleaseoverrideactive
+          runbook: docs/reference/runbook.md#flipstoreleaseoverrideactive
       - alert: FlipstoreCertificateExpiring
         expr: flipstore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
-          runbook: docs/runbook.md#flipstorecertificateexpiring
+          runbook: docs/reference/runbook.md#flipstorecertificateexpiring

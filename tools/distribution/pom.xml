@@ -119,4 +119,31 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <!-- Only the tarball has the Spark jar, so that bin/flipstore does not download Spark. -->
+      <id>tarball</id>
+      <activation>
+        <property>
+          <name>skipTarball</name>
+          <value>!true</value>
+        </property>
+      </activation>
+      <dependencies>
+        <!-- Only orders the build. -->
+        <dependency>
+          <groupId>io.flipstore</groupId>
+          <artifactId>flipstore-spark</artifactId>
+          <version>${project.version}</version>
+          <scope>provided</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

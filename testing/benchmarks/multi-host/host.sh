@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one step of a multi-machine benchmark on this host. See docs/benchmarks.md.
+# Runs one step of a multi-machine benchmark on this host. See docs/internals/benchmarks.md.
 set -euo pipefail
 
 print_usage() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Creates the directory that every host of a benchmark needs. See docs/benchmarks.md.
+# Creates the directory that every host of a benchmark needs. See docs/internals/benchmarks.md.
 set -euo pipefail
 
 if (($# < 3)); then

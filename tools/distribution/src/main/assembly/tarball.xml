@@ -10,4 +10,10 @@
       <outputDirectory>.</outputDirectory>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>../../ingest/spark/target/flipstore-spark.jar</source>
+      <outputDirectory>lib/spark</outputDirectory>
+    </file>
+  </files>
 </assembly>

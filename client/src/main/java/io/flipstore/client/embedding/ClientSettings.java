@@ -26,7 +26,7 @@ public record ClientSettings(
     boolean isWarmUpEnabled) {
 
   /**
-   * Parses the settings of docs/client.md, given as nested maps or by dotted names.
+   * Parses the settings of docs/reference/client.md, given as nested maps or by dotted names.
    *
    * @throws IllegalArgumentException if a setting is invalid
    */

@@ -12,7 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a lookup is sent to which replica of its partition; docs/client.md lists the rules.
+ * Decides when a lookup is sent to which replica of its partition; see docs/internals/lookups.md.
  * It knows nothing of versions or results. Confined to one event loop.
  */
 final class LookupSender {

@@ -35,7 +35,7 @@ public record FleetSizing(
     SWAP_DEADLINE
   }
 
-  /** The highest ratio in docs/format.md, that of incompressible 9-byte records. */
+  /** The highest ratio in docs/internals/format.md, that of incompressible 9-byte records. */
   private static final double FILE_BYTES_PER_RAW_BYTE = 1.025;
 
   /**

@@ -56,7 +56,8 @@ class AlertRulesTest {
 
   @Test
   void everyAlertHasRunbookEntry() throws IOException {
-    String runbook = Files.readString(TestPaths.PROJECT_DIRECTORY.resolve("docs/runbook.md"));
+    String runbook =
+        Files.readString(TestPaths.PROJECT_DIRECTORY.resolve("docs/reference/runbook.md"));
 
     assertThat(findMatches("(?<=alert: )\\w+", Files.readString(RULES_FILE)))
         .isNotEmpty()

@@ -35,7 +35,7 @@ class ClientLatencyTest {
   void coordinatorAndMicrometerCountEveryCallOnce() throws Exception {
     CLUSTER.pushTable("counted", Map.of("k", "v"));
     MeterRegistry registry = new SimpleMeterRegistry();
-    // The listener of docs/monitoring.md.
+    // The listener of docs/reference/monitoring.md.
     LookupListener listener =
         (table, nanos, hits, absent, errors) -> {
           registry.timer("flipstore.lookup", "table", table).record(nanos, TimeUnit.NANOSECONDS);

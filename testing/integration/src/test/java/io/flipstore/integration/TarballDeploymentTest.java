@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.RunningCommand;
+import io.flipstore.integration.support.TestPaths;
 import io.flipstore.localcluster.Installation;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.PortReservation;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/deployment.md from the unpacked tarball, with every host on loopback. */
+/** Follows docs/guide/deploy.md from the unpacked tarball, with every host on loopback. */
 @DisabledIfSystemProperty(named = "skipTarball", matches = "true")
 class TarballDeploymentTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -41,14 +42,7 @@ class TarballDeploymentTest {
   void unpackTarball() throws Exception {
     ports = PortReservation.reservePorts(100);
     installation = new Installation(Files.createDirectory(directory.resolve("opt flipstore")));
-    Commands.runProgram(
-            "tar",
-            "-xzf",
-            System.getProperty("flipstore.tarball"),
-            "--strip-components=1",
-            "-C",
-            installation.home())
-        .assertSuccess();
+    Commands.unpackTarball(installation.home());
   }
 
   @AfterEach
@@ -58,6 +52,15 @@ class TarballDeploymentTest {
       System.err.println(service.waitForResult());
     }
     ports.close();
+  }
+
+  @Test
+  void containsSparkJar() throws IOException {
+    assertThat(
+            Files.mismatch(
+                installation.home().resolve("lib/spark/flipstore-spark.jar"),
+                TestPaths.PROJECT_DIRECTORY.resolve("ingest/spark/target/flipstore-spark.jar")))
+        .isEqualTo(-1);
   }
 
   @Test

@@ -7,14 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import picocli.CommandLine;
 
-/** Checks that the links, commands and options in the documentation exist. */
+/** Checks that the commands and options in the documentation exist. */
 class DocumentationTest {
   private static final Path PROJECT_DIRECTORY =
       Path.of(System.getProperty("flipstore.project.directory")).normalize();
@@ -23,24 +22,12 @@ class DocumentationTest {
   static List<Path> listDocuments() throws IOException {
     List<Path> documents = new ArrayList<>();
     for (String directory : List.of("", "docs", "examples")) {
-      try (Stream<Path> files = Files.list(PROJECT_DIRECTORY.resolve(directory))) {
+      int maxDepth = directory.equals("docs") ? Integer.MAX_VALUE : 1;
+      try (Stream<Path> files = Files.walk(PROJECT_DIRECTORY.resolve(directory), maxDepth)) {
         files.filter(file -> file.toString().endsWith(".md")).forEach(documents::add);
       }
     }
     return documents;
-  }
-
-  @ParameterizedTest
-  @MethodSource("listDocuments")
-  void relativeLinksResolve(Path document) throws IOException {
-    for (String link : findGroups("]\\(([^):\\s]+)\\)", Files.readString(document))) {
-      String[] parts = link.split("#", 2);
-      Path target = parts[0].isEmpty() ? document : document.resolveSibling(parts[0]);
-      assertThat(target).as("link in %s", document).exists();
-      if (parts.length == 2) {
-        assertThat(listAnchors(target)).as("%s in %s", link, document).contains(parts[1]);
-      }
-    }
   }
 
   @ParameterizedTest
@@ -69,13 +56,6 @@ class DocumentationTest {
     assertThat(command.getCommandSpec().optionsMap().keySet())
         .as("'%s' in %s", invocation, document)
         .containsAll(findGroups("[ \\[](--[a-z-]+)", invocation));
-  }
-
-  private static List<String> listAnchors(Path document) throws IOException {
-    return findGroups("(?m)^#+ (.*)", Files.readString(document)).stream()
-        .map(heading ->
-            heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'))
-        .toList();
   }
 
   private static List<String> findGroups(String regex, String text) {

@@ -2,6 +2,7 @@ package io.flipstore.integration.support;
 
 import io.flipstore.localcluster.Installation;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
@@ -29,5 +30,17 @@ public final class Commands {
 
   private static List<String> toStrings(Object[] arguments) {
     return Arrays.stream(arguments).map(Object::toString).toList();
+  }
+
+  /** Unpacks the release tarball so that {@code directory} is the installation's home. */
+  public static void unpackTarball(Path directory) throws Exception {
+    runProgram(
+            "tar",
+            "-xzf",
+            System.getProperty("flipstore.tarball"),
+            "--strip-components=1",
+            "-C",
+            directory)
+        .assertSuccess();
   }
 }

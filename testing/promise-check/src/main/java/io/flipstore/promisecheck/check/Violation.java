@@ -2,7 +2,7 @@ package io.flipstore.promisecheck.check;
 
 /** An event that breaks a rule. */
 public record Violation(Rule rule, String description) {
-  /** The rules that every history must satisfy. docs/promise-check.md defines them. */
+  /** The rules that every history must satisfy. docs/internals/promise-check.md defines them. */
   public enum Rule {
     P1_PUBLISHED_CONTENT,
     P1_ONE_VERSION_PER_READ,

@@ -9,13 +9,12 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>flipstore-storage-benchmarks</artifactId>
-  <description>Benchmarks of the builder, the file format and the record cache; not part of the distribution</description>
+  <description>The scenario runner, and benchmarks of the builder, the file format and the record cache; not part of the distribution</description>
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
       <artifactId>flipstore-bench</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
@@ -56,14 +55,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <skipIfEmpty>true</skipIfEmpty>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -6,7 +6,7 @@ package io.flipstore.load.check;
  */
 public record Latency(double p50, double p90, double p99, double p999, double max) {
   /** Returns the higher value of each percentile. */
-  Latency combineWorst(Latency other) {
+  public Latency combineWorst(Latency other) {
     return new Latency(
         Math.max(p50, other.p50),
         Math.max(p90, other.p90),

@@ -88,7 +88,7 @@ final class CheckedRequest implements LoadTarget.ResponseListener {
 
   @Override
   public void onFailure(String errorType) {
-    client.recorder().recordFailures(errorType, 1);
+    client.recorder().recordFailures(errorType, 1, intendedNanos);
     continuation.onCompletion(false);
   }
 

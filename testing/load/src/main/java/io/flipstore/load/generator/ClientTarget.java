@@ -7,12 +7,21 @@ import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.runtime.Configuration;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /** Sends requests through one instance of the Java client. */
 public final class ClientTarget implements LoadTarget {
+  /** Found by reflection, because benchmarks run this class on the client jars of any release. */
+  private static final Optional<Method> PING_COUNT_ACCESSOR =
+      Arrays.stream(ClientMetrics.class.getMethods())
+          .filter(method -> method.getName().equals("pingCount"))
+          .findAny();
+
   private final String zone;
   private final FlipstoreClient client;
 
@@ -74,12 +83,23 @@ public final class ClientTarget implements LoadTarget {
   @Override
   public Statistics getStatistics() {
     ClientMetrics metrics = client.getMetrics();
-    return new Statistics(metrics.hedgeCount(), metrics.crossZoneAnswerCount());
+    long requestCount =
+        metrics.lookupCount() + metrics.hedgeCount() + metrics.retryCount() + getPingCount(metrics);
+    return new Statistics(
+        metrics.lookupCount(), requestCount, metrics.hedgeCount(), metrics.crossZoneAnswerCount());
   }
 
   @Override
   public void close() {
     client.close();
+  }
+
+  private static long getPingCount(ClientMetrics metrics) {
+    try {
+      return PING_COUNT_ACCESSOR.isEmpty() ? 0 : (long) PING_COUNT_ACCESSOR.get().invoke(metrics);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot call ClientMetrics.pingCount", e);
+    }
   }
 
   private static void reportResults(List<LookupResult> results, ResponseListener listener) {

@@ -136,12 +136,13 @@ public final class LoadGenerator implements AutoCloseable {
     try (history) {
       scheduler.requestStop();
       awaitStoppedThread(sender);
-      long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+      long stopNanos = System.nanoTime();
+      long deadlineNanos = stopNanos + DRAIN_TIMEOUT.toNanos();
       for (ZoneRecorder recorder : recorders.values()) {
         while (recorder.getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
           Thread.sleep(1);
         }
-        recorder.recordFailures("NoResponse", recorder.getPendingCount());
+        recorder.recordFailures("NoResponse", recorder.getPendingCount(), stopNanos);
       }
       isReporterStopped = true;
       awaitStoppedThread(reporter);
@@ -178,9 +179,8 @@ public final class LoadGenerator implements AutoCloseable {
     boolean isWarmUp = currentSecond < firstMeasuredSecond;
     List<HistoryEvent> events = new ArrayList<>();
     for (ZoneRecorder recorder : recorders.values()) {
-      Interval interval = recorder.drainInterval(kind, currentSecond, isWarmUp);
+      Interval interval = recorder.drainEvents(kind, currentSecond, firstMeasuredSecond, events);
       measuredAnswerCount.addAndGet(isWarmUp ? 0 : interval.counts().answers());
-      events.add(interval);
     }
     checkers.forEach(checker -> checker.drainEvents(events, isFinal));
     history.writeEvents(events);

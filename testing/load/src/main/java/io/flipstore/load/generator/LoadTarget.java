@@ -18,9 +18,21 @@ public interface LoadTarget extends AutoCloseable {
     void onFailure(String errorType);
   }
 
-  /** Counters since the target was created. */
-  record Statistics(long hedgeCount, long crossZoneCount) {
-    public static final Statistics ZERO = new Statistics(0, 0);
+  /**
+   * Counters since the target was created.
+   *
+   * @param requestCount the lookups plus their hedges, retries and pings
+   */
+  record Statistics(long lookupCount, long requestCount, long hedgeCount, long crossZoneCount) {
+    public static final Statistics ZERO = new Statistics(0, 0, 0, 0);
+
+    Statistics plus(Statistics other) {
+      return new Statistics(
+          lookupCount + other.lookupCount,
+          requestCount + other.requestCount,
+          hedgeCount + other.hedgeCount,
+          crossZoneCount + other.crossZoneCount);
+    }
   }
 
   String getZone();

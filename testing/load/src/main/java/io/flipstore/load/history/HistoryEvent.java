@@ -10,6 +10,8 @@ import java.util.Map;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = HistoryEvent.Header.class, name = "header"),
   @JsonSubTypes.Type(value = HistoryEvent.Interval.class, name = "interval"),
+  @JsonSubTypes.Type(value = HistoryEvent.Traffic.class, name = "traffic"),
+  @JsonSubTypes.Type(value = HistoryEvent.FailureLatency.class, name = "failure_latency"),
   @JsonSubTypes.Type(value = HistoryEvent.VersionObservation.class, name = "observation"),
   @JsonSubTypes.Type(value = HistoryEvent.Violation.class, name = "violation"),
   @JsonSubTypes.Type(value = HistoryEvent.CpuUsage.class, name = "cpu"),
@@ -30,7 +32,8 @@ public sealed interface HistoryEvent {
   record Header(int formatVersion) implements HistoryEvent {}
 
   /**
-   * The requests of one load process and zone that completed in one second.
+   * The requests of one load process and zone that were answered in one second, and the failed ones
+   * that were sent in it. A second has further intervals if its requests fail later.
    *
    * @param latencyMicros the latencies of answered requests, encoded by {@link Histograms}
    * @param errorCounts the failed requests by error type
@@ -45,6 +48,25 @@ public sealed interface HistoryEvent {
       Map<String, Long> errorCounts,
       Counts counts,
       long maxSendDelayMicros)
+      implements HistoryEvent {}
+
+  /**
+   * What the clients of one load process and zone sent in one second.
+   *
+   * @param requestCount the lookups plus their hedges, retries and pings
+   * @param sendDelayMicros the times from intended to actual send, encoded by {@link Histograms}
+   */
+  record Traffic(
+      TargetKind kind,
+      String zone,
+      long epochSecond,
+      long lookupCount,
+      long requestCount,
+      String sendDelayMicros)
+      implements HistoryEvent {}
+
+  /** The longest time until an error, among the failed requests of one {@link Interval}. */
+  record FailureLatency(TargetKind kind, String zone, long epochSecond, long maxMicros)
       implements HistoryEvent {}
 
   /**

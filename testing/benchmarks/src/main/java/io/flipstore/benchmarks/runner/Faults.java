@@ -1,0 +1,117 @@
+package io.flipstore.benchmarks.runner;
+
+import io.flipstore.benchmarks.runner.Topology.Node;
+import io.flipstore.benchmarks.runner.Topology.Role;
+import java.io.IOException;
+import java.util.List;
+
+/** Injects the faults of a schedule into this host's own nodes. */
+final class Faults {
+  private final Host host;
+  private final NodeProcesses processes;
+  private final Network network;
+  private final List<Node> servers;
+
+  Faults(Host host, NodeProcesses processes, Network network) {
+    this.host = host;
+    this.processes = processes;
+    this.network = network;
+    servers =
+        host.getNodes(Role.SERVER).stream()
+            .filter(node -> node.id().matches(host.settings().getText("faulty_servers")))
+            .toList();
+  }
+
+  /** Returns when the fault of {@code step} has been removed, which may be before the step ends. */
+  void injectFault(Step step, long startMillis) throws IOException, InterruptedException {
+    long durationMillis = step.seconds() * 1000L;
+    long endMillis = startMillis + durationMillis;
+    long restartMillis = startMillis + durationMillis * 3 / 10;
+    long resumeMillis = startMillis + durationMillis * 6 / 10;
+    switch (step.action()) {
+      case SLOW_DISK -> {
+        int readsPerServer =
+            host.settings().getInt("rate") / host.topology().getNodes(Role.SERVER).size() / 4;
+        try (var _ = new DiskLimit(processes, servers, readsPerServer * servers.size())) {
+          Tasks.sleepUntil(endMillis);
+        }
+      }
+      case DELAY -> {
+        network.delayReplies(servers);
+        clearNetworkFaults(endMillis);
+      }
+      case LOSS -> {
+        network.dropPackets(servers, 5);
+        clearNetworkFaults(endMillis);
+      }
+      case CUT_OFF -> {
+        network.dropPackets(servers, 100);
+        clearNetworkFaults(resumeMillis);
+      }
+      case ISOLATE -> {
+        Tasks.sleepUntil(endMillis - 500);
+        network.dropPackets(servers, 100);
+      }
+      case STALLS -> {
+        for (long stallMillis = startMillis; stallMillis < endMillis; stallMillis += 50) {
+          Tasks.sleepUntil(stallMillis);
+          pauseServers(stallMillis + 12);
+        }
+      }
+      case PAUSE -> pauseServers(resumeMillis);
+      case KILL -> killNodes(servers, restartMillis);
+      case KILL_LEADER ->
+          killNodes(
+              host.getNodes(Role.COORDINATOR).stream()
+                  .filter(new ClusterApi(host.topology())::isLeader)
+                  .toList(),
+              restartMillis);
+      case ROLLING_RESTART -> restartZone(startMillis, durationMillis);
+      case DIP -> {
+        network.limitLink(50);
+        Tasks.sleepUntil(startMillis + 1000);
+        network.limitLink(host.settings().getInt("link_capacity_percent"));
+      }
+      case WAIT, SKIP, START_SWAP, START_SWAPS, AWAIT_SWAPS, SWAP -> {}
+    }
+  }
+
+  private void clearNetworkFaults(long epochMillis) throws IOException, InterruptedException {
+    Tasks.sleepUntil(epochMillis);
+    network.clearFaults();
+  }
+
+  private void pauseServers(long resumeMillis) throws IOException, InterruptedException {
+    List<Long> pids = processes.findPids(servers);
+    if (!pids.isEmpty()) {
+      Commands.runCommand("kill", "-STOP", pids);
+      Tasks.sleepUntil(resumeMillis);
+      Commands.runCommand("kill", "-CONT", pids);
+    }
+  }
+
+  private void killNodes(List<Node> nodes, long restartMillis)
+      throws IOException, InterruptedException {
+    processes.killNodes(nodes);
+    Tasks.sleepUntil(restartMillis);
+    for (Node node : nodes) {
+      processes.startNode(node);
+    }
+  }
+
+  private void restartZone(long startMillis, long durationMillis)
+      throws IOException, InterruptedException {
+    List<Node> zoneServers =
+        host.topology().getServers(host.topology().getNodes(Role.SERVER).getFirst().zone());
+    ClusterApi api = new ClusterApi(host.topology());
+    for (int index = 0; index < zoneServers.size(); index++) {
+      Node server = zoneServers.get(index);
+      if (server.host().equals(host.name())) {
+        Tasks.sleepUntil(startMillis + durationMillis * index / zoneServers.size());
+        processes.stopNode(server);
+        processes.startNode(server);
+        Tasks.waitUntil("the readiness of " + server.id(), 300, 100, () -> api.isReady(server));
+      }
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.flipstore.benchmarks.runner;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** An installation of any release. */
+record Release(Path directory) {
+  /** Finds the installation at {@code path}, which may also be a built checkout. */
+  static Release findRelease(Path path) {
+    return Stream.of("tools/distribution/target/flipstore", "distribution/target/flipstore", "")
+        .map(path::resolve)
+        .filter(candidate -> Files.isDirectory(candidate.resolve("lib/client")))
+        .findFirst()
+        .map(candidate -> new Release(candidate.toAbsolutePath().normalize()))
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                path + " is neither an installation nor a built checkout"));
+  }
+
+  Path getLauncher() {
+    return directory.resolve("bin/flipstore");
+  }
+
+  boolean hasOption(String command, String option) throws IOException, InterruptedException {
+    return Commands.runCommand(getLauncher(), Settings.splitWords(command), "--help")
+        .contains(option);
+  }
+}

@@ -1,0 +1,303 @@
+package io.flipstore.benchmarks.runner;
+
+import io.flipstore.benchmarks.runner.Topology.Role;
+import io.flipstore.runtime.Json;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The command line of {@code run-scenario}. */
+final class Runner {
+  private static final String USAGE =
+      """
+      Usage on one machine:
+        run-scenario SCENARIO [NAME=VALUE...] [-- NAME=VALUE...]...
+          Each "--" starts a variant. Variants are measured in turn on one cluster.
+      Usage on several machines:
+        run-scenario prepare SCENARIO NEW_RUN_DIRECTORY hosts=... [NAME=VALUE...]
+          Then copy that directory to every host, and run each action on all hosts at once:
+        RUN_DIRECTORY/run-scenario host HOST DATA_DIRECTORY OUTPUT_DIRECTORY ACTION
+          start                         start the nodes, build the tables and publish them
+          measure NAME [NAME=VALUE...]  measure; the first host prints the summary of all hosts
+          report NAME [NAME=VALUE...]   print it again, with other ranges or windows; load hosts print their own
+          stop                          kill the nodes
+      SCENARIO is a name in scenarios/ or a .properties file. scenarios/defaults.properties describes every setting.
+      The exit code is 1 if an answer was wrong or a swap did not go live. Failed lookups do not affect it.\
+      """;
+
+  private static final List<String> CLUSTER_SETTINGS =
+      List.of(
+          "hosts",
+          "servers_per_host",
+          "groups_per_zone",
+          "tls",
+          "base_port",
+          "keys",
+          "tables",
+          "partitions",
+          "seed",
+          "changed_percent",
+          "generations",
+          "preloaded_generations",
+          "bulk_tables",
+          "disk_servers",
+          "zone_round_trip_micros");
+
+  /** A fault may have ended the runner of a host without load, so its samples are optional. */
+  private static final int OPTIONAL_RECORD_TIMEOUT_SECONDS = 3;
+
+  private static final long START_SECOND = Tasks.getEpochSecond();
+
+  private Runner() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    Locale.setDefault(Locale.ROOT);
+    try {
+      System.exit(runCommand(List.of(arguments)) ? 0 : 1);
+    } catch (IllegalArgumentException | IOException e) {
+      System.err.println(
+          "error: " + (e instanceof FileSystemException ? e.toString() : e.getMessage()));
+      System.exit(e instanceof IOException ? 1 : 2);
+    }
+  }
+
+  static void printProgress(String message) {
+    System.err.printf("[%d s] %s%n", Tasks.getEpochSecond() - START_SECOND, message);
+  }
+
+  private static boolean runCommand(List<String> arguments)
+      throws IOException, InterruptedException {
+    if (arguments.isEmpty() || arguments.getFirst().equals("--help")) {
+      System.out.println(USAGE);
+      return true;
+    }
+    if (arguments.getFirst().equals("prepare")) {
+      RunDirectory.prepareRun(
+          readScenario(arguments.get(1), arguments.subList(3, arguments.size())));
+      return true;
+    }
+    return arguments.getFirst().equals("host")
+        ? runHostAction(arguments)
+        : runOnOneMachine(arguments);
+  }
+
+  private static boolean runHostAction(List<String> arguments)
+      throws IOException, InterruptedException {
+    String action = arguments.size() < 5 ? "" : arguments.get(4);
+    if (!action.matches(arguments.size() > 5 ? "measure|report" : "start|stop")) {
+      throw new IllegalArgumentException("Invalid action or arguments\n" + USAGE);
+    }
+    Settings settings = RunDirectory.readSettings();
+    Host host =
+        new Host(
+            arguments.get(1),
+            settings,
+            new Topology(settings),
+            Files.createDirectories(Path.of(arguments.get(2))).toRealPath(),
+            Files.createDirectories(Path.of(arguments.get(3))).toRealPath());
+    if (action.equals("start")) {
+      new ClusterSetup(host).startCluster();
+      return true;
+    }
+    if (action.equals("stop")) {
+      NodeProcesses processes = new NodeProcesses(host, List.of());
+      processes.killNodes(processes.getNodes());
+      return true;
+    }
+    String name = arguments.get(5);
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
+      throw new IllegalArgumentException(
+          "Invalid measurement name '" + name + "': expected letters, digits, '_', '.' and '-'");
+    }
+    List<String> overrides = arguments.subList(6, arguments.size());
+    if (action.equals("measure")) {
+      runMeasurement(host.withSettings(createVariant(settings, overrides)), name, new Network());
+    }
+    boolean hasSummary =
+        host.isPublisher() || (action.equals("report") && !host.getNodes(Role.LOAD).isEmpty());
+    return !hasSummary
+        || isSuccessful(
+            reportResult(host, name, name, action.equals("report") ? overrides : List.of()));
+  }
+
+  private static boolean runOnOneMachine(List<String> arguments)
+      throws IOException, InterruptedException {
+    String scenario = arguments.getFirst();
+    List<List<String>> groups = splitGroups(arguments.subList(1, arguments.size()));
+    Settings requested = readScenario(scenario, groups.getFirst());
+    List<List<String>> variants =
+        groups.size() > 1
+            ? groups.subList(1, groups.size())
+            : splitGroups(requested.getList("variants"));
+    variants.forEach(variant -> createVariant(requested, variant));
+    RunDirectory.prepareRun(requested);
+    Network network = new Network();
+    Host host = createTemporaryHost(RunDirectory.readSettings());
+    printProgress("Starting; results and logs go to " + host.outputDirectory());
+    new ClusterSetup(host).startCluster();
+    List<Result> results = new ArrayList<>();
+    for (List<String> variant : variants) {
+      String name = variants.size() == 1 ? "result" : "result-" + (results.size() + 1);
+      runMeasurement(host.withSettings(createVariant(host.settings(), variant)), name, network);
+      results.add(
+          reportResult(
+              host, name, variant.isEmpty() ? scenario : String.join(" ", variant), List.of()));
+    }
+    if (results.size() > 1) {
+      System.out.println("\n" + Summary.formatComparison(results));
+    }
+    return results.stream().allMatch(Runner::isSuccessful);
+  }
+
+  /** Returns a host whose processes and disk files are removed when this process ends. */
+  private static Host createTemporaryHost(Settings settings) throws IOException {
+    Topology topology = new Topology(settings);
+    if (topology.getHosts().size() > 1) {
+      throw new IllegalArgumentException("The setting hosts names several hosts: use 'prepare'");
+    }
+    Path dataDirectory = Files.createDirectory(RunDirectory.resolvePath("data"));
+    Path diskDirectory =
+        Files.createTempDirectory(
+            Path.of(settings.getText("disk_directory")).toAbsolutePath(), "flipstore-run");
+    Files.createSymbolicLink(dataDirectory.resolve("disk"), diskDirectory);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              List<ProcessHandle> children = ProcessHandle.current().descendants().toList();
+              children.forEach(ProcessHandle::destroyForcibly);
+              children.forEach(child -> child.onExit().join());
+              try {
+                Commands.runCommand("rm", "-rf", diskDirectory);
+              } catch (IOException | InterruptedException e) {
+                System.err.println("Cannot delete " + diskDirectory + ": " + e.getMessage());
+              }
+            }));
+    Path outputDirectory =
+        settings.hasValue("output_directory")
+            ? Files.createDirectories(Path.of(settings.getText("output_directory")))
+            : Files.createTempDirectory("flipstore-results");
+    return new Host(
+        topology.getHosts().getFirst(), settings, topology, dataDirectory, outputDirectory);
+  }
+
+  private static void runMeasurement(Host host, String name, Network network)
+      throws IOException, InterruptedException {
+    try (SharedRecords records = new SharedRecords(host, "measurements/" + name)) {
+      Measurement measurement = new Measurement(host, name, network, records);
+      try {
+        network.prepareLinks(host, Step.parseSteps(host.settings().getList("steps")));
+        records.putRecord("result/" + host.name(), measurement.runMeasurement());
+      } catch (IOException | RuntimeException e) {
+        records.reportFailure(e);
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Prints and writes the result of all hosts on the publisher, and elsewhere that of this host's
+   * load.
+   */
+  private static Result reportResult(Host host, String name, String title, List<String> overrides)
+      throws IOException, InterruptedException {
+    List<HostRecord> hostRecords = new ArrayList<>();
+    try (SharedRecords records = new SharedRecords(host, "measurements/" + name)) {
+      HostRecord own =
+          records
+              .findRecord("result/" + host.name(), HostRecord.class)
+              .orElseThrow(() ->
+                  new IllegalArgumentException(
+                      "This host has not completed a measurement named '" + name + "'"));
+      if (host.isPublisher()) {
+        records.awaitHostRecords("result", Role.LOAD, HostRecord.class);
+        long deadlineMillis = System.currentTimeMillis() + OPTIONAL_RECORD_TIMEOUT_SECONDS * 1000;
+        for (String other : host.topology().getHosts()) {
+          if (!records.hasRecord("result/" + other)) {
+            Tasks.sleepUntil(deadlineMillis);
+          }
+          records.findRecord("result/" + other, HostRecord.class).ifPresent(hostRecords::add);
+        }
+      } else {
+        List<Swap> swaps =
+            records
+                .awaitRecord("result/" + host.topology().getHosts().getFirst(), HostRecord.class)
+                .swaps();
+        hostRecords.add(
+            new HostRecord(
+                own.host(),
+                own.settings(),
+                own.ranges(),
+                swaps,
+                own.events(),
+                own.samples(),
+                own.notes()));
+      }
+    }
+    Result result =
+        Result.mergeRecords(
+            title, hostRecords.getFirst().settings().withOverrides(overrides), hostRecords);
+    Files.write(host.outputDirectory().resolve(name + ".json"), Json.toBytes(result));
+    System.out.println(Summary.formatResult(result));
+    return result;
+  }
+
+  private static boolean isSuccessful(Result result) {
+    return result.violations().isEmpty() && result.swaps().stream().allMatch(Swap::isLive);
+  }
+
+  private static Settings readScenario(String scenario, List<String> overrides) throws IOException {
+    return createVariant(
+        Settings.readScenario(RunDirectory.resolvePath("scenarios"), scenario)
+            .withOverrides(overrides),
+        List.of());
+  }
+
+  /** Applies the overrides of one measurement, and rejects invalid ones before anything starts. */
+  static Settings createVariant(Settings base, List<String> overrides) {
+    Settings settings = base.withOverrides(overrides);
+    for (String name : CLUSTER_SETTINGS) {
+      if (!settings.getText(name).equals(base.getText(name))) {
+        throw new IllegalArgumentException(
+            "The setting " + name + " is fixed when the cluster is created");
+      }
+    }
+    for (String name :
+        List.of(
+            "window",
+            "warm_up",
+            "clients",
+            "load_processes",
+            "generations",
+            "preloaded_generations")) {
+      if (settings.getInt(name) == 0) {
+        throw new IllegalArgumentException("Invalid " + name + " 0: expected at least 1");
+      }
+    }
+    Step.parseSteps(settings.getList("steps"));
+    Step.parseSteps(settings.getList("echo_steps"));
+    LoadProcesses.createWorkload(settings, settings.getInt("clients"));
+    Stream.of("servers", "client")
+        .filter(settings::hasValue)
+        .map(settings::getText)
+        .forEach(RunDirectory::findRelease);
+    return settings;
+  }
+
+  private static List<List<String>> splitGroups(List<String> words) {
+    List<List<String>> groups = new ArrayList<>();
+    groups.add(new ArrayList<>());
+    for (String word : words) {
+      if (word.equals("--")) {
+        groups.add(new ArrayList<>());
+      } else {
+        groups.getLast().add(word);
+      }
+    }
+    return groups;
+  }
+}

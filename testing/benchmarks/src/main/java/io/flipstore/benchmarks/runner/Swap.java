@@ -1,0 +1,27 @@
+package io.flipstore.benchmarks.runner;
+
+import io.flipstore.load.history.HistoryEvent.Publish;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One swap of all tables, from the start of the publish commands until old files are deleted.
+ *
+ * @param finishedMillis when the last table's swap had its outcome
+ * @param phaseSeconds the phases of that table
+ * @param stagedBytesPerSecond the mean rate of a server while it was transferring
+ * @param downloadedShare bytes received over bytes staged
+ */
+record Swap(
+    long startMillis,
+    long finishedMillis,
+    long endMillis,
+    Map<String, Double> phaseSeconds,
+    Map<String, Map<String, Double>> phaseSecondsByTable,
+    double stagedBytesPerSecond,
+    double downloadedShare,
+    List<Publish> publishes) {
+  boolean isLive() {
+    return publishes.stream().allMatch(publish -> publish.outcome().equals("live"));
+  }
+}

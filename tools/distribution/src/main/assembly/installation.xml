@@ -27,6 +27,7 @@
         <include>examples/**</include>
       </includes>
       <excludes>
+        <exclude>**/__pycache__/**</exclude>
         <exclude>**/node_modules/**</exclude>
         <exclude>**/target/**</exclude>
       </excludes>

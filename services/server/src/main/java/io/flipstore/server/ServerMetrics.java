@@ -101,16 +101,16 @@ final class ServerMetrics {
         () -> Math.min(context.volumes().getBytesPerSecond(), context.link().getBytesPerSecond()));
     metrics.addCounter(
         "staged_bytes_total", "Bytes written to new partition files.", statistics.stagedBytes::sum);
-    metrics.addGauge(
-        "disks_unavailable",
-        "Disks that have failed or do not respond.",
-        () ->
-            context.volumes().getAll().stream()
-                .filter(volume -> volume.findFailure() != null)
-                .count());
   }
 
   void addStateMetrics(ServingState state, Volumes volumes) {
+    metrics.addGauge(
+        "disks_unavailable",
+        "Disks that are unavailable for reads or for writes.",
+        () ->
+            volumes.createReports(state.getInventory()).stream()
+                .filter(disk -> disk.problem() != null)
+                .count());
     metrics.addGauge(
         "disk_used_bytes", "Size of all partition files.", () -> state.getInventory().usedBytes());
     metrics.addGauge(

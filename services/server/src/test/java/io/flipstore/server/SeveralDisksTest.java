@@ -1,11 +1,18 @@
 package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.adminapi.heartbeat.DiskReport;
+import io.flipstore.adminapi.heartbeat.DiskState;
 import io.flipstore.format.Manifest;
 import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.server.storage.DiskRegistry;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,6 +20,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeveralDisksTest extends ServerFixture {
   private TestServer server;
@@ -32,6 +41,100 @@ class SeveralDisksTest extends ServerFixture {
     try (Stream<Path> paths = Files.walk(root)) {
       return paths.filter(path -> path.toString().endsWith(".partition")).count();
     }
+  }
+
+  private DiskReport waitForState(Path disk, DiskState expected) {
+    waitUntil(() -> assertThat(server.getDiskReport(disk).state()).isEqualTo(expected));
+    return server.getDiskReport(disk);
+  }
+
+  /** Opening a named pipe blocks until its other end is opened, through the returned link. */
+  private Path replaceWithPipe(Path file) throws IOException, InterruptedException {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Files.move(
+        Files.createLink(directory.resolve("link"), pipe), file, StandardCopyOption.ATOMIC_MOVE);
+    return pipe;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskThatIsNotMountedAtStartIsNotRecreated(boolean isUpgrade) throws IOException {
+    server.stop();
+    if (isUpgrade) {
+      Files.delete(server.getDataDirectory().resolve("disks.json"));
+    }
+    Path unmounted = Files.move(secondDisk, directory.resolve("unmounted"));
+    server.start();
+    server.waitUntilReady(build);
+    assertThat(secondDisk).doesNotExist();
+    assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isTrue();
+    assertThat(waitForState(secondDisk, DiskState.UNAVAILABLE).problem()).contains("forget-disk");
+
+    Files.move(unmounted, secondDisk);
+    waitForState(secondDisk, DiskState.HEALTHY);
+  }
+
+  @Test
+  void removedDiskIsReportedUntilItIsErasedAndForgotten() throws IOException {
+    server.stop();
+    server.overrideSetting("server.disks=[" + firstDisk + "]");
+    server.start();
+    assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isTrue();
+    assertThat(server.readMetric("disks_unavailable")).isOne();
+    assertThatThrownBy(() -> DiskRegistry.forgetDisk(server.getDataDirectory(), secondDisk))
+        .hasMessageContaining("is not erased");
+    assertThatThrownBy(() -> DiskRegistry.forgetDisk(server.getDataDirectory(), directory))
+        .hasMessageContaining("has no record of disk");
+
+    Files.move(secondDisk, directory.resolve("destroyed"));
+    DiskRegistry.forgetDisk(server.getDataDirectory(), secondDisk);
+    server.stop();
+    server.start();
+    assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isFalse();
+    assertThat(server.readMetric("disks_unavailable")).isZero();
+  }
+
+  @Test
+  void disksMayExchangeTheirPaths() throws IOException {
+    server.stop();
+    Path moved = Files.move(firstDisk, directory.resolve("moved"));
+    Files.move(secondDisk, firstDisk);
+    Files.move(moved, secondDisk);
+    server.start();
+    server.assertAnswersKeys(1, build);
+    assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isFalse();
+    assertThat(blobStore.requestOffsets).hasSize(6);
+  }
+
+  @Test
+  void diskOnWhichOpenFailsIsUnavailableAndHasNoCapacity() throws IOException {
+    // For a socket file, stat succeeds and open fails.
+    Path socket = directory.resolve("socket");
+    try (ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      channel.bind(UnixDomainSocketAddress.of(socket));
+    }
+    Files.move(socket, secondDisk.resolve("identity.json"), StandardCopyOption.ATOMIC_MOVE);
+
+    waitUntil(() -> assertThat(countPartitionFiles(firstDisk)).isEqualTo(6));
+    assertThat(waitForState(secondDisk, DiskState.UNAVAILABLE).capacityBytes()).isZero();
+  }
+
+  @Test
+  void diskWithHungWritesServesItsFilesAndBlocksNoSwap() throws Exception {
+    Path probe = secondDisk.resolve("write-probe");
+    Path pipe = replaceWithPipe(probe);
+    assertThat(waitForState(secondDisk, DiskState.READ_ONLY).capacityBytes()).isZero();
+
+    Manifest next = uploadBuild(4);
+    coordinator.putVersion(2, next, VersionPhase.ACTIVATED, 0);
+    server.waitUntilReady(next);
+    server.assertAnswersKeys(1, build);
+    assertThat(countPartitionFiles(firstDisk)).isEqualTo(3 + 4);
+
+    Files.delete(probe);
+    FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+    assertThat(waitForState(secondDisk, DiskState.HEALTHY).problem()).isNull();
   }
 
   @Test
@@ -76,15 +179,9 @@ class SeveralDisksTest extends ServerFixture {
 
   @Test
   void hungDiskBlocksNoSwapAndItsBuildIsReportedUntilItsFilesAreDeleted() throws Exception {
-    // Opening a named pipe for reading blocks until a writer opens it.
     Path identity = secondDisk.resolve("identity.json");
-    Path pipe = directory.resolve("pipe");
-    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     Path saved = Files.copy(identity, directory.resolve("identity.json"));
-    Files.move(
-        Files.createLink(directory.resolve("link"), pipe),
-        identity,
-        StandardCopyOption.ATOMIC_MOVE);
+    Path pipe = replaceWithPipe(identity);
     waitUntil(() -> assertThat(server.getReport(build).problem()).contains("no response"));
 
     Manifest next = uploadBuild(4);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.adminapi.heartbeat.BuildReport;
+import io.flipstore.adminapi.heartbeat.DiskReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.format.Manifest;
 import io.flipstore.protocol.net.Addresses;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,7 +34,7 @@ import java.util.regex.Pattern;
 final class TestServer {
   private final ServerFixture fixture;
   private final int number;
-  private final Configuration configuration;
+  private Configuration configuration;
   private final AtomicInteger heartbeatCount = new AtomicInteger();
   private final ServerAddresses addresses;
   private NodeContext node;
@@ -85,6 +87,18 @@ final class TestServer {
         .filter(report -> report.buildId().equals(build.buildId()))
         .findAny()
         .orElseThrow(() -> new AssertionError("Build " + build.buildId() + " is not reported"));
+  }
+
+  DiskReport getDiskReport(Path disk) {
+    return getLastHeartbeat().resources().disks().stream()
+        .filter(report -> report.path().equals(disk.toString()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Applies a {@code NAME=VALUE} setting from the next start on. */
+  void overrideSetting(String setting) {
+    configuration = configuration.withOverrides(List.of(setting));
   }
 
   String getLookupAddress() {

@@ -1,6 +1,7 @@
 package io.flipstore.simulation;
 
 import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.heartbeat.DiskReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
@@ -53,6 +54,7 @@ final class SimulatedServer {
   boolean dropsRequests;
 
   boolean hasUnscannedDisk;
+  List<DiskReport> diskReports = List.of();
 
   boolean dropsResponses;
   double downloadRateFactor = 1;
@@ -250,7 +252,8 @@ final class SimulatedServer {
             disk.downloadedBytes,
             0,
             0,
-            0);
+            0,
+            diskReports);
     return new Heartbeat(
         identity,
         sequence,

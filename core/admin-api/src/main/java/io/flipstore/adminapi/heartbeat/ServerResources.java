@@ -1,5 +1,8 @@
 package io.flipstore.adminapi.heartbeat;
 
+import java.util.List;
+import java.util.Objects;
+
 /**
  * A server's capacity and load. Counts run from process start.
  *
@@ -10,6 +13,7 @@ package io.flipstore.adminapi.heartbeat;
  * @param downloadedBytes the bytes received from the blob store and from peers
  * @param downloadMillis the time during which a download was running, waits for a turn excluded
  * @param readLatencyP99Micros the 99th percentile of recent disk reads for lookups
+ * @param disks empty from a server of 0.2.0
  */
 public record ServerResources(
     long diskUsedBytes,
@@ -18,4 +22,9 @@ public record ServerResources(
     long downloadedBytes,
     long downloadMillis,
     long lookupCount,
-    long readLatencyP99Micros) {}
+    long readLatencyP99Micros,
+    List<DiskReport> disks) {
+  public ServerResources {
+    disks = List.copyOf(Objects.requireNonNullElse(disks, List.of()));
+  }
+}

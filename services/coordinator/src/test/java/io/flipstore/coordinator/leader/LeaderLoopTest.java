@@ -137,7 +137,7 @@ class LeaderLoopTest {
         0,
         null,
         0,
-        new ServerResources(1, 1, 1, 1, 1, 1, 1),
+        new ServerResources(1, 1, 1, 1, 1, 1, 1, List.of()),
         builds,
         versions,
         false,

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.membership;
 
+import io.flipstore.adminapi.heartbeat.DiskReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.adminapi.heartbeat.ServerResources;
@@ -13,7 +14,9 @@ import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Availability;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -183,6 +186,15 @@ public final class Server {
     }
     ServerResources resources = heartbeat.resources();
     return resources.diskUsedBytes() + resources.diskFreeBytes() - allocations.getAssignedBytes();
+  }
+
+  /** Returns no disks until the server has reported, or if it runs 0.2.0. */
+  public List<DiskReport> getDisks() {
+    return heartbeat == null ? List.of() : heartbeat.resources().disks();
+  }
+
+  public List<String> getDiskProblems() {
+    return getDisks().stream().map(DiskReport::problem).filter(Objects::nonNull).toList();
   }
 
   public long getMaxTransferBytesPerSecond() {

@@ -103,10 +103,10 @@ public final class ServerOperations {
     return isDrained ? DrainState.DRAINED : DrainState.DRAINING;
   }
 
-  /** Returns the tables that {@code heartbeat} reports, or all tables without a current one. */
+  /** Returns the tables that {@code heartbeat} reports, or all tables if its files are unknown. */
   private List<String> getTablesOnDisk(@Nullable Heartbeat heartbeat) {
     Stream<String> tables =
-        heartbeat != null
+        heartbeat != null && !heartbeat.hasUnscannedDisk()
             ? heartbeat.builds().stream().map(BuildReport::table)
             : cluster.tables.keySet().stream();
     return tables.distinct().sorted().toList();

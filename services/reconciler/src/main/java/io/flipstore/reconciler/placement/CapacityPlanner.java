@@ -171,8 +171,10 @@ public final class CapacityPlanner {
     Map<Server, Long> plannedBytes = new HashMap<>();
     List<CapacityPlan.Build> builds = new ArrayList<>();
     String shortage = null;
+    long maxPartitionBytes = getMaxPartitionBytes(placements);
     for (Placement placement : placements) {
-      CapacityPlan.Build build = planCopies(placement, freedBuilds, plannedBytes);
+      CapacityPlan.Build build =
+          planCopies(placement, freedBuilds, plannedBytes, maxPartitionBytes);
       build.addBytesTo(plannedBytes);
       builds.add(build);
       shortage = shortage != null ? shortage : findShortage(build, placements);
@@ -180,8 +182,15 @@ public final class CapacityPlanner {
     return new CapacityPlan(builds, evictedVersions, shortage);
   }
 
+  private static long getMaxPartitionBytes(List<Placement> placements) {
+    return placements.stream().mapToLong(placement -> placement.maxPartitionBytes).max().orElse(0);
+  }
+
   private CapacityPlan.Build planCopies(
-      Placement placement, Set<BuildId> freedBuilds, Map<Server, Long> plannedBytes) {
+      Placement placement,
+      Set<BuildId> freedBuilds,
+      Map<Server, Long> plannedBytes,
+      long maxPartitionBytes) {
     Map<ReplicaGroup, List<Server>> copies = new LinkedHashMap<>();
     Placement predecessor =
         PlacementPlanner.findPredecessor(placement, cluster.placements.values());
@@ -190,7 +199,8 @@ public final class CapacityPlanner {
       for (ReplicaGroup group : zone.getGroups()) {
         if (!placement.hasCopy(group) && !group.getPlacementTargets().isEmpty()) {
           List<Server> owners =
-              PlacementPlanner.planCopy(placement, predecessor, group, freedBuilds, plannedBytes);
+              PlacementPlanner.planCopy(
+                  placement, predecessor, group, freedBuilds, plannedBytes, maxPartitionBytes);
           if (owners == null) {
             fullGroups.add(group);
           } else {
@@ -229,7 +239,10 @@ public final class CapacityPlanner {
               .filter(allocation -> isOnlyRetained(allocation.placement))
               .mapToLong(Allocation::getAssignedBytes)
               .sum();
-      freeBytes += Math.max(0, server.getUnassignedBytes() + retainedBytes);
+      freeBytes +=
+          Math.max(
+              0,
+              DiskSpace.computeFreeBytes(server, getMaxPartitionBytes(placements), retainedBytes));
     }
     LongSummaryStatistics sizes =
         placements.stream()
@@ -242,7 +255,7 @@ public final class CapacityPlanner {
             .filter(table -> table.findStagedBuild() != null)
             .map(table -> table.name)
             .toList();
-    return "not enough disk space: a copy needs %s in %d partitions, and %s has %s free beside the live versions%s"
+    return "not enough disk space: a copy needs %s in %d partitions, and %s has %s free beside the live versions%s. Each partition, of up to %s, must fit on one disk%s"
         .formatted(
             ByteSize.format(sizes.getSum()),
             sizes.getCount(),
@@ -252,6 +265,13 @@ public final class CapacityPlanner {
                 ? ""
                 : " and the staged builds of "
                     + String.join(", ", stagedTables)
-                    + "; 'flipstore unstage TABLE' removes one");
+                    + "; 'flipstore unstage TABLE' removes one",
+            ByteSize.format(sizes.getMax()),
+            group.servers.stream()
+                .flatMap(server ->
+                    server.getDiskProblems().stream()
+                        .map(problem -> ". Server " + server.id + ": " + problem))
+                .findFirst()
+                .orElse(""));
   }
 }

@@ -39,6 +39,7 @@ public final class Placement {
   public final BuildId buildId;
   public final int formatVersion;
   public final List<Long> partitionBytes;
+  final long maxPartitionBytes;
 
   /** Whether an earlier leader activated the build, so that its owners probably hold it. */
   public boolean wasActivatedBeforeTerm;
@@ -56,6 +57,7 @@ public final class Placement {
     this.buildId = buildId;
     this.formatVersion = formatVersion;
     this.partitionBytes = partitionBytes;
+    maxPartitionBytes = partitionBytes.stream().mapToLong(Long::longValue).max().orElse(0);
     invalidReplicaLists.set(0, partitionBytes.size());
   }
 

@@ -69,17 +69,20 @@ final class PlacementPlanner {
    *
    * @param evictedBuilds the builds whose disk space counts as free
    * @param plannedBytes what the other builds of the same plan add to each server
+   * @param maxPartitionBytes the size of the largest partition of all builds of that plan
    */
   static @Nullable List<Server> planCopy(
       Placement placement,
       @Nullable Placement predecessor,
       ReplicaGroup group,
       Set<BuildId> evictedBuilds,
-      Map<Server, Long> plannedBytes) {
+      Map<Server, Long> plannedBytes,
+      long maxPartitionBytes) {
     Map<Server, Target> targetsByServer = new LinkedHashMap<>();
     for (Server server : group.getPlacementTargets()) {
       targetsByServer.put(
-          server, createTarget(server, placement.table, evictedBuilds, plannedBytes));
+          server,
+          createTarget(server, placement.table, evictedBuilds, plannedBytes, maxPartitionBytes));
     }
     Server[] owners = new Server[placement.getPartitionCount()];
     if (predecessor != null && predecessor.hasCopy(group)) {
@@ -119,17 +122,27 @@ final class PlacementPlanner {
   }
 
   private static Target createTarget(
-      Server server, String table, Set<BuildId> evictedBuilds, Map<Server, Long> plannedBytes) {
+      Server server,
+      String table,
+      Set<BuildId> evictedBuilds,
+      Map<Server, Long> plannedBytes,
+      long maxPartitionBytes) {
     long loadBytes = server.allocations.getLoadBytes() + plannedBytes.getOrDefault(server, 0L);
-    long freeBytes = server.getUnassignedBytes() - plannedBytes.getOrDefault(server, 0L);
+    long evictedBytes = 0;
+    long maxPendingBytes = maxPartitionBytes;
     for (Allocation allocation : server.allocations.getAll()) {
       if (allocation.placement.getRole().isNewest() && allocation.placement.table.equals(table)) {
         loadBytes -= allocation.getProjectedBytes();
       }
       if (evictedBuilds.contains(allocation.placement.buildId)) {
-        freeBytes += allocation.getAssignedBytes();
+        evictedBytes += allocation.getAssignedBytes();
+      } else if (allocation.getPendingBytes() > 0) {
+        maxPendingBytes = Math.max(maxPendingBytes, allocation.placement.maxPartitionBytes);
       }
     }
+    long freeBytes =
+        DiskSpace.computeFreeBytes(server, maxPendingBytes, evictedBytes)
+            - plannedBytes.getOrDefault(server, 0L);
     return new Target(server, 0, loadBytes, freeBytes);
   }
 

@@ -56,7 +56,8 @@ public final class Rebalancer {
         Placement predecessor =
             PlacementPlanner.findPredecessor(placement, cluster.placements.values());
         List<Server> owners =
-            PlacementPlanner.planCopy(placement, predecessor, group, Set.of(), Map.of());
+            PlacementPlanner.planCopy(
+                placement, predecessor, group, Set.of(), Map.of(), placement.maxPartitionBytes);
         if (owners != null) {
           placement.addCopy(group, owners);
           cluster.events.addInfo("Placed a copy of table %s in %s", placement.table, group);
@@ -88,7 +89,7 @@ public final class Rebalancer {
       PartitionAssignment assignment = findMove(source, targets.element(), meanBytes);
       if (assignment != null) {
         Server target = targets.remove();
-        if (target.getUnassignedBytes() >= assignment.getSizeBytes()) {
+        if (DiskSpace.canStorePartition(target, assignment.getSizeBytes())) {
           assignment.addCandidate(target, true);
           moveCount++;
           targets.add(target);

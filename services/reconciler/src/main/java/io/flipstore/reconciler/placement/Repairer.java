@@ -60,7 +60,7 @@ public final class Repairer {
         .filter(server ->
             !server.equals(owner.server) && (candidate == null || !server.equals(candidate.server)))
         .filter(server ->
-            server.isEligible() && server.getUnassignedBytes() >= assignment.getSizeBytes())
+            server.isEligible() && DiskSpace.canStorePartition(server, assignment.getSizeBytes()))
         .min(
             Comparator.<Server, Boolean>comparing(server -> server.progress.isStraggler)
                 .thenComparing(this::isPenalized)

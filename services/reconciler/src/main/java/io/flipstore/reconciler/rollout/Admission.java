@@ -3,6 +3,7 @@ package io.flipstore.reconciler.rollout;
 import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.heartbeat.DiskState;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.PublishResult.State;
 import io.flipstore.adminapi.status.VersionKind;
@@ -31,6 +32,9 @@ final class Admission {
   record Decision(PublishResult result, @Nullable CapacityPlan plan) {}
 
   private record Evaluation(State state, @Nullable String reason) {}
+
+  /** How long a publish waits for the space of a disk that is not healthy, before it is refused. */
+  private static final long DISK_RECOVERY_TIMEOUT_SECONDS = 90;
 
   private final Cluster cluster;
   private final CapacityPlanner capacity;
@@ -207,8 +211,8 @@ final class Admission {
   }
 
   /**
-   * Space returns when a swap retires its old version, or when an unresponsive server reports
-   * again.
+   * Space returns when a swap retires its old version, when an unresponsive server reports again,
+   * or when a disk recovers.
    */
   private boolean mayGainSpace(CapacityPlan plan, @Nullable Dataset supersededDataset) {
     return cluster.datasets.values().stream()
@@ -218,7 +222,16 @@ final class Admission {
                 .anyMatch(group ->
                     group.zone.isReachable
                         && group.servers.stream()
-                            .anyMatch(server -> server.isExpected() && !server.isEligible())));
+                            .anyMatch(server ->
+                                server.isExpected()
+                                    && (!server.isEligible() || mayRegainDisk(server)))));
+  }
+
+  private static boolean mayRegainDisk(Server server) {
+    return server.getDisks().stream()
+        .anyMatch(disk ->
+            disk.state() != DiskState.HEALTHY
+                && disk.stateAgeSeconds() < DISK_RECOVERY_TIMEOUT_SECONDS);
   }
 
   private static long getCompetingBytes(Server server, Set<BuildId> ignoredBuilds) {

@@ -156,6 +156,7 @@ public final class StatusReporter {
     if (health == ServerHealth.STOPPING && process.isCertificateExpired()) {
       health = ServerHealth.UNAVAILABLE;
     }
+    List<String> diskProblems = server.getDiskProblems();
     return new ServerStatus(
         record.id(),
         record.zone(),
@@ -182,9 +183,11 @@ public final class StatusReporter {
         heartbeat == null
             ? List.of()
             : Stream.concat(
-                    Stream.ofNullable(process.certificateProblem()),
+                    Stream.concat(
+                        Stream.ofNullable(process.certificateProblem()), diskProblems.stream()),
                     heartbeat.builds().stream()
-                        .filter(report -> report.problem() != null)
+                        .filter(report ->
+                            report.problem() != null && !diskProblems.contains(report.problem()))
                         .map(report -> "table " + report.table() + ": " + report.problem()))
                 .toList(),
         heartbeat == null ? List.of() : heartbeat.identity().fallbacks(),

@@ -42,6 +42,7 @@ public final class ResourceMonitor {
         transfers.statistics().downloadedBytes.sum(),
         transfers.statistics().getDownloadMillis(),
         lookups.getLookupCount(),
-        getReadLatency().p99Micros());
+        getReadLatency().p99Micros(),
+        transfers.volumes().createReports(inventory));
   }
 }

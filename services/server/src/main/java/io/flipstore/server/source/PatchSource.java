@@ -52,7 +52,8 @@ final class PatchSource implements PartitionSource {
             .get()
             .getPartitions(new BuildKey(file.build().table(), spec.baseBuildId()))
             .get(spec.partition());
-    if (base == null) {
+    // Reads of the base would queue behind the hung writes of its disk.
+    if (base == null || !volumes.getVolume(base).isHealthy()) {
       return null;
     }
     if (offset == 0) {

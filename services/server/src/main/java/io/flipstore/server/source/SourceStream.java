@@ -50,9 +50,13 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() throws SourceException {
     isOpen = false;
-    super.close();
+    try {
+      super.close();
+    } catch (IOException e) {
+      throw new SourceException(e);
+    }
   }
 
   @Override

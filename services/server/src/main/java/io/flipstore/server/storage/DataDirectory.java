@@ -6,7 +6,10 @@ import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.FilePermissions;
 import io.flipstore.runtime.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
@@ -15,15 +18,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The layout and identity of a server's data directory, or of its directory on another disk, which
- * has no routing file and no manifests. Only the owner may enter it. Thread-safe.
+ * has no registry, routing or manifests. Only the owner may enter it. Thread-safe.
  *
  * <pre>
  * identity.json                              format version, cluster id, server id, disk id
+ * disks.json                                 see DiskRegistry
+ * write-probe                                one block, see Volume
  * routing.bin                                see RoutingStore
  * staging-rate.json                          see StagingRate
  * tables/TABLE/BUILD_ID/manifest.json
@@ -42,15 +48,6 @@ public final class DataDirectory {
   private final String clusterId;
   private final String serverId;
 
-  /** The directory belongs to another server, another cluster or another release. */
-  static final class IdentityException extends IOException {
-    private static final long serialVersionUID = 1L;
-
-    IdentityException(String message) {
-      super(message);
-    }
-  }
-
   public DataDirectory(Path root, String clusterId, String serverId) {
     this.root = root;
     this.clusterId = clusterId;
@@ -66,13 +63,24 @@ public final class DataDirectory {
               new StoredIdentity(
                   FORMAT_VERSION, clusterId, serverId, new SecureRandom().nextLong())));
     }
+    long diskId = readDiskId();
+    createDirectory(getTablesDirectory());
+    FilePermissions.restrictAccess(getTablesDirectory());
+    FilePermissions.restrictAccess(root);
+    return diskId;
+  }
+
+  /** Returns the disk id, or null if the directory is not initialized. */
+  @Nullable Long findDiskId() throws IOException {
+    return Files.notExists(getIdentityFile()) ? null : readDiskId();
+  }
+
+  /** Throws unless the directory is initialized and belongs to this server. */
+  long readDiskId() throws IOException {
     StoredIdentity identity = readIdentity();
     checkIdentity("format version", FORMAT_VERSION, identity.formatVersion());
     checkIdentity("cluster id", clusterId, identity.clusterId());
     checkIdentity("server id", serverId, identity.serverId());
-    createDirectory(getTablesDirectory());
-    FilePermissions.restrictAccess(getTablesDirectory());
-    FilePermissions.restrictAccess(root);
     return identity.diskId();
   }
 
@@ -86,6 +94,10 @@ public final class DataDirectory {
 
   public Path getIdentityFile() {
     return root.resolve("identity.json");
+  }
+
+  Path getWriteProbeFile() {
+    return root.resolve("write-probe");
   }
 
   public Path getStagingRateFile() {
@@ -128,7 +140,9 @@ public final class DataDirectory {
     return listEntries(getBuildDirectory(build));
   }
 
+  /** Throws if the disk is not mounted, and so creates nothing beneath its mount point. */
   public synchronized void createBuildDirectory(BuildKey build) throws IOException {
+    readDiskId();
     createDirectory(getBuildDirectory(build));
   }
 
@@ -149,6 +163,10 @@ public final class DataDirectory {
   }
 
   private Path getTablesDirectory() {
+    return getTablesDirectory(root);
+  }
+
+  static Path getTablesDirectory(Path root) {
     return root.resolve("tables");
   }
 
@@ -172,11 +190,12 @@ public final class DataDirectory {
   }
 
   private static List<Path> listEntries(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return List.of();
-    }
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.toList();
+    } catch (NoSuchFileException | NotDirectoryException e) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getCause());
     }
   }
 

@@ -9,12 +9,16 @@ import org.jspecify.annotations.Nullable;
  * An immutable snapshot of the local files.
  *
  * @param usedBytes the size of all partition files; one being downloaded counts in full
- * @param hasUnscannedDisk whether a disk has been unavailable since the start, so that {@code
- *     builds} may be incomplete
+ * @param usedBytesByVolume the same for each volume; only complete files for one that is no target
+ * @param hasUnscannedDisk whether a disk is out of service, so that {@code builds} may be
+ *     incomplete
  */
 public record Inventory(
-    Map<BuildKey, BuildFiles> builds, long usedBytes, boolean hasUnscannedDisk) {
-  public static final Inventory EMPTY = new Inventory(Map.of(), 0, true);
+    Map<BuildKey, BuildFiles> builds,
+    long usedBytes,
+    Map<Volume, Long> usedBytesByVolume,
+    boolean hasUnscannedDisk) {
+  public static final Inventory EMPTY = new Inventory(Map.of(), 0, Map.of(), true);
 
   /**
    * The files of one build, in the terms of {@link io.flipstore.adminapi.heartbeat.BuildReport}.

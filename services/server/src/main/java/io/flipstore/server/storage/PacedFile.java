@@ -21,6 +21,7 @@ public final class PacedFile implements Closeable {
   private final Arena arena = Arena.ofConfined();
   private final FileChannel channel;
   private final TransferPacer pacer;
+  private final DiskHealth health;
   private final ByteBuffer buffer;
   private final long maxUnsyncedBytes;
   private long unsyncedBytes;
@@ -28,11 +29,13 @@ public final class PacedFile implements Closeable {
   PacedFile(
       FileChannel channel,
       TransferPacer pacer,
+      DiskHealth health,
       long fileBytes,
       long maxChunkBytes,
       long maxUnsyncedBytes) {
     this.channel = channel;
     this.pacer = pacer;
+    this.health = health;
     this.maxUnsyncedBytes = maxUnsyncedBytes;
     // A damaged file may have any size.
     long blockCount = Math.max(1, Math.ceilDiv(fileBytes, PartitionIndex.ALIGNMENT_BYTES));
@@ -69,7 +72,11 @@ public final class PacedFile implements Closeable {
     prepareChunk(Long.MAX_VALUE);
     pacer.runOperation(
         usesBudget ? Math.clamp(channel.size() - offset, 0, buffer.limit()) : 0,
-        () -> channel.read(buffer, offset));
+        () -> {
+          try (var _ = health.reads.beginOperation()) {
+            channel.read(buffer, offset);
+          }
+        });
     return buffer.flip();
   }
 
@@ -79,7 +86,9 @@ public final class PacedFile implements Closeable {
   }
 
   public void syncData() throws IOException {
-    channel.force(false);
+    try (var _ = health.writes.beginOperation()) {
+      channel.force(false);
+    }
     unsyncedBytes = 0;
   }
 
@@ -91,8 +100,10 @@ public final class PacedFile implements Closeable {
   }
 
   private void writeFully(long offset, ByteBuffer chunk) throws IOException {
-    while (chunk.hasRemaining()) {
-      unsyncedBytes += channel.write(chunk, offset + chunk.position());
+    try (var _ = health.writes.beginOperation()) {
+      while (chunk.hasRemaining()) {
+        unsyncedBytes += channel.write(chunk, offset + chunk.position());
+      }
     }
     if (unsyncedBytes >= maxUnsyncedBytes) {
       syncData();

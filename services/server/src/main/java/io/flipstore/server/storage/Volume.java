@@ -1,29 +1,33 @@
 package io.flipstore.server.storage;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import io.flipstore.adminapi.heartbeat.DiskState;
+import io.flipstore.format.PartitionIndex;
+import io.flipstore.runtime.Errno;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.Disk;
-import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.system.DirectFiles;
 import io.flipstore.server.lookup.system.Libc;
 import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.pacing.TransferPacer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +35,17 @@ import org.slf4j.LoggerFactory;
  * One disk of a server: its directory, its pacer, its free space and its health. Thread-safe.
  *
  * <p>Changes of names run in order on the volume's own thread, so a hung disk blocks no caller that
- * serves other disks. The same thread reads one block each second to check the disk.
+ * serves other disks. Each second, one probe reads a block and another writes one. They run on
+ * different threads, so that hung writes are distinguished from hung reads.
  */
 public final class Volume implements AutoCloseable {
-  private static final long HUNG_TIMEOUT_NANOS = SECONDS.toNanos(10);
-  private static final long WRITE_FAILURE_PENALTY_NANOS = SECONDS.toNanos(60);
+  // The reserve is left free for the routing file, manifests, logs and software updates. See
+  // journal/disk-health.md.
+  private static final long RESERVE_PERCENT = 5;
+  private static final long MAX_RESERVE_BYTES = 4L << 30;
 
-  /** Left free for the routing file, manifests and logs. */
-  private static final long RESERVED_BYTES = 64L << 20;
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   /** For file systems that report a size of 0, such as ramfs and some FUSE mounts. */
   private static final long ASSUMED_CAPACITY_BYTES = 1L << 40;
@@ -50,33 +57,53 @@ public final class Volume implements AutoCloseable {
       new RepeatedErrorLog(LoggerFactory.getLogger(Volume.class));
 
   /** What is known once the directory has been initialized. */
-  private record Mount(FileStore store, boolean reportsCapacity, boolean supportsDirectIo) {}
+  private record Mount(long diskId, FileStore store, long totalBytes, boolean supportsDirectIo) {}
 
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("volume").daemon().factory());
+  /** Prepares the volume's directory, and returns its disk id. */
+  @FunctionalInterface
+  interface Initializer {
+    long initializeDirectory(DataDirectory directory) throws IOException;
+  }
+
+  private final ExecutorService readThread = createThread("volume-read");
+  private final ExecutorService writeThread = createThread("volume-write");
   private final DataDirectory directory;
+  private final Initializer initializer;
   private final Disk disk;
   private final ServerSettings settings;
   private final TransferPacer pacer;
+  private final DiskHealth health;
 
   private volatile @Nullable Mount mount;
-  private volatile @Nullable IOException checkFailure;
-  private volatile long respondedAtNanos = System.nanoTime();
-  private volatile long writeFailedAtNanos = respondedAtNanos - WRITE_FAILURE_PENALTY_NANOS;
+  private Future<?> readProbe = CompletableFuture.completedFuture(true);
+  private Future<?> writeProbe = readProbe;
 
-  Volume(DataDirectory directory, Disk disk, ServerSettings settings, RateLimiter serverBudget) {
+  Volume(
+      DataDirectory directory,
+      Initializer initializer,
+      Disk disk,
+      ServerSettings settings,
+      RateLimiter serverBudget) {
     this.directory = directory;
+    this.initializer = initializer;
     this.disk = disk;
     this.settings = settings;
     pacer = new TransferPacer(settings, disk.getReadLatencies(), serverBudget);
+    health = new DiskHealth(directory.getRoot());
   }
 
-  /** Starts the periodic checks, and returns the first, which initializes the directory. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The checks end with the thread.
-  Future<?> startChecks() {
-    thread.scheduleWithFixedDelay(this::checkDisk, 1, 1, SECONDS);
-    return thread.submit(this::checkDisk);
+  /**
+   * Starts each probe that is not still running. Returns the read probe, which also initializes the
+   * directory.
+   */
+  synchronized Future<?> startProbes() {
+    if (readProbe.isDone()) {
+      readProbe = readThread.submit(() -> runProbe(health.reads, this::readProbeBlock));
+    }
+    if (writeProbe.isDone() && getState().isInService()) {
+      writeProbe = writeThread.submit(() -> runProbe(health.writes, this::writeProbeBlock));
+    }
+    return readProbe;
   }
 
   public DataDirectory getDirectory() {
@@ -96,23 +123,36 @@ public final class Volume implements AutoCloseable {
     return current != null && current.supportsDirectIo();
   }
 
-  /** Returns why the disk cannot be used now, or null if it can. Does not block. */
-  public @Nullable IOException findFailure() {
-    IOException failure = checkFailure;
-    if (failure == null
-        && (mount == null || System.nanoTime() - respondedAtNanos > HUNG_TIMEOUT_NANOS)) {
-      return new IOException("no response");
+  public DiskHealth getHealth() {
+    return health;
+  }
+
+  public DiskState getState() {
+    return health.getStatus().state();
+  }
+
+  public boolean isHealthy() {
+    return getState() == DiskState.HEALTHY;
+  }
+
+  public boolean needsLoad() {
+    return mount != null && health.needsLoad();
+  }
+
+  /** Throws unless the path leads to this disk. Only then does a missing file prove anything. */
+  public void verifyIdentity() throws IOException {
+    long actualId = directory.readDiskId();
+    Long expectedId = findDiskId();
+    if (expectedId != null && expectedId != actualId) {
+      throw new IOException("the disk id is %d, expected %d".formatted(actualId, expectedId));
     }
-    return failure;
   }
 
-  /** Makes this volume the last choice for new files for a while, as if it were read-only. */
-  public void recordWriteFailure() {
-    writeFailedAtNanos = System.nanoTime();
-  }
-
-  public boolean hasRecentWriteFailure() {
-    return System.nanoTime() - writeFailedAtNanos < WRITE_FAILURE_PENALTY_NANOS;
+  /** A full disk is not a faulty one, unless it reports free space, as when it lacks inodes. */
+  public void recordWriteFailure(Throwable failure) {
+    if (!Errno.ENOSPC.isCauseOf(failure) || getUsableBytes(0) > getReserveBytes()) {
+      health.recordWriteFailure(failure);
+    }
   }
 
   public PacedFile openForReading(Path file) throws IOException {
@@ -127,8 +167,7 @@ public final class Volume implements AutoCloseable {
   /** Opens or creates {@code file}, which will have {@code sizeBytes} bytes. */
   public PacedFile openForWriting(Path file, long sizeBytes) throws IOException {
     if (Files.notExists(file)) {
-      Files.createFile(
-          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.createFile(file, OWNER_ONLY);
       // Keeps concurrent downloads from fragmenting each other. Writes work without it too.
       if (Libc.IS_AVAILABLE && Libc.preallocateFile(file, sizeBytes) != 0) {
         // A call that runs out of space keeps the blocks that it got.
@@ -148,12 +187,10 @@ public final class Volume implements AutoCloseable {
 
   /** Runs a change of names on the volume's thread, after all earlier ones. */
   public Future<?> submitChange(TransferPacer.DiskOperation change) {
-    return thread.submit(() -> {
-      try {
+    return writeThread.submit(() -> {
+      try (var _ = health.writes.beginOperation()) {
         change.run();
         return true;
-      } finally {
-        respondedAtNanos = System.nanoTime();
       }
     });
   }
@@ -175,18 +212,28 @@ public final class Volume implements AutoCloseable {
     return current == null ? null : current.store();
   }
 
-  /**
-   * Returns the file system's space for more partition files. Local file systems answer from
-   * memory.
-   */
-  long getFreeBytes(long usedBytes) {
-    Mount current = Objects.requireNonNull(mount);
+  @Nullable Long findDiskId() {
+    Mount current = mount;
+    return current == null ? null : current.diskId();
+  }
+
+  long getReserveBytes() {
+    Mount current = mount;
+    return current == null
+        ? 0
+        : Math.min(MAX_RESERVE_BYTES, current.totalBytes() / 100 * RESERVE_PERCENT);
+  }
+
+  /** Returns the free space, the reserve included. Local file systems answer from memory. */
+  long getUsableBytes(long usedBytes) {
+    Mount current = mount;
+    if (current == null) {
+      return 0;
+    }
     try {
-      long usableBytes =
-          current.reportsCapacity()
-              ? current.store().getUsableSpace()
-              : ASSUMED_CAPACITY_BYTES - usedBytes;
-      return Math.max(0, usableBytes - RESERVED_BYTES);
+      return current.totalBytes() > 0
+          ? current.store().getUsableSpace()
+          : ASSUMED_CAPACITY_BYTES - usedBytes;
     } catch (IOException e) {
       ERRORS.warn("Cannot read the free space of " + this, e);
       return 0;
@@ -195,7 +242,8 @@ public final class Volume implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.shutdownNow();
+    readThread.shutdownNow();
+    writeThread.shutdownNow();
   }
 
   @Override
@@ -210,39 +258,59 @@ public final class Volume implements AutoCloseable {
     return new PacedFile(
         isDirect ? FileChannel.open(file, mode, DirectFiles.DIRECT) : FileChannel.open(file, mode),
         filePacer,
+        health,
         sizeBytes,
         settings.writeSize().bytes(),
         settings.directIo() && !isDirect ? FALLBACK_SYNC_BYTES : Long.MAX_VALUE);
   }
 
-  private void checkDisk() {
-    try {
-      if (mount == null) {
-        directory.initializeDirectory();
-        FileStore store = Files.getFileStore(directory.getRoot());
-        mount =
-            new Mount(
-                store,
-                store.getTotalSpace() > 0,
-                DirectFiles.probeDirectIo(directory.getIdentityFile()) == null);
-      }
-      // This needs no descriptor, so each of its failures is one of the disk.
-      Files.size(directory.getIdentityFile());
-      readIdentityBlock();
-      checkFailure = null;
-    } catch (IOException e) {
-      checkFailure = e;
-    }
-    respondedAtNanos = System.nanoTime();
+  private static ExecutorService createThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
   }
 
-  private void readIdentityBlock() throws IOException {
-    try {
-      DirectFiles.readFirstBlock(
-          directory.getIdentityFile(),
-          supportsDirectIo() ? DirectFiles.DIRECT : StandardOpenOption.READ);
+  private static void runProbe(DiskHealth.Monitor monitor, TransferPacer.DiskOperation probe) {
+    try (var _ = monitor.beginOperation()) {
+      try {
+        probe.run();
+        monitor.recordProbe(null);
+      } catch (IOException e) {
+        monitor.recordProbe(e);
+      }
+    }
+  }
+
+  private void readProbeBlock() throws IOException {
+    if (mount == null) {
+      long diskId = initializer.initializeDirectory(directory);
+      FileStore store = Files.getFileStore(directory.getRoot());
+      mount =
+          new Mount(
+              diskId,
+              store,
+              store.getTotalSpace(),
+              DirectFiles.probeDirectIo(directory.getIdentityFile()) == null);
+    }
+    verifyIdentity();
+    if (supportsDirectIo()) {
+      DirectFiles.readFirstBlock(directory.getIdentityFile(), DirectFiles.DIRECT);
+    }
+  }
+
+  /** Overwrites one block without a sync, because a flush of the device's cache delays lookups. */
+  private void writeProbeBlock() throws IOException {
+    verifyIdentity();
+    Set<OpenOption> options =
+        supportsDirectIo()
+            ? Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, DirectFiles.DIRECT)
+            : Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    int blockBytes = PartitionIndex.ALIGNMENT_BYTES;
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel =
+            FileChannel.open(directory.getWriteProbeFile(), options, OWNER_ONLY)) {
+      channel.write(arena.allocate(blockBytes, blockBytes).asByteBuffer(), 0);
     } catch (IOException e) {
-      if (OpenPartition.isDamage(e)) {
+      // An eviction can make room on a full disk.
+      if (!Errno.ENOSPC.isCauseOf(e)) {
         throw e;
       }
     }

@@ -3,6 +3,8 @@ package io.flipstore.server.storage;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.adminapi.heartbeat.DiskReport;
+import io.flipstore.adminapi.heartbeat.DiskState;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
@@ -12,11 +14,15 @@ import java.nio.file.FileStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +34,17 @@ import org.jspecify.annotations.Nullable;
 public final class Volumes implements AutoCloseable {
   private static final long START_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("disk-health").daemon().factory());
+  private final long startNanos = System.nanoTime();
+  private final DiskRegistry registry;
   private final List<Volume> all;
   private final List<Volume> targets;
   private final RateLimiter budget;
   private final long maxUsedBytes;
 
-  /** Refuses a disk of another server. A disk that has failed is left out until it responds. */
+  /** A disk that has failed, is missing or belongs to another server starts as unavailable. */
   public Volumes(DataDirectory dataDirectory, ServerSettings settings) throws IOException {
     RateLimiter serverBudget = new RateLimiter(settings.computeMaxBytesPerSecond());
     budget = serverBudget;
@@ -49,13 +60,20 @@ public final class Volumes implements AutoCloseable {
               root ->
                   new Volume(
                       dataDirectory.withRoot(root),
+                      volumesByRoot.isEmpty()
+                          ? DataDirectory::initializeDirectory
+                          : this::registerDisk,
                       new Disk(volumesByRoot.size()),
                       settings,
                       serverBudget)));
     }
     all = List.copyOf(volumesByRoot.values());
     targets = settings.disks().isEmpty() ? all : listed.stream().skip(1).distinct().toList();
-    startChecks();
+    registry =
+        new DiskRegistry(
+            dataDirectory,
+            all.stream().skip(1).map(volume -> volume.getDirectory().getRoot()).toList());
+    startProbes();
   }
 
   public List<Volume> getAll() {
@@ -71,9 +89,9 @@ public final class Volumes implements AutoCloseable {
     return all.get(file.getDisk().getIndex());
   }
 
-  /** Returns the working volumes that take new partition files. */
+  /** Returns the healthy volumes that take new partition files. */
   public List<Volume> findTargets() {
-    return targets.stream().filter(volume -> volume.findFailure() == null).toList();
+    return targets.stream().filter(Volume::isHealthy).toList();
   }
 
   public RateLimiter getBudget() {
@@ -89,44 +107,123 @@ public final class Volumes implements AutoCloseable {
     return Math.min((long) sum, budget.getBytesPerSecond());
   }
 
-  /** Returns the space for more partition files, given the size of all present ones. */
+  /**
+   * Returns the space that may be planned for more partition files, given the size of all present
+   * ones. A file system counts once.
+   */
   public long getFreeBytes(long usedBytes) {
-    return getFreeBytes(findTargets(), usedBytes);
+    long freeBytes =
+        measureUnreservedBytes(usedBytes).values().stream()
+            .mapToLong(bytes -> Math.max(0, bytes))
+            .sum();
+    return Math.clamp(maxUsedBytes - usedBytes, 0, freeBytes);
   }
 
-  /** Returns that space on some of the {@link #findTargets targets}. A file system counts once. */
-  public long getFreeBytes(List<Volume> volumes, long usedBytes) {
-    Map<@Nullable FileStore, Long> bytesByStore = new HashMap<>();
-    volumes.forEach(
-        volume -> bytesByStore.put(volume.findFileStore(), volume.getFreeBytes(usedBytes)));
-    long freeBytes = bytesByStore.values().stream().mapToLong(Long::longValue).sum();
-    return Math.clamp(maxUsedBytes - usedBytes, 0, freeBytes);
+  /**
+   * Returns the size of the largest download that may start on {@code volume}. It may use half of
+   * the reserve, so that an admitted swap finishes although other files have grown meanwhile.
+   *
+   * @param unallocatedBytes the size of its downloads that have not created their files yet
+   */
+  public long getWritableBytes(Volume volume, long usedBytes, long unallocatedBytes) {
+    long freeBytes =
+        volume.getUsableBytes(usedBytes) - unallocatedBytes - volume.getReserveBytes() / 2;
+    return Math.max(0, Math.min(maxUsedBytes - usedBytes, freeBytes));
+  }
+
+  /** Describes the configured disks, and the recorded ones that are not among them. */
+  public List<DiskReport> createReports(Inventory inventory) {
+    Map<Volume, Long> unreservedBytes = measureUnreservedBytes(inventory.usedBytes());
+    List<DiskReport> reports = new ArrayList<>();
+    for (Volume volume : all) {
+      DiskHealth.Status status = volume.getHealth().getStatus();
+      long usedBytes = inventory.usedBytesByVolume().getOrDefault(volume, 0L);
+      Long freeBytes = unreservedBytes.get(volume);
+      reports.add(
+          new DiskReport(
+              volume.toString(),
+              status.state(),
+              status.ageSeconds(),
+              status.problem(),
+              usedBytes,
+              freeBytes == null ? 0 : Math.max(0, usedBytes + freeBytes)));
+    }
+    long uptimeSeconds = NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+    for (Path path : findUnlistedDisks()) {
+      String problem =
+          "Disk %s is unavailable: it may hold data, but no path in server.disks leads to it. List it again or, %s"
+              .formatted(path, registry.describeRemedy(path));
+      reports.add(
+          new DiskReport(path.toString(), DiskState.UNAVAILABLE, uptimeSeconds, problem, 0, 0));
+    }
+    return reports;
+  }
+
+  /** Returns the last paths of the recorded disks that no volume uses or is waiting for. */
+  public List<Path> findUnlistedDisks() {
+    return registry.getUnerasedDisks().stream()
+        .filter(entry -> all.stream().noneMatch(volume -> isVolumeOf(entry, volume)))
+        .map(DiskRegistry.Entry::path)
+        .toList();
   }
 
   @Override
   public void close() {
+    timer.shutdownNow();
     all.forEach(Volume::close);
   }
 
-  private void startChecks() throws IOException {
-    long deadlineNanos = System.nanoTime() + START_TIMEOUT_NANOS;
-    Map<Volume, Future<?>> firstChecks = new LinkedHashMap<>();
-    all.forEach(volume -> firstChecks.put(volume, volume.startChecks()));
-    try {
-      for (Map.Entry<Volume, Future<?>> check : firstChecks.entrySet()) {
-        try {
-          check.getValue().get(deadlineNanos - System.nanoTime(), NANOSECONDS);
-        } catch (TimeoutException e) {
-          continue;
-        }
-        if (check.getKey().findFailure() instanceof DataDirectory.IdentityException e) {
-          close();
-          throw e;
-        }
+  private static boolean isVolumeOf(DiskRegistry.Entry entry, Volume volume) {
+    Long diskId = volume.findDiskId();
+    return diskId != null
+        ? diskId.equals(entry.diskId())
+        : volume.getDirectory().getRoot().equals(entry.path());
+  }
+
+  private long registerDisk(DataDirectory directory) throws IOException {
+    return registry.registerDisk(directory);
+  }
+
+  /**
+   * Returns each target's free space less its reserve. Of targets that share a file system, the
+   * first has it all. There are none while the data directory cannot store a new build's manifest.
+   */
+  private Map<Volume, Long> measureUnreservedBytes(long usedBytes) {
+    Set<@Nullable FileStore> stores = new HashSet<>();
+    Map<Volume, Long> bytesByVolume = new HashMap<>();
+    for (Volume volume : getPrimary().isHealthy() ? findTargets() : List.<Volume>of()) {
+      bytesByVolume.put(
+          volume,
+          stores.add(volume.findFileStore())
+              ? volume.getUsableBytes(usedBytes) - volume.getReserveBytes()
+              : 0);
+    }
+    return bytesByVolume;
+  }
+
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // Probes report to DiskHealth, and end with the timer.
+  private void startProbes() throws IOException {
+    List<Future<?>> firstProbes = all.stream().<Future<?>>map(Volume::startProbes).toList();
+    timer.scheduleWithFixedDelay(
+        () -> {
+          for (Volume volume : all) {
+            volume.getHealth().advanceOneSecond();
+            volume.startProbes();
+          }
+        },
+        1,
+        1,
+        SECONDS);
+    for (Future<?> probe : firstProbes) {
+      try {
+        probe.get(startNanos + START_TIMEOUT_NANOS - System.nanoTime(), NANOSECONDS);
+      } catch (TimeoutException e) {
+        return;
+      } catch (InterruptedException | ExecutionException e) {
+        close();
+        throw new IOException("Cannot check the disks", e);
       }
-    } catch (InterruptedException | ExecutionException e) {
-      close();
-      throw new IOException("Cannot check the disks", e);
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.runtime.ByteSize;
+import io.flipstore.runtime.Errno;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ServingState;
@@ -43,6 +44,7 @@ final class DownloadScheduler {
 
   private Set<Transfer> selected = new HashSet<>();
   private List<Volume> targets = List.of();
+  private List<Volume> healthyVolumes = List.of();
   private long nextStartNanos = Long.MIN_VALUE;
 
   DownloadScheduler(
@@ -62,9 +64,8 @@ final class DownloadScheduler {
 
   /** Runs the first downloads of {@code plan}, and pauses those that no longer come first. */
   void scheduleDownloads(TransferPlan plan, List<Volume> volumes, long nowNanos) {
-    List<Volume> writable =
-        volumes.stream().filter(volume -> !volume.hasRecentWriteFailure()).toList();
-    targets = writable.isEmpty() ? volumes : writable;
+    targets = volumes;
+    abandonBlockedDownloads();
     Set<Transfer> previous = selected;
     selected = new HashSet<>();
     plan.downloads()
@@ -83,6 +84,22 @@ final class DownloadScheduler {
     previous.forEach(Transfer::requestPause);
   }
 
+  /** When a disk stops being healthy, the downloads that may hang on it start again elsewhere. */
+  private void abandonBlockedDownloads() {
+    List<Volume> previous = healthyVolumes;
+    healthyVolumes =
+        context.volumes().getAll().stream()
+            .filter(volume -> targets.contains(volume) || volume.isHealthy())
+            .toList();
+    if (!healthyVolumes.containsAll(previous)) {
+      for (LocalBuild build : files.getBuilds().values()) {
+        build.abandonDownloads((_, download) ->
+            !healthyVolumes.contains(download.volume)
+                || (download.isRunning() && download.hasPatch()));
+      }
+    }
+  }
+
   private void selectManifest(LocalBuild build, long nowNanos) {
     if (build.manifestDownload == null) {
       Volume primary = context.volumes().getPrimary();
@@ -95,8 +112,12 @@ final class DownloadScheduler {
         FileKey.MANIFEST,
         download,
         nowNanos,
-        () -> {
+        failure -> {
+          if (failure != null) {
+            return;
+          }
           build.setManifest(download.getResult(), download.getStoredAtMillis());
+          build.volumes.add(context.volumes().getPrimary());
           build.manifestDownload = null;
           build.clearProblem(FileKey.MANIFEST);
         });
@@ -104,8 +125,7 @@ final class DownloadScheduler {
 
   /** Prefers running downloads to paused or failed ones, and those to new ones. */
   private void selectPartitions(LocalBuild build, BitSet missing, long nowNanos) {
-    build.abandonDownloads((partition, download) ->
-        !missing.get(partition) || (!targets.isEmpty() && !targets.contains(download.volume)));
+    build.abandonDownloads((partition, _) -> !missing.get(partition));
     build.downloads.entrySet().stream()
         .filter(entry -> missing.get(entry.getKey()))
         .sorted(Comparator.comparing(entry -> !entry.getValue().isRunning()))
@@ -151,9 +171,13 @@ final class DownloadScheduler {
     long sizeBytes = build.getPartitionBytes(partition);
     long usedBytes = files.getUsedBytes();
     ToLongFunction<Volume> freeBytes =
-        volume -> context.volumes().getFreeBytes(List.of(volume), usedBytes);
+        volume ->
+            context
+                .volumes()
+                .getWritableBytes(volume, usedBytes, files.getUnallocatedBytes(volume));
     Volume best =
         targets.stream()
+            .filter(volume -> !build.isCommitPending(partition, volume))
             .filter(volume -> freeBytes.applyAsLong(volume) >= sizeBytes)
             .min(
                 Comparator.comparing(this::isSaturated)
@@ -188,22 +212,38 @@ final class DownloadScheduler {
         partition,
         download,
         nowNanos,
-        () -> {
-          OpenPartition file = download.getResult();
-          if (file == null) {
-            return;
-          }
-          if (build.downloads.remove(partition, download)) {
-            files.addFile(build, file, System.currentTimeMillis());
-          } else {
-            // Its disk was taken out of service meanwhile.
-            file.close();
-          }
-        });
+        failure -> handlePartitionResult(build, partition, download, failure));
+  }
+
+  private void handlePartitionResult(
+      LocalBuild build, int partition, PartitionDownload download, @Nullable Throwable failure) {
+    OpenPartition file = download.getResult();
+    boolean isAbandoned = build.abandonedDownloads.remove(download);
+    if (!isAbandoned && !download.equals(build.downloads.get(partition))) {
+      // Its disk was taken out of service meanwhile.
+      if (file != null) {
+        file.close();
+      }
+    } else if (file != null) {
+      build.downloads.remove(partition, download);
+      files.addFile(build, file, System.currentTimeMillis());
+    } else if (isAbandoned) {
+      build.deletions.add(download.createDeletion());
+    } else if (failure != null && !(failure instanceof SourceException)) {
+      download.volume.recordWriteFailure(failure);
+      if (Errno.ENOSPC.isCauseOf(failure)) {
+        // Another disk may have space.
+        build.abandonDownloads((_, other) -> other.equals(download));
+      }
+    }
   }
 
   private void selectDownload(
-      LocalBuild build, int partition, Transfer download, long nowNanos, Runnable resultHandler) {
+      LocalBuild build,
+      int partition,
+      Transfer download,
+      long nowNanos,
+      TransferPool.Listener listener) {
     if (!hasFreeThread() || download.isAwaitingRetry(nowNanos)) {
       return;
     }
@@ -214,19 +254,14 @@ final class DownloadScheduler {
     pool.startAttempt(
         download,
         failure -> {
-          if (failure == null) {
-            resultHandler.run();
-          } else {
-            recordFailure(build, partition, download, failure);
+          if (failure != null) {
+            recordFailure(build, partition, failure);
           }
+          listener.handleResult(failure);
         });
   }
 
-  private void recordFailure(
-      LocalBuild build, int partition, Transfer transfer, Throwable failure) {
-    if (transfer instanceof PartitionDownload download && !(failure instanceof SourceException)) {
-      download.volume.recordWriteFailure();
-    }
+  private void recordFailure(LocalBuild build, int partition, Throwable failure) {
     context.statistics().downloadFailures.increment();
     files.recordProblem(build, partition, Errors.describe(failure));
     errorLog.warn("Cannot download a file of table " + build.key.table(), failure);

@@ -79,9 +79,12 @@ public final class FileReconciler implements AutoCloseable {
   public void start(Runnable listener) throws IOException {
     reportListener = listener;
     volumes.loadPrimaryVolume();
-    volumes.checkVolumes(BootClock.readNanos());
+    for (Volume volume : context.volumes().getAll()) {
+      volume.getHealth().setListener(() -> events.add(files::requestReport));
+    }
     try {
-      while (volumes.isScanning()) {
+      while (volumes.isLoading()) {
+        volumes.checkVolumes(BootClock.readNanos());
         runEvents(events.poll(BUSY_INTERVAL_MILLIS, MILLISECONDS));
       }
     } catch (InterruptedException e) {

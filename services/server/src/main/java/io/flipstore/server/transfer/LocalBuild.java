@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ final class LocalBuild implements BuildProgress {
   /** The downloads that have started and are incomplete, by partition. */
   final Map<Integer, PartitionDownload> downloads = new LinkedHashMap<>();
 
+  /** The cancelled downloads whose last attempt has not ended, as on a hung disk. */
+  final Set<PartitionDownload> abandonedDownloads = new HashSet<>();
+
   final Set<FileDeletion> deletions = new LinkedHashSet<>();
 
   /** The volumes that may have a directory of this build, failed ones included. */
@@ -74,6 +78,7 @@ final class LocalBuild implements BuildProgress {
   private final BitSet heldPartitions = new BitSet();
   private final BitSet verifiedPartitions = new BitSet();
   private final int[] fileCountsByDisk = new int[Disk.MAX_COUNT];
+  private final long[] heldBytesByDisk = new long[Disk.MAX_COUNT];
   private @Nullable OpenPartition[] filesByPartition = new OpenPartition[0];
   private long heldBytes;
   private long manifestStoredAtMillis;
@@ -118,9 +123,28 @@ final class LocalBuild implements BuildProgress {
   }
 
   long getUsedBytes() {
-    return heldBytes
-        + getDeletionBytes()
-        + sumBytes(downloads.values(), PartitionDownload::getSizeBytes);
+    return heldBytes + getTemporaryBytes(_ -> true);
+  }
+
+  long getHeldBytes(Volume volume) {
+    return heldBytesByDisk[volume.getDisk().getIndex()];
+  }
+
+  /** Returns the size of the files that are being downloaded or deleted on the matching volumes. */
+  long getTemporaryBytes(Predicate<Volume> isIncluded) {
+    ToLongFunction<PartitionDownload> downloadBytes =
+        download -> isIncluded.test(download.volume) ? download.getSizeBytes() : 0;
+    return sumBytes(downloads.values(), downloadBytes)
+        + sumBytes(abandonedDownloads, downloadBytes)
+        + sumBytes(
+            deletions,
+            deletion -> isIncluded.test(deletion.volume) ? deletion.getRemainingBytes() : 0);
+  }
+
+  long getUnallocatedBytes(Volume volume) {
+    return sumBytes(
+        downloads.values(),
+        download -> download.volume.equals(volume) ? download.getUnallocatedBytes() : 0);
   }
 
   long getDeletionBytes() {
@@ -177,7 +201,7 @@ final class LocalBuild implements BuildProgress {
     updateDerivedState(held, false);
   }
 
-  /** Deletes the partial files of the matching downloads. A running one is only asked to pause. */
+  /** Cancels the matching downloads, and deletes their partial files once they have stopped. */
   void abandonDownloads(BiPredicate<Integer, PartitionDownload> isAbandoned) {
     downloads
         .entrySet()
@@ -186,9 +210,17 @@ final class LocalBuild implements BuildProgress {
           if (!isAbandoned.test(entry.getKey(), download)) {
             return false;
           }
-          download.requestPause();
-          return !download.isRunning() && deletions.add(download.createDeletion());
+          download.cancel();
+          return download.isRunning()
+              ? abandonedDownloads.add(download)
+              : deletions.add(download.createDeletion());
         });
+  }
+
+  /** Returns whether an abandoned download may yet create the file of {@code partition}. */
+  boolean isCommitPending(int partition, Volume volume) {
+    return abandonedDownloads.stream()
+        .anyMatch(download -> download.volume.equals(volume) && download.isCommitting(partition));
   }
 
   /** Records a problem, and returns whether the build had none before. */
@@ -216,12 +248,14 @@ final class LocalBuild implements BuildProgress {
   boolean isEmpty() {
     return heldFiles.isEmpty()
         && downloads.isEmpty()
+        && abandonedDownloads.isEmpty()
         && deletions.isEmpty()
         && (manifestDownload == null || !manifestDownload.isRunning());
   }
 
+  /** A removal that hangs on one disk does not keep the build from the others. */
   boolean isBeingRemoved() {
-    return !directoryRemovals.isEmpty();
+    return directoryRemovals.keySet().stream().anyMatch(Volume::isHealthy);
   }
 
   /** {@code diskProblem} is reported if no file has a problem. */
@@ -244,6 +278,8 @@ final class LocalBuild implements BuildProgress {
     heldPartitions.set(partition, isHeld);
     verifiedPartitions.set(partition, isHeld && held.isVerified());
     fileCountsByDisk[held.file().getDisk().getIndex()] += sign;
+    heldBytesByDisk[held.file().getDisk().getIndex()] +=
+        sign * held.file().getIndex().getFileBytes();
     heldBytes += sign * held.file().getIndex().getFileBytes();
     servedFiles = null;
   }

@@ -36,8 +36,7 @@ final class LocalFiles {
 
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final Map<BuildKey, LocalBuild> builds = new LinkedHashMap<>();
-  private final Map<Volume, String> problemsByVolume = new HashMap<>();
-  private final Set<Volume> scannedVolumes = new HashSet<>();
+  private final Set<Volume> loadedVolumes = new HashSet<>();
   private final List<OpenPartition> filesToClose = new ArrayList<>();
   private final Volumes volumes;
   private final TransferStatistics statistics;
@@ -62,10 +61,13 @@ final class LocalFiles {
     return builds.values().stream().mapToLong(LocalBuild::getUsedBytes).sum();
   }
 
+  long getUnallocatedBytes(Volume volume) {
+    return builds.values().stream().mapToLong(build -> build.getUnallocatedBytes(volume)).sum();
+  }
+
   /** Takes over the result of a {@link VolumeScan}. */
   void addVolume(Volume volume, Map<BuildKey, Queue<FoundFile>> foundBuilds) {
-    problemsByVolume.remove(volume);
-    scannedVolumes.add(volume);
+    loadedVolumes.add(volume);
     foundBuilds.forEach((key, foundFiles) -> {
       LocalBuild build = getOrCreateBuild(key);
       build.volumes.add(volume);
@@ -80,8 +82,8 @@ final class LocalFiles {
   }
 
   /** Takes the files of a failed volume out of service, and forgets the work on it. */
-  void removeVolume(Volume volume, String problem) {
-    if (problemsByVolume.put(volume, problem) != null) {
+  void removeVolume(Volume volume) {
+    if (!loadedVolumes.remove(volume)) {
       return;
     }
     for (LocalBuild build : builds.values()) {
@@ -91,7 +93,8 @@ final class LocalFiles {
           filesToClose.add(file);
         }
       }
-      build.downloads.values().removeIf(download -> download.volume.equals(volume));
+      build.abandonDownloads((_, download) -> download.volume.equals(volume));
+      build.abandonedDownloads.removeIf(download -> download.volume.equals(volume));
       build.deletions.removeIf(deletion -> deletion.volume.equals(volume));
       build.directoryRemovals.keySet().remove(volume);
     }
@@ -165,8 +168,22 @@ final class LocalFiles {
     Map<BuildKey, Inventory.BuildFiles> snapshots = new LinkedHashMap<>();
     builds.forEach(
         (key, build) -> snapshots.put(key, build.createSnapshot(findDiskProblem(build))));
+    List<Volume> targets = volumes.findTargets();
+    Map<Volume, Long> usedBytesByVolume = new HashMap<>();
+    for (Volume volume : loadedVolumes) {
+      boolean isTarget = targets.contains(volume);
+      usedBytesByVolume.put(
+          volume,
+          builds.values().stream()
+              .mapToLong(build ->
+                  build.getHeldBytes(volume)
+                      + (isTarget ? build.getTemporaryBytes(volume::equals) : 0))
+              .sum());
+    }
+    boolean hasUnscannedDisk =
+        !loadedVolumes.containsAll(volumes.getAll()) || !volumes.findUnlistedDisks().isEmpty();
     Inventory inventory =
-        new Inventory(snapshots, getUsedBytes(), !scannedVolumes.containsAll(volumes.getAll()));
+        new Inventory(snapshots, getUsedBytes(), usedBytesByVolume, hasUnscannedDisk);
     if (!inventory.equals(state.getInventory())) {
       state.setInventory(inventory);
     }
@@ -183,9 +200,10 @@ final class LocalFiles {
   }
 
   private @Nullable String findDiskProblem(LocalBuild build) {
-    for (Map.Entry<Volume, String> problem : problemsByVolume.entrySet()) {
-      if (build.volumes.contains(problem.getKey())) {
-        return problem.getValue();
+    for (Volume volume : build.volumes) {
+      String problem = volume.getHealth().getStatus().problem();
+      if (problem != null) {
+        return problem;
       }
     }
     return null;
@@ -226,10 +244,13 @@ final class LocalFiles {
   /** A build stays, and is reported, while a failed disk may have files of it. */
   private void removeBuild(LocalBuild build) {
     for (Volume volume : build.volumes) {
-      if (!problemsByVolume.containsKey(volume) && !build.directoryRemovals.containsKey(volume)) {
+      if (volume.isHealthy() && !build.directoryRemovals.containsKey(volume)) {
         build.directoryRemovals.put(
             volume,
-            volume.submitChange(() -> volume.getDirectory().deleteBuildDirectory(build.key)));
+            volume.submitChange(() -> {
+              volume.getDirectory().deleteBuildDirectory(build.key);
+              volume.verifyIdentity();
+            }));
       }
     }
     build.manifest = null;

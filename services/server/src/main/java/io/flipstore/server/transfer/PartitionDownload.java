@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +31,15 @@ final class PartitionDownload extends Transfer {
   private static final RepeatedErrorLog ERRORS =
       new RepeatedErrorLog(LoggerFactory.getLogger(PartitionDownload.class));
 
+  private enum Phase {
+    WRITING,
+    COMMITTING,
+    CANCELLED
+  }
+
   final Volume volume;
 
+  private final AtomicReference<Phase> phase = new AtomicReference<>(Phase.WRITING);
   private final FileKey file;
   private final PartitionInfo expected;
   private final FileSources.RemoteFile remoteFile;
@@ -39,13 +47,14 @@ final class PartitionDownload extends Transfer {
   private final PartitionOpener opener;
   private final Path partialFile;
 
-  private @Nullable PartitionSource patch;
+  private volatile @Nullable PartitionSource patch;
 
   /** Whether the written bytes come from {@link #patch}. They are wrong if the base is damaged. */
   private boolean isPatching;
 
   private FileVerifier verifier;
   private volatile long writtenBytes;
+  private volatile boolean isAllocated;
   private long attemptStartBytes;
   private @Nullable OpenPartition result;
 
@@ -74,6 +83,26 @@ final class PartitionDownload extends Transfer {
 
   long getSizeBytes() {
     return expected.sizeBytes();
+  }
+
+  /** Stops the download for good. Unless it {@link #isCommitting}, its file never gets a name. */
+  void cancel() {
+    phase.compareAndSet(Phase.WRITING, Phase.CANCELLED);
+    requestPause();
+  }
+
+  boolean isCommitting(int partition) {
+    return file.partition() == partition && phase.get() == Phase.COMMITTING;
+  }
+
+  /** Returns whether it may be reading the base of a patch, which can be on any disk. */
+  boolean hasPatch() {
+    return patch != null;
+  }
+
+  /** Returns the space that it needs and that the file system still reports as free. */
+  long getUnallocatedBytes() {
+    return isAllocated ? 0 : getSizeBytes();
   }
 
   long getWrittenBytes() {
@@ -106,7 +135,8 @@ final class PartitionDownload extends Transfer {
       if (!tryApplyPatch()) {
         remoteFile.readFrom(writtenBytes, this::writeFile);
       }
-      if (writtenBytes == expected.sizeBytes()) {
+      if (writtenBytes == expected.sizeBytes()
+          && (phase.compareAndExchange(Phase.WRITING, Phase.COMMITTING) != Phase.CANCELLED)) {
         commitFile();
       }
     } finally {
@@ -153,6 +183,7 @@ final class PartitionDownload extends Transfer {
   private void writeFile(ReadableByteChannel source) throws IOException {
     volume.getDirectory().createBuildDirectory(file.build());
     try (PacedFile output = volume.openForWriting(partialFile, expected.sizeBytes())) {
+      isAllocated = true;
       while (writtenBytes < expected.sizeBytes()) {
         if (isPauseRequested()) {
           return;

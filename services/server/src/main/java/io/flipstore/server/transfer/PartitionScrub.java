@@ -5,6 +5,7 @@ import io.flipstore.format.PartitionInfo;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.pacing.TransferPacer;
 import io.flipstore.server.storage.PacedFile;
+import io.flipstore.server.storage.Volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -47,9 +48,19 @@ final class PartitionScrub extends Transfer {
         if (!chunk.hasRemaining()) {
           verifier.verifyFile(file.getPath().toString());
           isComplete = true;
-          Files.setLastModifiedTime(file.getPath(), FileTime.from(Instant.now()));
+          recordVerificationTime();
         }
       }
+    }
+  }
+
+  /** Does not wait, because the scrubs of all disks would stop behind one whose writes hang. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure only repeats the scrub after a restart.
+  private void recordVerificationTime() {
+    Volume volume = context.volumes().getVolume(file);
+    if (volume.isHealthy()) {
+      volume.submitChange(
+          () -> Files.setLastModifiedTime(file.getPath(), FileTime.from(Instant.now())));
     }
   }
 }

@@ -59,6 +59,7 @@ final class VolumeScan extends Transfer {
 
   @Override
   void runAttempt() throws IOException {
+    volume.verifyIdentity();
     List<Future<?>> loads = new ArrayList<>();
     try {
       try (ExecutorService threads =
@@ -75,6 +76,7 @@ final class VolumeScan extends Transfer {
       for (Future<?> load : loads) {
         Volume.awaitOperation(load);
       }
+      volume.verifyIdentity();
     } catch (IOException e) {
       result.values().stream()
           .flatMap(Queue::stream)
@@ -88,11 +90,15 @@ final class VolumeScan extends Transfer {
 
   private FoundFile loadFile(BuildKey build, Path path) throws IOException {
     FileKey key = FileKey.parseFileName(build, path.getFileName().toString());
-    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    long sizeBytes = 0;
+    long modifiedAtMillis = 0;
     Manifest manifest = null;
     OpenPartition partition = null;
     IOException damage = null;
-    try {
+    try (var _ = volume.getHealth().beginRead()) {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      sizeBytes = attributes.size();
+      modifiedAtMillis = attributes.lastModifiedTime().toMillis();
       if (key != null && key.isManifest()) {
         manifest = ManifestDownload.decodeManifest(Files.readAllBytes(path), key);
       } else if (key != null) {
@@ -105,13 +111,6 @@ final class VolumeScan extends Transfer {
       }
       damage = e;
     }
-    return new FoundFile(
-        path,
-        key,
-        attributes.size(),
-        attributes.lastModifiedTime().toMillis(),
-        manifest,
-        partition,
-        damage);
+    return new FoundFile(path, key, sizeBytes, modifiedAtMillis, manifest, partition, damage);
   }
 }

@@ -32,6 +32,7 @@ class DataDirectoryTest {
   void ignoresDirectoriesThatAreNotBuilds() throws IOException {
     DataDirectory directory = new DataDirectory(root, "cluster", "server");
     BuildKey build = new BuildKey("t", new BuildId(7));
+    directory.initializeDirectory();
     directory.createBuildDirectory(build);
     Files.createDirectories(root.resolve("tables/t/notes"));
 

@@ -59,6 +59,19 @@ public record Disk(Path directory) {
     Command.runProgram("mount", "-t", "tmpfs", "-o", "ro", "tmpfs", directory.toString());
   }
 
+  /** Hides the directory's files behind an empty, writable one, until {@link #attachDirectory}. */
+  public void mountEmptyFileSystem(long sizeBytes) {
+    History.logStep("mount an empty file system at " + directory.getFileName());
+    Command.runProgram(
+        "mount",
+        "-t",
+        "tmpfs",
+        "-o",
+        "X-mount.mkdir,size=" + sizeBytes,
+        "tmpfs",
+        directory.toString());
+  }
+
   public void attachDirectory() {
     History.logStep("attach " + directory.getFileName());
     Command.runProgram("umount", "--lazy", directory.toString());

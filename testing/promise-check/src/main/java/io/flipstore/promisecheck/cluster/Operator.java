@@ -60,6 +60,12 @@ public final class Operator {
     return getResult(startCommand(arguments));
   }
 
+  /** Runs a command that takes no configuration and must succeed. */
+  public void runLocalCommand(String... arguments) {
+    History.logStep("flipstore " + String.join(" ", arguments));
+    new Command(cluster.getInstallation().createCommandLine(List.of(arguments))).expectSuccess();
+  }
+
   /** Starts a build that is not published. */
   public Command startBuild(Content content, String... options) {
     return startCommand(createBuildArguments("build", content, options));

@@ -23,6 +23,7 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           DatasetScenarios.class,
           StagingScenarios.class,
           ServerScenarios.class,
+          DiskScenarios.class,
           NetworkScenarios.class,
           CoordinatorScenarios.class,
           IntegrityScenarios.class,
@@ -54,7 +55,7 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
   public static List<ScenarioDefinition> findScenarios(String prefix) {
     return Stream.concat(
             listScenarios().stream(),
-            Stream.of(PlantedViolations.class, OldState.class)
+            Stream.of(PlantedViolations.class, OldState.class, FileSystemScenarios.class)
                 .flatMap(ScenarioDefinition::streamDefinitions))
         .filter(definition -> definition.getName().startsWith(prefix))
         .toList();

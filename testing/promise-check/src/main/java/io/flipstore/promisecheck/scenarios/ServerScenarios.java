@@ -9,11 +9,8 @@ import static io.flipstore.promisecheck.history.Content.THIRD;
 
 import io.flipstore.promisecheck.cluster.Cluster;
 import io.flipstore.promisecheck.cluster.Command;
-import io.flipstore.promisecheck.cluster.Disk;
-import io.flipstore.promisecheck.cluster.Node;
 import io.flipstore.promisecheck.cluster.Operator;
 import io.flipstore.promisecheck.load.Load;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -72,54 +69,6 @@ record ServerScenarios(Cluster cluster, Operator operator, Load load) {
     cluster.restartNodes("server-c-0");
     operator.completeSwap(SECOND.withRowCount(60_000));
     load.expectServed(SECOND);
-  }
-
-  /** The gateway reaches only the server with the failed disk, so its answers show the repair. */
-  @Scenario(confinesGateways = true, settings = "lookup.cache_size=0")
-  void failOneOfSeveralDisks() {
-    Node server = cluster.getNode("server-c-0");
-    List<Disk> disks =
-        Stream.of("-disk-0", "-disk-1", "-disk-2")
-            .map(suffix -> new Disk(Path.of(server.getDisk().directory() + suffix)))
-            .toList();
-    server.addSetting("server.disks=" + disks.stream().map(Disk::directory).toList());
-    load.allowErrors("gateway");
-    cluster.restartNodes(server.getId());
-    load.expectRecovery(FIRST);
-    operator.completeSwap(SECOND);
-
-    Disk failedDisk = disks.getFirst();
-    long lostBytes =
-        failedDisk.findFiles(".partition").stream().mapToLong(file -> file.toFile().length()).sum();
-    long initialBytes = cluster.sumServerMetric("downloaded_bytes_total", server.getId());
-    load.allowErrors("gateway");
-    cluster.pauseNodes(server.getId());
-    failedDisk.damageFiles(".partition");
-    failedDisk.detachDirectory();
-    cluster.resumeNodes(server.getId());
-    waitForUnavailableDisks(server, 1);
-    load.expectRecovery(SECOND);
-    long repairBytes =
-        cluster.sumServerMetric("downloaded_bytes_total", server.getId()) - initialBytes;
-    expectTrue(
-        repairBytes == lostBytes,
-        "a download of the " + lostBytes + " lost bytes, got " + repairBytes);
-    operator.completeSwap(THIRD);
-    load.expectServed(THIRD);
-
-    load.allowErrors("gateway");
-    cluster.restartNodes(server.getId());
-    load.expectRecovery(THIRD);
-    failedDisk.attachDirectory();
-    waitForUnavailableDisks(server, 0);
-    operator.rollBackTo(SECOND, "--wait");
-    load.expectServed(SECOND);
-  }
-
-  private void waitForUnavailableDisks(Node server, int expectedCount) {
-    waitUntil(
-        server + " reports " + expectedCount + " unavailable disks",
-        () -> cluster.sumServerMetric("disks_unavailable", server.getId()) == expectedCount);
   }
 
   /** With one group, the other replicas of the slow server's partitions are in other zones. */

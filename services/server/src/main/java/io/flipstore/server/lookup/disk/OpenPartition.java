@@ -2,6 +2,7 @@ package io.flipstore.server.lookup.disk;
 
 import io.flipstore.format.PartitionIndex;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.runtime.Errno;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -81,7 +82,11 @@ public final class OpenPartition implements AutoCloseable {
   public static boolean isDamage(Throwable failure) {
     return switch (failure) {
       case NoSuchFileException _ -> true;
-      case FileSystemException _, ClosedChannelException _, InterruptedIOException _ -> false;
+      case FileSystemException _ ->
+          Errno.EIO.isCauseOf(failure)
+              || Errno.EBADMSG.isCauseOf(failure)
+              || Errno.EUCLEAN.isCauseOf(failure);
+      case ClosedChannelException _, InterruptedIOException _ -> false;
       default -> failure instanceof IOException;
     };
   }

@@ -1,0 +1,76 @@
+package io.flipstore.promisecheck.scenarios;
+
+import static io.flipstore.promisecheck.check.Conditions.expectTrue;
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
+import static io.flipstore.promisecheck.history.Content.SECOND;
+import static io.flipstore.promisecheck.history.Content.TABLE;
+import static io.flipstore.promisecheck.history.Content.THIRD;
+import static io.flipstore.promisecheck.scenarios.PatchedSwaps.getSimilarContent;
+
+import io.flipstore.promisecheck.cluster.Cluster;
+import io.flipstore.promisecheck.cluster.Disk;
+import io.flipstore.promisecheck.cluster.LoopDisk;
+import io.flipstore.promisecheck.cluster.Operator;
+import io.flipstore.promisecheck.load.Load;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Faults of a real file system. They need a {@link LoopDisk}, and so run only when named. */
+record FileSystemScenarios(Cluster cluster, Operator operator, Load load) {
+  /** The swap starts before the freeze is detected, and bases of its patches are on that disk. */
+  @Scenario(
+      confinesGateways = true,
+      settings = {"lookup.cache_size=0", "server.transfer_rate=1MB"})
+  void freezeFileSystem() {
+    MultiDiskServer server = new MultiDiskServer(cluster, operator, load);
+    Disk disk = server.getDisks().getFirst();
+    LoopDisk fileSystem = LoopDisk.mountImage(disk.directory());
+    server.configureDisks();
+    operator.completeSwap(getSimilarContent(2).withRowCount(60_000));
+    long version = operator.startSwap(getSimilarContent(3).withRowCount(60_000));
+    waitUntil("a download writes to the disk", () -> !disk.findFiles(".partial").isEmpty());
+    fileSystem.freezeDuring(() -> {
+      server.waitForProblem(disk.directory() + " is read-only");
+      operator.watchVersion(version).expectSuccess();
+      operator.completeSwap(getSimilarContent(4).withRowCount(60_000));
+      load.expectServed(getSimilarContent(4));
+      operator.startCommand("purge", TABLE, "--yes", "--wait", "--timeout=5s").expectFailure();
+    });
+    operator.runCommand("purge", TABLE, "--yes", "--wait");
+    List<Path> files = disk.findFiles(".partition");
+    expectTrue(files.isEmpty(), "no file of the purged builds, found " + files);
+    operator.completeSwap(getSimilarContent(5).withRowCount(60_000));
+    expectTrue(!disk.findFiles(".partition").isEmpty(), "partitions on the recovered disk");
+  }
+
+  @Scenario(confinesGateways = true, settings = "lookup.cache_size=0")
+  void shutDownFileSystem() {
+    MultiDiskServer server = new MultiDiskServer(cluster, operator, load);
+    Disk disk = server.getDisks().getFirst();
+    LoopDisk fileSystem = LoopDisk.mountImage(disk.directory());
+    server.configureDisks();
+    operator.completeSwap(SECOND);
+    server.expectRepair(disk, SECOND, fileSystem::shutDownFileSystem);
+    operator.completeSwap(THIRD);
+    load.expectServed(THIRD);
+  }
+
+  /** A loop device runs requests in order, so its reads hang behind a write to its frozen image. */
+  @Scenario(confinesGateways = true, settings = "lookup.cache_size=0")
+  void hangBlockDevice() {
+    MultiDiskServer server = new MultiDiskServer(cluster, operator, load);
+    Disk disk = server.getDisks().getFirst();
+    LoopDisk backing = LoopDisk.mountImage(cluster.getDirectory().resolve("backing"));
+    LoopDisk.mountImage(disk.directory(), backing.directory().resolve("image"));
+    server.configureDisks();
+    operator.completeSwap(SECOND);
+    load.allowErrors("gateway");
+    backing.freezeDuring(() -> {
+      server.expectRepair(disk, SECOND, () -> {});
+      operator.completeSwap(THIRD);
+      load.expectServed(THIRD);
+    });
+    operator.runCommand("purge", TABLE, "--yes", "--wait");
+    expectTrue(disk.findFiles(".partition").isEmpty(), "no file of the purged build");
+  }
+}

@@ -8,6 +8,7 @@ import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.IdempotencyKey;
 import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.PurgeRequest;
 import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
@@ -211,8 +212,9 @@ public final class CoordinatorClient {
   }
 
   /** Bars rollback to the builds that are not served, and starts deleting them everywhere. */
-  public PurgeResult purgeTable(String table) {
-    return callLeader(getTablePath(table) + "/purge", Map.of(), PurgeResult.class);
+  public PurgeResult purgeTable(String table, boolean isForced) {
+    return callLeader(
+        getTablePath(table) + "/purge", new PurgeRequest(isForced), PurgeResult.class);
   }
 
   /**

@@ -25,6 +25,9 @@ import java.util.zip.CRC32C;
  * holds the CRC32C of all later bytes. Thread-safe.
  */
 public final class ManifestCodec {
+  /** The size limit. The entries of the maximum partition count take at most 15 MB. */
+  public static final int MAX_BYTES = 16 << 20;
+
   private static final String MAGIC = "{\"format\":\"flipstore-manifest\",\"checksum\":\"";
   private static final Pattern HEADER = Pattern.compile(Pattern.quote(MAGIC) + "([0-9a-f]{8})\",");
   private static final HexFormat HEX = HexFormat.of();

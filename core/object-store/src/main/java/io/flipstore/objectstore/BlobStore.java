@@ -12,6 +12,9 @@ import java.util.Optional;
  * or not at all. Every call blocks, retries transient errors and has a timeout. Thread-safe.
  */
 public interface BlobStore extends AutoCloseable {
+  /** The size limit of every object other than partition files, patches and manifests. */
+  int MAX_RECORD_BYTES = 1 << 20;
+
   /** Creates a client without sending a request. */
   static BlobStore open(BlobStoreSettings settings) throws IOException {
     return new S3BlobStore(new S3Bucket(settings));
@@ -48,8 +51,17 @@ public interface BlobStore extends AutoCloseable {
   /** Starts a streaming upload of unknown size. */
   BlobUpload startUpload(String key) throws IOException;
 
-  /** Returns the content of a small object, or empty if it does not exist. */
-  Optional<byte[]> get(String key) throws IOException;
+  /**
+   * Returns the content of an object, or empty if it does not exist.
+   *
+   * @throws UnreadableRecordException if it has more than {@code maxBytes}
+   */
+  Optional<byte[]> get(String key, int maxBytes) throws IOException;
+
+  /** Reads an object of at most {@link #MAX_RECORD_BYTES}. */
+  default Optional<byte[]> get(String key) throws IOException {
+    return get(key, MAX_RECORD_BYTES);
+  }
 
   /**
    * Streams {@code length} bytes from {@code offset}, or fewer if the object ends first. The open
@@ -83,12 +95,10 @@ public interface BlobStore extends AutoCloseable {
   /** Deletes the object if it exists. */
   void delete(String key) throws IOException;
 
-  /** Returns whether the store gave the existing object {@code key} a version id. */
-  boolean isVersioned(String key) throws IOException;
-
   /**
    * Returns the noncurrent versions and delete markers under {@code keyPrefix}, which a bucket with
-   * versioning keeps of replaced and deleted objects.
+   * versioning keeps of replaced and deleted objects, even after it is suspended. A store that does
+   * not implement versioning has none.
    */
   List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException;
 

@@ -15,11 +15,13 @@ import java.util.Locale;
  * tables/TABLE/versions/N.json                    publish record
  * build-ids/BUILD_ID.json                         the one manifest that the id may name
  * tables/TABLE/versions/dropped.json              drop record
+ * tables/TABLE/versions/settings.json            freeze, policy and dataset
  * </pre>
  */
 public final class BucketLayout {
   public static final String TABLES_PREFIX = "tables/";
   public static final String MANIFEST_FILE_NAME = "manifest.json";
+  static final String PATCH_SUFFIX = ".patch";
 
   private BucketLayout() {}
 
@@ -36,7 +38,9 @@ public final class BucketLayout {
   }
 
   public static String getPatchKey(String table, BuildId buildId, int partition) {
-    return getBuildPrefix(table, buildId) + String.format(Locale.ROOT, "%05d.patch", partition);
+    return getBuildPrefix(table, buildId)
+        + String.format(Locale.ROOT, "%05d", partition)
+        + PATCH_SUFFIX;
   }
 
   static String getBuildIdKey(BuildId buildId) {
@@ -65,6 +69,10 @@ public final class BucketLayout {
 
   public static String getDropKey(String table) {
     return getVersionsPrefix(table) + "dropped.json";
+  }
+
+  public static String getSettingsKey(String table) {
+    return getVersionsPrefix(table) + "settings.json";
   }
 
   private static String getTablePrefix(String table) {

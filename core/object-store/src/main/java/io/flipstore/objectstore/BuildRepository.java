@@ -3,6 +3,7 @@ package io.flipstore.objectstore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
 import io.flipstore.format.PartitionInfo;
@@ -25,10 +26,15 @@ public final class BuildRepository {
   private static final Pattern BUILD_OBJECT = Pattern.compile("([0-9a-f]{16})/.+");
   private static final Pattern PUBLISH_RECORD = Pattern.compile("([1-9][0-9]{0,17})\\.json");
 
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
   private final BlobStore store;
+  private final RecordStore records;
 
   public BuildRepository(BlobStore store) {
     this.store = store;
+    records = new RecordStore(store, MAPPER);
   }
 
   /** Uploads all partition files of a build. */
@@ -91,6 +97,7 @@ public final class BuildRepository {
         digest.update(partition.sha256().toBytes());
       }
     }
+    // Release 0.2.0 compares these bytes, which also detects any damage to them.
     String json = "{\"format_version\": 1, \"digest\": \"" + Sha256.fromDigest(digest) + "\"}\n";
     return ExclusiveObjects.claimObject(
         store, BucketLayout.getBuildIdKey(manifest.buildId()), json.getBytes(UTF_8));
@@ -99,20 +106,23 @@ public final class BuildRepository {
   public static String describeReusedId(BuildId buildId) {
     return "Build id "
         + buildId
-        + " was already used by another build; use a new id, or omit --build-id";
+        + " was already used by another build, or object "
+        + BucketLayout.getBuildIdKey(buildId)
+        + " is corrupt; use a new id, or omit --build-id";
   }
 
   /** Completes a build. All its partition files must have been uploaded. */
   public void writeManifest(Manifest manifest) throws IOException {
-    store.putWithLongRetries(
-        BucketLayout.getManifestKey(manifest.table(), manifest.buildId()),
-        ManifestCodec.encode(manifest));
+    String key = BucketLayout.getManifestKey(manifest.table(), manifest.buildId());
+    byte[] content = ManifestCodec.encode(manifest);
+    UnreadableRecordException.checkSize(key, content, ManifestCodec.MAX_BYTES);
+    store.putWithLongRetries(key, content);
   }
 
   /** Returns empty if the build does not exist or is incomplete. */
   public Optional<Manifest> readManifest(String table, BuildId buildId) throws IOException {
     String key = BucketLayout.getManifestKey(table, buildId);
-    Optional<byte[]> json = store.get(key);
+    Optional<byte[]> json = store.get(key, ManifestCodec.MAX_BYTES);
     if (json.isEmpty()) {
       return Optional.empty();
     }
@@ -129,7 +139,7 @@ public final class BuildRepository {
    */
   public PublishRecord createPublishRecord(PublishRecord record) throws IOException {
     String key = BucketLayout.getPublishRecordKey(record.table(), record.version());
-    if (store.putIfAbsent(key, record.toJson())) {
+    if (records.createRecord(key, record.toFields())) {
       return record;
     }
     return readPublishRecord(record.table(), record.version())
@@ -138,11 +148,11 @@ public final class BuildRepository {
 
   public Optional<PublishRecord> readPublishRecord(String table, long version) throws IOException {
     String key = BucketLayout.getPublishRecordKey(table, version);
-    Optional<byte[]> json = store.get(key);
-    if (json.isEmpty()) {
+    var stored = records.readRecord(key, PublishRecord.Fields.class);
+    if (stored.isEmpty()) {
       return Optional.empty();
     }
-    PublishRecord record = PublishRecord.parse(json.get(), key);
+    PublishRecord record = PublishRecord.fromFields(stored.get().value(), key);
     checkLocation(key, BucketLayout.getPublishRecordKey(record.table(), record.version()));
     return Optional.of(record);
   }
@@ -162,14 +172,14 @@ public final class BuildRepository {
   }
 
   private boolean isDropped(String table, long version) throws IOException {
-    Optional<byte[]> json = store.get(BucketLayout.getDropKey(table));
-    try {
-      return json.isPresent()
-          && new ObjectMapper().readTree(json.get()).path("highest_version").longValue() >= version;
-    } catch (IOException e) {
-      throw new UnreadableRecordException(
-          "Drop record " + BucketLayout.getDropKey(table) + " is not valid JSON", e);
-    }
+    return readDropRecord(table)
+        .filter(drop -> drop.value().highestVersion() >= version)
+        .isPresent();
+  }
+
+  public Optional<RecordStore.StoredRecord<DropRecord>> readDropRecord(String table)
+      throws IOException {
+    return records.readRecord(BucketLayout.getDropKey(table), DropRecord.class);
   }
 
   /** Returns the tables that have a build or a publish record. */
@@ -214,6 +224,15 @@ public final class BuildRepository {
     store.abortUploads(prefix);
     for (BlobInfo object : store.list(prefix)) {
       store.delete(object.key());
+    }
+  }
+
+  /** Deletes the patches of a build, which stays complete without them. */
+  public void deletePatches(String table, BuildId buildId) throws IOException {
+    for (BlobInfo object : store.list(BucketLayout.getBuildPrefix(table, buildId))) {
+      if (object.key().endsWith(BucketLayout.PATCH_SUFFIX)) {
+        store.delete(object.key());
+      }
     }
   }
 

@@ -1,9 +1,9 @@
 package io.flipstore.objectstore;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static java.util.Objects.requireNonNull;
+
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Limits;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -21,8 +21,20 @@ public record PublishRecord(
     BuildId buildId,
     Instant publishTime,
     Map<String, String> attributes) {
-  public static final int FORMAT_VERSION = 1;
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  /** The JSON fields. */
+  record Fields(
+      String table,
+      long version,
+      String buildId,
+      String publishTime,
+      Map<String, String> attributes) {
+    Fields {
+      requireNonNull(table, "table is required");
+      requireNonNull(buildId, "build_id is required");
+      requireNonNull(publishTime, "publish_time is required");
+      attributes = new TreeMap<>(Map.copyOf(requireNonNull(attributes, "attributes is required")));
+    }
+  }
 
   public PublishRecord {
     if (version < 1) {
@@ -31,47 +43,20 @@ public record PublishRecord(
     attributes = Map.copyOf(attributes);
   }
 
-  byte[] toJson() throws IOException {
-    ObjectNode root =
-        MAPPER
-            .createObjectNode()
-            .put("format_version", FORMAT_VERSION)
-            .put("table", table)
-            .put("version", version)
-            .put("build_id", buildId.toString())
-            .put("publish_time", publishTime.toString());
-    new TreeMap<>(attributes).forEach(root.putObject("attributes")::put);
-    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(root);
+  Fields toFields() {
+    return new Fields(table, version, buildId.toString(), publishTime.toString(), attributes);
   }
 
-  static PublishRecord parse(byte[] json, String key) throws IOException {
-    int formatVersion;
+  static PublishRecord fromFields(Fields fields, String key) throws IOException {
     try {
-      JsonNode root = MAPPER.readTree(json);
-      formatVersion = root.required("format_version").intValue();
-      if (formatVersion == FORMAT_VERSION) {
-        Map<String, String> attributes = new TreeMap<>();
-        root.required("attributes")
-            .forEachEntry((name, value) -> attributes.put(name, value.asText()));
-        return new PublishRecord(
-            root.required("table").asText(),
-            root.required("version").longValue(),
-            BuildId.parse(root.required("build_id").asText()),
-            Instant.parse(root.required("publish_time").asText()),
-            attributes);
-      }
-    } catch (IOException | IllegalArgumentException | DateTimeException e) {
-      throw new UnreadableRecordException(
-          "Publish record " + key + " is corrupt: " + e.getMessage(), e);
+      return new PublishRecord(
+          Limits.checkTableName(fields.table()),
+          fields.version(),
+          BuildId.parse(fields.buildId()),
+          Instant.parse(fields.publishTime()),
+          fields.attributes());
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw RecordStore.createCorruptionError(key, e.getMessage());
     }
-    throw new UnreadableRecordException(
-        "Publish record "
-            + key
-            + " is too "
-            + (formatVersion > FORMAT_VERSION ? "new" : "old")
-            + ": expected format version "
-            + FORMAT_VERSION
-            + ", actual "
-            + formatVersion);
   }
 }

@@ -17,7 +17,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
@@ -122,7 +124,7 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
-  public Optional<byte[]> get(String key) throws IOException {
+  public Optional<byte[]> get(String key, int maxBytes) throws IOException {
     S3Location location = bucket.locateObject(key);
     GetObjectRequest request =
         GetObjectRequest.builder()
@@ -131,12 +133,28 @@ final class S3BlobStore implements BlobStore {
             .overrideConfiguration(location.createOverrides())
             .build();
     try {
-      return Optional.of(
-          location
-              .sendRequest("read", client -> client.getObjectAsBytes(request))
-              .asByteArrayUnsafe());
+      byte[] content =
+          location.sendRequest(
+              "read",
+              client -> client.getObject(request, (response, body) -> readBody(body, maxBytes)));
+      UnreadableRecordException.checkSize(key, content, maxBytes);
+      return Optional.of(content);
     } catch (BlobNotFoundException e) {
       return Optional.empty();
+    }
+  }
+
+  /** Reads at most one byte more than {@code maxBytes}. */
+  private static byte[] readBody(AbortableInputStream body, int maxBytes) {
+    try {
+      byte[] content = body.readNBytes(maxBytes + 1);
+      if (content.length > maxBytes) {
+        // Closing the body would first read the rest of it.
+        body.abort();
+      }
+      return content;
+    } catch (IOException e) {
+      throw RetryableException.create("Cannot read the response: " + e.getMessage(), e);
     }
   }
 
@@ -185,11 +203,6 @@ final class S3BlobStore implements BlobStore {
         .map(checksum -> Sha256.fromBytes(Base64.getDecoder().decode(checksum)));
   }
 
-  @Override
-  public boolean isVersioned(String key) throws IOException {
-    return headObject(key, null).versionId() != null;
-  }
-
   private HeadObjectResponse headObject(String key, @Nullable ChecksumMode checksumMode)
       throws IOException {
     S3Location location = bucket.locateObject(key);
@@ -207,16 +220,7 @@ final class S3BlobStore implements BlobStore {
   public List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException {
     List<BlobVersion> versions = new ArrayList<>();
     for (S3Location location : bucket.locatePrefix(keyPrefix)) {
-      ListObjectVersionsRequest request =
-          ListObjectVersionsRequest.builder()
-              .bucket(location.bucket())
-              .prefix(location.key())
-              .overrideConfiguration(location.createOverrides())
-              .build();
-      for (ListObjectVersionsResponse page :
-          location.sendRequest(
-              "list versions of",
-              client -> client.listObjectVersionsPaginator(request).stream().toList())) {
+      for (ListObjectVersionsResponse page : listVersionPages(location)) {
         page.versions().stream()
             .filter(version -> !version.isLatest())
             .forEach(version ->
@@ -231,6 +235,26 @@ final class S3BlobStore implements BlobStore {
       }
     }
     return versions;
+  }
+
+  private static List<ListObjectVersionsResponse> listVersionPages(S3Location location)
+      throws IOException {
+    ListObjectVersionsRequest request =
+        ListObjectVersionsRequest.builder()
+            .bucket(location.bucket())
+            .prefix(location.key())
+            .overrideConfiguration(location.createOverrides())
+            .build();
+    try {
+      return location.sendRequest(
+          "list versions of",
+          client -> client.listObjectVersionsPaginator(request).stream().toList());
+    } catch (IOException e) {
+      if (S3Errors.hasStatus(e.getCause(), S3Errors.NOT_IMPLEMENTED)) {
+        return List.of();
+      }
+      throw e;
+    }
   }
 
   @Override

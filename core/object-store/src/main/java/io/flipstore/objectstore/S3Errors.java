@@ -11,6 +11,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Errors {
   static final int PRECONDITION_FAILED = 412;
   static final int RANGE_NOT_SATISFIABLE = 416;
+  static final int NOT_IMPLEMENTED = 501;
   private static final int FORBIDDEN = 403;
   private static final int CONFLICT = 409;
 

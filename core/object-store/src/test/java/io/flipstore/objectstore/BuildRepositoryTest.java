@@ -11,6 +11,7 @@ import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,21 @@ class BuildRepositoryTest {
           "key",
           List.of("value"),
           List.of(new PartitionInfo(4096, 0, 0, 0)));
+
+  /** As releases 0.1.0 and 0.2.0 write it. */
+  private static final String RELEASED_RECORD =
+      """
+      {
+        "format_version" : 1,
+        "table" : "table",
+        "version" : 1,
+        "build_id" : "fffffffffffffffe",
+        "publish_time" : "1970-01-01T00:00:00Z",
+        "attributes" : {
+          "name" : "value"
+        }
+      }\
+      """;
 
   private final BlobStore store = new InMemoryBlobStore();
   private final BuildRepository repository = new BuildRepository(store);
@@ -135,7 +151,7 @@ class BuildRepositoryTest {
 
   @Test
   void distinguishesMisplacedCorruptTooOldAndTooNewRecords() throws IOException {
-    String json = new String(createRecord(1, BUILD_ID).toJson(), UTF_8);
+    String json = RELEASED_RECORD;
     Map<String, String> messagesByContent =
         Map.of(
             json,
@@ -152,6 +168,31 @@ class BuildRepositoryTest {
       store.put(BucketLayout.getPublishRecordKey("table", 2), entry.getKey().getBytes(UTF_8));
       assertThatThrownBy(() -> repository.readPublishRecord("table", 2))
           .hasMessageContainingAll("versions/2.json", entry.getValue());
+    }
+  }
+
+  @Test
+  void readsPublishRecordWithoutChecksum() throws IOException {
+    store.put(BucketLayout.getPublishRecordKey("table", 1), RELEASED_RECORD.getBytes(UTF_8));
+
+    assertThat(repository.readPublishRecord("table", 1)).contains(createRecord(1, BUILD_ID));
+  }
+
+  @Test
+  void detectsEveryFlippedBitAndTruncationOfRecord() throws IOException {
+    String key = BucketLayout.getPublishRecordKey("table", 1);
+    repository.createPublishRecord(createRecord(1, BUILD_ID));
+    byte[] intact = store.get(key).orElseThrow();
+
+    for (int bit = 0; bit < intact.length * Byte.SIZE; bit++) {
+      byte[] flipped = intact.clone();
+      flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(intact, bit / Byte.SIZE))) {
+        store.put(key, damaged);
+        assertThatThrownBy(() -> repository.readPublishRecord("table", 1))
+            .isInstanceOf(UnreadableRecordException.class)
+            .hasMessageContaining(key + " is corrupt");
+      }
     }
   }
 

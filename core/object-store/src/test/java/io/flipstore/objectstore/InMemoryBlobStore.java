@@ -64,14 +64,22 @@ public class InMemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public Optional<byte[]> get(String key) throws IOException {
+  public Optional<byte[]> get(String key, int maxBytes) throws IOException {
+    Optional<byte[]> content = findContent(key);
+    if (content.isPresent()) {
+      UnreadableRecordException.checkSize(key, content.get(), maxBytes);
+    }
+    return content;
+  }
+
+  private Optional<byte[]> findContent(String key) throws IOException {
     return Optional.ofNullable(getObjects().get(key)).map(object -> object.content().clone());
   }
 
   @Override
   public BlobDownload openRange(String key, long offset, long length, Duration progressTimeout)
       throws IOException {
-    byte[] content = get(key).orElseThrow(() -> new BlobNotFoundException(key));
+    byte[] content = findContent(key).orElseThrow(() -> new BlobNotFoundException(key));
     int start = (int) Math.min(offset, content.length);
     ByteArrayInputStream range =
         new ByteArrayInputStream(content, start, (int) Math.min(length, content.length - start));
@@ -123,11 +131,6 @@ public class InMemoryBlobStore implements BlobStore {
       throw new BlobNotFoundException(key);
     }
     return Optional.of(object.sha256());
-  }
-
-  @Override
-  public boolean isVersioned(String key) {
-    return false;
   }
 
   @Override

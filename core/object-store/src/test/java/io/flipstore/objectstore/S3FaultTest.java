@@ -136,6 +136,36 @@ class S3FaultTest {
   }
 
   @Test
+  void onlyStoreWithoutVersioningMayRefuseToListVersions() throws IOException {
+    addError(501, "NotImplemented");
+    addError(403, "AccessDenied");
+
+    assertThat(store.listNoncurrentVersions("")).isEmpty();
+    assertThatThrownBy(() -> store.listNoncurrentVersions(""))
+        .isInstanceOf(BlobAccessDeniedException.class);
+  }
+
+  @Test
+  void refusesOversizedObjectWithoutReadingItsEnd() {
+    replies.add(exchange -> {
+      exchange.sendResponseHeaders(200, 400_000_000);
+      exchange.getResponseBody().write(new byte[BlobStore.MAX_RECORD_BYTES + 1]);
+      exchange.getResponseBody().flush();
+    });
+
+    assertThatThrownBy(() -> store.get("key"))
+        .hasMessage("Object key exceeds the size limit of 1048576 bytes");
+  }
+
+  @Test
+  void retriesTruncatedReadOfWholeObject() throws IOException {
+    replies.add(exchange -> startRange(exchange, 4).close());
+    addReply(200, "complete");
+
+    assertThat(store.get("key").orElseThrow()).asString(UTF_8).isEqualTo("complete");
+  }
+
+  @Test
   void failsAfterLastAttempt() {
     IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
         .forEach(attempt -> addError(500, "InternalError"));

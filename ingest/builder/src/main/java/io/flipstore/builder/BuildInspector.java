@@ -12,6 +12,7 @@ import io.flipstore.objectstore.BlobNotFoundException;
 import io.flipstore.objectstore.BlobReader;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,7 +65,12 @@ public final class BuildInspector {
    * missing or damaged.
    */
   public List<String> verifyPartitions(BuildProgress progress) throws IOException {
-    return mapPartitions(this::verifyPartition, progress).stream()
+    // A purge deletes the patches against the builds that it deletes.
+    BuildId baseBuildId = manifest.baseBuildId();
+    boolean hasBase =
+        baseBuildId != null
+            && store.head(BucketLayout.getManifestKey(manifest.table(), baseBuildId)).isPresent();
+    return mapPartitions(partition -> verifyPartition(partition, hasBase), progress).stream()
         .flatMap(Optional::stream)
         .toList();
   }
@@ -99,10 +105,12 @@ public final class BuildInspector {
     return values;
   }
 
-  private Optional<String> verifyPartition(int partition) throws IOException {
+  private Optional<String> verifyPartition(int partition, boolean hasBase) throws IOException {
     try (PartitionReader reader = openPartition(partition)) {
       reader.verifyFile(manifest);
-      verifyPatch(partition);
+      if (hasBase) {
+        verifyPatch(partition);
+      }
       return Optional.empty();
     } catch (CorruptFileException | UnsupportedFormatException | BlobNotFoundException e) {
       return Optional.of(String.valueOf(e.getMessage()));

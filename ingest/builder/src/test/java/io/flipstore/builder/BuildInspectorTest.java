@@ -71,6 +71,6 @@ class BuildInspectorTest {
   }
 
   private byte[] readPartition(int partition) throws IOException {
-    return store.get(getKey(partition)).orElseThrow();
+    return store.get(getKey(partition), /* maxBytes= */ 1 << 30).orElseThrow();
   }
 }

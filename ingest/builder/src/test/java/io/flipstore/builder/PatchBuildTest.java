@@ -126,7 +126,7 @@ class PatchBuildTest {
   }
 
   private void flipBit(String key, int offset) throws IOException {
-    byte[] content = store.get(key).orElseThrow();
+    byte[] content = store.get(key, /* maxBytes= */ 1 << 30).orElseThrow();
     content[offset] ^= 1;
     store.put(key, content);
   }

@@ -179,7 +179,8 @@ class StandaloneClusterTest {
     if (manifest.baseBuildId() != null) {
       for (BlobInfo object :
           store.list(BucketLayout.getBuildPrefix(manifest.table(), manifest.baseBuildId()))) {
-        localStore.put(object.key(), store.get(object.key()).orElseThrow());
+        localStore.put(
+            object.key(), store.get(object.key(), /* maxBytes= */ 1 << 30).orElseThrow());
       }
     }
     BuildSettings settings =
@@ -220,9 +221,11 @@ class StandaloneClusterTest {
     assertThat(manifest.getRecordCount()).isEqualTo(ScenarioJob.ROW_COUNT);
     for (int partition = 0; partition < manifest.getPartitionCount(); partition++) {
       String key = BucketLayout.getPartitionKey(manifest.table(), manifest.buildId(), partition);
-      assertThat(store.get(key).orElseThrow()).isEqualTo(localStore.get(key).orElseThrow());
+      assertThat(store.get(key, /* maxBytes= */ 1 << 30).orElseThrow())
+          .isEqualTo(localStore.get(key, /* maxBytes= */ 1 << 30).orElseThrow());
       String patchKey = BucketLayout.getPatchKey(manifest.table(), manifest.buildId(), partition);
-      assertThat(store.get(patchKey).orElse(null)).isEqualTo(localStore.get(patchKey).orElse(null));
+      assertThat(store.get(patchKey, /* maxBytes= */ 1 << 30).orElse(null))
+          .isEqualTo(localStore.get(patchKey, /* maxBytes= */ 1 << 30).orElse(null));
     }
   }
 

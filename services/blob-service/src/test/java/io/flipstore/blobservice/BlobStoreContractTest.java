@@ -133,7 +133,7 @@ class BlobStoreContractTest {
 
     store.putFile("checked", file);
     assertThat(store.getStoredSha256("checked")).contains(Sha256.hashFile(file));
-    assertThat(store.isVersioned("checked")).isFalse();
+    assertThat(store.listNoncurrentVersions("checked")).isEmpty();
   }
 
   @Test

@@ -197,7 +197,7 @@ public final class Reconciler {
   /** Records that a build of {@code request} failed its check in the bucket. */
   public void recordRejection(DatasetPublishRequest request, String reason) {
     publisher.checkMembership(request);
-    publisher.recordRejection(request, reason);
+    publisher.recordRejection(request.builds(), reason);
   }
 
   /** Puts a build on the servers without publishing it. Repeat the request while it is WAITING. */
@@ -288,8 +288,14 @@ public final class Reconciler {
     cluster.getTable(table).recordEarlierDrop(highestVersion);
   }
 
-  /** Bars every build of a table that is not served or about to be, and returns those builds. */
-  public List<BuildId> purgeTable(String table) {
+  /**
+   * Bars every build of a table that is not served or about to be, and returns those builds. Unless
+   * {@code isForced}, it refuses after a failed publish.
+   */
+  public List<BuildId> purgeTable(String table, boolean isForced) {
+    if (!isForced) {
+      retention.checkLastPublish(cluster.getTable(table));
+    }
     return retention.purgeTable(cluster.getTable(table));
   }
 
@@ -313,9 +319,9 @@ public final class Reconciler {
     cluster.fleet.markDiskErased(id);
   }
 
-  /** Returns the builds that bucket cleanup must not delete. */
-  public Set<BuildId> getBuildsToKeep() {
-    return retention.getBuildsToKeep();
+  /** Returns the builds of {@code table} that bucket cleanup must not delete. */
+  public Set<BuildId> getBuildsToKeep(String table) {
+    return retention.getBuildsToKeep(table);
   }
 
   /** Returns the builds whose unpublished predecessors a purge of {@code table} deletes. */

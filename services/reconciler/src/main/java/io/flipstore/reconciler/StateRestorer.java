@@ -240,7 +240,7 @@ public final class StateRestorer {
         witness.droppedVersion(),
         stagedBuild,
         false,
-        null);
+        witness.settings().failedPublish());
   }
 
   private long getHighestVersion(TableWitness witness) {

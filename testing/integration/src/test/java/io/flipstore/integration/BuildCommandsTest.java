@@ -60,7 +60,7 @@ class BuildCommandsTest {
         .contains("intact: 3 of 3");
 
     String key = BucketLayout.getPartitionKey("intact", buildId, 1);
-    byte[] damaged = store.get(key).orElseThrow();
+    byte[] damaged = store.get(key, /* maxBytes= */ 1 << 30).orElseThrow();
     damaged[2000] ^= 1;
     store.put(key, damaged);
     assertThat(CLUSTER.runCommand("verify", "intact", buildId).assertExitCode(1).stdout())

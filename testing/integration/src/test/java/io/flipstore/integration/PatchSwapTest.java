@@ -81,7 +81,8 @@ class PatchSwapTest {
     Manifest second = buildGeneration(2, BuildSettings.DEFAULTS);
     store.delete(BucketLayout.getPatchKey(table.getName(), second.buildId(), 0));
     String damagedKey = BucketLayout.getPatchKey(table.getName(), second.buildId(), 1);
-    store.put(damagedKey, damageMiddle(store.get(damagedKey).orElseThrow()));
+    store.put(
+        damagedKey, damageMiddle(store.get(damagedKey, /* maxBytes= */ 1 << 30).orElseThrow()));
     for (LocalNode server : CLUSTER.getLocalCluster().getNodes(NodeRole.SERVER)) {
       Path base =
           CLUSTER

@@ -10,13 +10,18 @@ import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
+import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.protocol.BuildId;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -127,6 +132,63 @@ class PurgeTest {
 
     CLUSTER.runCommand("decommission", serverId, "--disk-erased").assertSuccess();
     CLUSTER.runCommand("purge", "abandoned", "--yes", "--wait").assertSuccess();
+  }
+
+  @Test
+  void purgeRefusesAfterRejectedPublishUntilForcedOrPublished() throws Exception {
+    CLUSTER.pushTable("rejected", Map.of("a", "1", "b", "2", "erased", "3"));
+    Path cleanInput = CLUSTER.writeCsv(Map.of("a", "1"));
+    CLUSTER.runCommand("push", "rejected", cleanInput).assertExitCode(1);
+
+    assertThat(CLUSTER.runInProcess("purge rejected --yes --wait").assertExitCode(1).stderr())
+        .contains("is still served", "--force");
+
+    CLUSTER.runInProcess("purge rejected --yes --wait --force").assertSuccess();
+    CLUSTER.runInProcess("push rejected --force --wait", cleanInput).assertSuccess();
+    CLUSTER.runInProcess("purge rejected --yes --wait").assertSuccess();
+  }
+
+  @Test
+  void purgeDeletesBuildWhoseIdAnotherTableServes() throws Exception {
+    String buildId = "00000000000000aa";
+    Path input = CLUSTER.writeCsv(Map.of("k", "old"));
+    CLUSTER.runInProcess("build duplicate --build-id", buildId, input).assertSuccess();
+    CLUSTER.runInProcess("push served --wait --build-id", buildId, input).assertSuccess();
+    CLUSTER.pushTable("duplicate", Map.of("k", "new"));
+
+    CLUSTER.runInProcess("purge duplicate --yes --wait").assertSuccess();
+
+    assertThat(listBuildObjects("duplicate")).isNotEmpty().noneMatch(key -> key.contains(buildId));
+    assertThat(listBuildObjects("served")).anyMatch(key -> key.contains(buildId));
+  }
+
+  @Test
+  void purgeDeletesOnlyThePatchesAgainstPurgedBuilds() throws Exception {
+    Map<String, String> rows = new HashMap<>();
+    IntStream.range(0, 5_000).forEach(index -> rows.put("key" + index, "value" + index));
+    CLUSTER.pushTable("patched", rows);
+    rows.remove("key1");
+    CLUSTER.pushTable("patched", rows);
+    List<String> servedPatches = listPatches();
+    CLUSTER.runInProcess("build patched", CLUSTER.writeCsv(rows)).assertSuccess();
+
+    CLUSTER.runInProcess("purge patched --yes --wait").assertSuccess();
+
+    assertThat(servedPatches).hasSize(1);
+    assertThat(listPatches()).hasSize(1).doesNotContainAnyElementsOf(servedPatches);
+    CLUSTER
+        .runInProcess("verify patched", Path.of(servedPatches.getFirst()).getParent().getFileName())
+        .assertSuccess();
+  }
+
+  private static List<String> listPatches() throws IOException {
+    return listBuildObjects("patched").stream().filter(key -> key.endsWith(".patch")).toList();
+  }
+
+  private static List<String> listBuildObjects(String table) throws IOException {
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      return store.list(BucketLayout.getBuildsPrefix(table)).stream().map(BlobInfo::key).toList();
+    }
   }
 
   private static String buildTable(String table, String value) throws Exception {

@@ -46,7 +46,10 @@ final class DatasetOperator {
             this::stageBuild,
             this::rollBack,
             () -> cluster.getReconciler().unstageBuild(cluster.chooseRandomly(TABLES)),
-            () -> cluster.getReconciler().purgeTable(cluster.chooseRandomly(TABLES))));
+            () ->
+                cluster
+                    .getReconciler()
+                    .purgeTable(cluster.chooseRandomly(TABLES), /* isForced= */ true)));
     if (mayDropTable) {
       operator.addOperations(List.of(() -> cluster.getReconciler().dropTable(TABLES.getLast())));
     }

@@ -212,14 +212,47 @@ class PublishScenarioTest extends ScenarioFixture {
     isolated.dropsRequests = true;
     cluster.scheduler.runFor(1_000);
 
-    assertThat(getReconciler().purgeTable(TABLE)).isEqualTo(builds.subList(0, 2));
+    assertThat(getReconciler().purgeTable(TABLE, /* isForced= */ false))
+        .isEqualTo(builds.subList(0, 2));
     cluster.scheduler.runFor(2_000);
 
-    assertThat(getReconciler().getBuildsToKeep()).containsExactly(builds.get(2));
+    assertThat(getReconciler().getBuildsToKeep(TABLE)).containsExactly(builds.get(2));
     assertThat(getTableStatus().purgePendingServerIds()).containsExactly(isolated.id);
     assertThatThrownBy(() -> rollBack(null)).hasMessageContaining("purged");
     assertThat(cluster.publishBuild(PublishRequest.create(TABLE, builds.get(1))).reason())
         .contains("purged");
+  }
+
+  @Test
+  void purgeRefusesFromFailedSwapUntilLaterPublishIsLive() {
+    swapTo(createSmallBuild());
+    BuildDescription failed = createCorruptBuild();
+    assertOutcome(cluster.startSwap(TABLE, failed), SwapOutcome.ROLLED_BACK);
+    assertPurgeRefused(failed);
+    assertOutcome(3, SwapOutcome.LIVE);
+    assertPurgeRefused(failed);
+    assertThat(getReconciler().getBuildsToKeep(TABLE)).contains(failed.buildId());
+
+    swapTo(createSmallBuild());
+
+    assertThat(getReconciler().purgeTable(TABLE, /* isForced= */ false)).hasSize(2);
+  }
+
+  @Test
+  void purgeRefusesAfterPublishThatWasAbandonedWhileItWaited() {
+    swapTo(createSmallBuild());
+    cluster.electLeader();
+    BuildDescription abandoned = createSmallBuild();
+    assertThat(requestPublish(TABLE, abandoned).state()).isEqualTo(PublishResult.State.WAITING);
+
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertPurgeRefused(abandoned);
+  }
+
+  private void assertPurgeRefused(BuildDescription failed) {
+    assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, /* isForced= */ false))
+        .hasMessageContaining("the publish of build " + failed.buildId() + " failed");
   }
 
   @Test

@@ -142,7 +142,7 @@ final class RandomOperator {
   }
 
   private void purgeTable() {
-    cluster.getReconciler().purgeTable(cluster.chooseRandomly(tables));
+    cluster.getReconciler().purgeTable(cluster.chooseRandomly(tables), /* isForced= */ true);
   }
 
   static void runIgnoringRefusal(Runnable operation) {

@@ -19,7 +19,7 @@ class StagedBuildScenarioTest extends ScenarioFixture {
     cluster.restoreFromWitnesses();
     assertOutcome(3 + StateRestorer.SKIPPED_VERSION_COUNT, SwapOutcome.LIVE);
     long downloadedBytes = cluster.getDownloadedBytes();
-    assertThat(getReconciler().getBuildsToKeep()).contains(build.buildId());
+    assertThat(getReconciler().getBuildsToKeep(TABLE)).contains(build.buildId());
 
     assertThat(swapTo(build)).isLessThan(3_000);
 
@@ -65,14 +65,15 @@ class StagedBuildScenarioTest extends ScenarioFixture {
     swapTo(createBuild(2, 2_000, "string", 0));
     cluster.servers.getFirst().killProcess();
 
-    assertThat(getReconciler().purgeTable(TABLE)).containsExactly(older.buildId());
+    assertThat(getReconciler().purgeTable(TABLE, /* isForced= */ false))
+        .containsExactly(older.buildId());
     cluster.scheduler.runFor(10_000);
     assertThat(getTableStatus().purgePendingServerIds())
         .containsExactly(cluster.servers.getFirst().id);
 
     cluster.servers.getFirst().startProcess();
     stageBuild(createBuild(3, 3_000, "string", 0));
-    assertThat(getReconciler().purgeTable(TABLE)).isEmpty();
+    assertThat(getReconciler().purgeTable(TABLE, /* isForced= */ false)).isEmpty();
   }
 
   @Test
@@ -82,7 +83,7 @@ class StagedBuildScenarioTest extends ScenarioFixture {
     SimulatedServer server = cluster.servers.getFirst();
     server.hasUnscannedDisk = true;
 
-    getReconciler().purgeTable(TABLE);
+    getReconciler().purgeTable(TABLE, /* isForced= */ false);
     cluster.scheduler.runFor(2 * MINUTE_MILLIS);
     assertThat(getTableStatus().purgePendingServerIds()).containsExactly(server.id);
 

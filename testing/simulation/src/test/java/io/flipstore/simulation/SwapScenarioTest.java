@@ -147,7 +147,7 @@ class SwapScenarioTest extends ScenarioFixture {
     assertThat(assertOutcome(3, SwapOutcome.LIVE).buildId()).isEqualTo(live.buildId());
     assertThat(cluster.getNowMillis() - startMillis)
         .isBetween(28 * MINUTE_MILLIS, 29 * MINUTE_MILLIS);
-    assertThat(getReconciler().getBuildsToKeep()).contains(corrupt.buildId());
+    assertThat(getReconciler().getBuildsToKeep(TABLE)).contains(corrupt.buildId());
   }
 
   @Test

@@ -109,7 +109,16 @@ public final class Exchange {
   }
 
   public <T> T readJson(Class<T> type, int maxBytes) throws IOException {
-    byte[] body = readBody(maxBytes);
+    return parseBody(readBody(maxBytes), type);
+  }
+
+  /** Returns empty if the request has no body. */
+  public <T> Optional<T> readOptionalJson(Class<T> type) throws IOException {
+    byte[] body = readBody(MAX_JSON_BYTES);
+    return body.length == 0 ? Optional.empty() : Optional.of(parseBody(body, type));
+  }
+
+  private static <T> T parseBody(byte[] body, Class<T> type) {
     try {
       return Json.parse(body, type);
     } catch (IOException e) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.PurgeRequest;
 import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.adminapi.status.DatasetStatus;
 import io.flipstore.adminapi.status.TablePolicy;
@@ -134,9 +135,13 @@ final class AdminRoutes {
   }
 
   private PurgeResult purgeTable(Exchange exchange) throws Exception {
-    Change change = createTableChange(exchange, "purge", Map.of());
+    PurgeRequest request =
+        exchange.readOptionalJson(PurgeRequest.class).orElse(new PurgeRequest(false));
+    Change change = createTableChange(exchange, "purge", request);
     return callReconciler(
-        exchange, change, reconciler -> new PurgeResult(reconciler.purgeTable(change.target())));
+        exchange,
+        change,
+        reconciler -> new PurgeResult(reconciler.purgeTable(change.target(), request.isForced())));
   }
 
   private PurgeResult purgeBucket(Exchange exchange) throws Exception {

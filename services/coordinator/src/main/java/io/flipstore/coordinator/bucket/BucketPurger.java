@@ -9,7 +9,6 @@ import io.flipstore.objectstore.BuildMarker;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.reconciler.Reconciler;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,7 +53,8 @@ public final class BucketPurger {
     deleter.deleteExpiredBuilds(table::equals);
     Instant now = witness.writeMarker(loop.getCommittedZxid());
     List<StoredBuild> builds = repository.listBuilds(table);
-    Set<BuildId> buildsToKeep = loop.callReconciler(Reconciler::getBuildsToKeep);
+    Set<BuildId> buildsToKeep =
+        loop.callReconciler(reconciler -> reconciler.getBuildsToKeep(table));
     Map<BuildId, Instant> creationTimes = new HashMap<>();
     for (StoredBuild build : builds) {
       creationTimes.put(
@@ -87,7 +87,21 @@ public final class BucketPurger {
             .map(StoredBuild::buildId)
             .filter(id -> !deletedBuilds.contains(id) && !unfinishedBuilds.contains(id))
             .toList();
+    deleteOrphanedPatches(table, keptBuilds);
     deleter.deleteNoncurrentVersions(table);
     return new PurgeResult(deletedBuilds, unfinishedBuilds.isEmpty(), unfinishedBuilds, keptBuilds);
+  }
+
+  /** A patch shows the position and length of each row that only its base had. */
+  private void deleteOrphanedPatches(String table, List<BuildId> keptBuilds) throws IOException {
+    for (BuildId buildId : keptBuilds) {
+      if (deleter
+          .readIntactManifest(table, buildId)
+          .map(Manifest::baseBuildId)
+          .filter(keptBuilds::contains)
+          .isEmpty()) {
+        repository.deletePatches(table, buildId);
+      }
+    }
   }
 }

@@ -9,6 +9,8 @@ import io.flipstore.format.UnsupportedFormatException;
 import io.flipstore.objectstore.BlobNotFoundException;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.DropRecord;
+import io.flipstore.objectstore.RecordStore;
 import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
@@ -16,6 +18,7 @@ import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.UnwrittenRecord;
+import io.flipstore.reconciler.state.TableSettings;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
@@ -40,12 +43,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class BucketWitness {
   static final String MARKER_KEY = "cluster.json";
-  private static final int FORMAT_VERSION = 1;
+
   private static final int MAX_CONCURRENT_READS = 16;
 
-  private record Marker(int formatVersion, String clusterId, long zxid) {}
-
-  private record DropRecord(int formatVersion, long highestVersion, @Nullable Long zxid) {}
+  private record Marker(String clusterId, long zxid) {}
 
   /** {@code lastRecord} is null if the table has none or it is unreadable. */
   private record TableRecords(
@@ -61,6 +62,7 @@ public final class BucketWitness {
   final TableSettingsStore settings;
 
   private final BlobStore store;
+  private final RecordStore recordStore;
   private final BuildRepository repository;
   private final String clusterId;
 
@@ -68,7 +70,8 @@ public final class BucketWitness {
     this.store = store;
     this.clusterId = clusterId;
     repository = new BuildRepository(store);
-    settings = new TableSettingsStore(store);
+    recordStore = new RecordStore(store, Json.MAPPER);
+    settings = new TableSettingsStore(recordStore);
   }
 
   /**
@@ -109,12 +112,13 @@ public final class BucketWitness {
             .map(BuildChecker::describeBuild)
             .ifPresent(build -> builds.put(buildId, build));
       }
+      TableSettings tableSettings = settings.readSettings(table, unreadableObjects);
       witnesses.add(
           new TableWitness(
               table,
               recorded.highestVersion(),
-              recorded.droppedVersion(),
-              settings.readSettings(table, unreadableObjects),
+              Math.max(recorded.droppedVersion(), tableSettings.droppedVersion()),
+              tableSettings,
               records.get(table),
               builds));
     }
@@ -139,38 +143,27 @@ public final class BucketWitness {
    */
   Instant writeMarker(long zxid) throws IOException {
     long highestZxid = Math.max(zxid, readMarkerZxid());
-    store.put(MARKER_KEY, Json.toBytes(new Marker(FORMAT_VERSION, clusterId, highestZxid)));
+    recordStore.writeRecord(MARKER_KEY, new Marker(clusterId, highestZxid));
     return store
         .head(MARKER_KEY)
         .orElseThrow(() -> new BlobNotFoundException(MARKER_KEY))
         .lastModified();
   }
 
-  /** Records that {@code table} was dropped, so that a restore does not serve it again. */
-  void writeDropRecord(String table, long highestVersion, long zxid) throws IOException {
-    store.put(
-        getDropKey(table), Json.toBytes(new DropRecord(FORMAT_VERSION, highestVersion, zxid)));
-  }
-
-  long readDroppedVersion(String table) throws IOException {
-    return readIfIntact(() -> readDropRecord(table), _ -> {})
-        .map(DropRecord::highestVersion)
-        .orElse(0L);
-  }
-
-  private Optional<DropRecord> readDropRecord(String table) throws IOException {
-    Optional<byte[]> json = store.get(getDropKey(table));
-    if (json.isEmpty()) {
-      return Optional.empty();
+  /**
+   * Records the drop of the versions up to {@code droppedVersion}, and returns the highest dropped
+   * version that the bucket records. A record without a valid checksum is replaced.
+   */
+  long updateDropRecord(String table, long droppedVersion, long zxid) throws IOException {
+    var stored = readIfIntact(() -> repository.readDropRecord(table), _ -> {}).orElse(null);
+    if (droppedVersion > (stored == null ? 0 : stored.value().highestVersion())) {
+      recordStore.writeRecord(getDropKey(table), new DropRecord(droppedVersion, zxid));
+      return droppedVersion;
     }
-    try {
-      DropRecord record = Json.parse(json.get(), DropRecord.class);
-      checkFormat(getDropKey(table), record.formatVersion());
-      return Optional.of(record);
-    } catch (IOException e) {
-      throw new UnreadableRecordException(
-          "Drop record " + getDropKey(table) + " is unreadable: " + e.getMessage(), e);
+    if (stored != null && !stored.hasChecksum()) {
+      recordStore.writeRecord(getDropKey(table), stored.value());
     }
+    return stored == null ? 0 : stored.value().highestVersion();
   }
 
   private List<TableRecords> readAllRecords(Collection<String> tables) throws IOException {
@@ -192,7 +185,10 @@ public final class BucketWitness {
               ? Optional.empty()
               : readIfIntact(
                   () -> PublishRecordCodec.readRecord(repository, table, version), errors::add);
-      Optional<DropRecord> drop = readIfIntact(() -> readDropRecord(table), errors::add);
+
+      Optional<DropRecord> drop =
+          readIfIntact(() -> repository.readDropRecord(table), errors::add)
+              .map(RecordStore.StoredRecord::value);
       long publishZxid = last.map(PublishRecordCodec.DecodedRecord::zxid).orElse(0L);
       return new TableRecords(
           new RecordedTable(
@@ -219,32 +215,20 @@ public final class BucketWitness {
     }
   }
 
-  private static void checkFormat(String key, int formatVersion) throws IOException {
-    if (formatVersion != FORMAT_VERSION) {
-      throw new IOException(
-          "Object %s has format version %d, expected %d"
-              .formatted(key, formatVersion, FORMAT_VERSION));
-    }
-  }
-
   private long readMarkerZxid() throws IOException {
-    Optional<byte[]> json = store.get(MARKER_KEY);
-    if (json.isEmpty()) {
-      return 0;
-    }
     Marker marker;
     try {
-      marker = Json.parse(json.get(), Marker.class);
-    } catch (IOException e) {
+      marker =
+          recordStore
+              .readRecord(MARKER_KEY, Marker.class)
+              .map(RecordStore.StoredRecord::value)
+              .orElse(new Marker(clusterId, 0));
+    } catch (UnreadableRecordException e) {
       throw new IOException(
-          "Object "
-              + MARKER_KEY
-              + " is corrupt; delete it if this is the bucket of cluster '"
-              + clusterId
-              + "'",
+          "%s. Delete it if this is the bucket of cluster '%s'"
+              .formatted(e.getMessage(), clusterId),
           e);
     }
-    checkFormat(MARKER_KEY, marker.formatVersion());
     if (!clusterId.equals(marker.clusterId())) {
       throw new AdminException(
           AdminException.Code.REJECTED,

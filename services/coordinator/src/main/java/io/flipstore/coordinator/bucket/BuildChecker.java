@@ -10,6 +10,7 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.ConditionalWriteIgnoredException;
+import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ColumnSummary;
@@ -67,7 +68,7 @@ final class BuildChecker {
       if (!new BuildRepository(store).bindBuildId(manifest)) {
         throw createRejection(BuildRepository.describeReusedId(manifest.buildId()));
       }
-    } catch (ConditionalWriteIgnoredException e) {
+    } catch (ConditionalWriteIgnoredException | UnreadableRecordException e) {
       throw createRejection(Errors.describe(e));
     }
   }
@@ -98,7 +99,7 @@ final class BuildChecker {
           .orElseThrow(() ->
               createRejection(
                   "The bucket has no finished build %s of table '%s'".formatted(buildId, table)));
-    } catch (CorruptFileException | UnsupportedFormatException e) {
+    } catch (CorruptFileException | UnsupportedFormatException | UnreadableRecordException e) {
       throw createRejection(Errors.describe(e));
     }
   }

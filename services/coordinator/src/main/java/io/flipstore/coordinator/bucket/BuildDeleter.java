@@ -3,12 +3,15 @@ package io.flipstore.coordinator.bucket;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
+import io.flipstore.format.ManifestCodec;
 import io.flipstore.format.UnsupportedFormatException;
+import io.flipstore.objectstore.BlobAccessDeniedException;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobVersion;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.StoredBuild;
+import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.runtime.Errors;
@@ -70,31 +73,29 @@ public final class BuildDeleter {
 
   /** Is synchronized so that no other thread turns objects into noncurrent versions meanwhile. */
   synchronized void deleteNoncurrentVersions(String table) throws IOException {
-    List<BlobVersion> versions = List.of();
     try {
-      versions = store.listNoncurrentVersions(BucketLayout.getBuildsPrefix(table));
+      List<BlobVersion> versions =
+          store.listNoncurrentVersions(BucketLayout.getBuildsPrefix(table));
       // Deleting a delete marker before the versions below it would restore the object.
       for (BlobVersion version :
           versions.stream().sorted(Comparator.comparing(BlobVersion::isDeleteMarker)).toList()) {
         store.deleteVersion(version);
       }
-    } catch (IOException e) {
-      // A bucket without versioning need neither implement nor permit the listing.
-      if (!versions.isEmpty() || store.isVersioned(BucketWitness.MARKER_KEY)) {
-        throw new IOException(
-            "The bucket has versioning, and noncurrent versions remain under "
-                + BucketLayout.getBuildsPrefix(table)
-                + "; coordinators need s3:ListBucketVersions and s3:DeleteObjectVersion: "
-                + Errors.describe(e),
-            e);
-      }
+    } catch (BlobAccessDeniedException e) {
+      // Only the listing can tell a bucket with suspended versioning from one that never had any.
+      throw new IOException(
+          "Noncurrent versions may remain under "
+              + BucketLayout.getBuildsPrefix(table)
+              + "; coordinators need s3:ListBucketVersions and s3:DeleteObjectVersion: "
+              + Errors.describe(e),
+          e);
     }
   }
 
   Optional<Manifest> readIntactManifest(String table, BuildId buildId) throws IOException {
     try {
       return repository.readManifest(table, buildId);
-    } catch (CorruptFileException | UnsupportedFormatException e) {
+    } catch (CorruptFileException | UnsupportedFormatException | UnreadableRecordException e) {
       return Optional.empty();
     }
   }
@@ -120,7 +121,7 @@ public final class BuildDeleter {
   /** Returns false if the cluster still needs the build. */
   private synchronized boolean deleteBuild(String table, BuildId buildId) throws IOException {
     try {
-      return claimBuild(buildId) && deleteClaimedBuild(table, buildId);
+      return claimBuild(table, buildId) && deleteClaimedBuild(table, buildId);
     } finally {
       claims.releaseClaim(buildId);
     }
@@ -130,11 +131,11 @@ public final class BuildDeleter {
     // A later leader knows nothing of the claim, and refuses the build only once its manifest is
     // gone. So the files are deleted only if this term is proved to have outlasted the manifest.
     String manifestKey = BucketLayout.getManifestKey(table, buildId);
-    Optional<byte[]> manifest = store.get(manifestKey);
+    Optional<byte[]> manifest = readManifestBytes(manifestKey);
     boolean isConfirmed = false;
     try {
       store.delete(manifestKey);
-      isConfirmed = claimBuild(buildId);
+      isConfirmed = claimBuild(table, buildId);
     } finally {
       if (!isConfirmed && manifest.isPresent()) {
         store.put(manifestKey, manifest.get());
@@ -147,9 +148,17 @@ public final class BuildDeleter {
     return isConfirmed;
   }
 
-  private boolean claimBuild(BuildId buildId) {
+  private Optional<byte[]> readManifestBytes(String key) throws IOException {
+    try {
+      return store.get(key, ManifestCodec.MAX_BYTES);
+    } catch (UnreadableRecordException e) {
+      return Optional.empty(); // No leader accepts an oversized manifest.
+    }
+  }
+
+  private boolean claimBuild(String table, BuildId buildId) {
     return loop.callReconciler(reconciler -> {
-      boolean isUnused = !reconciler.getBuildsToKeep().contains(buildId);
+      boolean isUnused = !reconciler.getBuildsToKeep(table).contains(buildId);
       if (isUnused) {
         claims.addClaim(buildId);
       }

@@ -93,10 +93,8 @@ public final class TableRecorder {
       if (entry == null || zxid == 0) {
         return;
       }
-      long storedDroppedVersion = witness.readDroppedVersion(table);
-      if (entry.droppedVersion() > storedDroppedVersion) {
-        witness.writeDropRecord(table, entry.droppedVersion(), zxid);
-      } else if (entry.droppedVersion() < storedDroppedVersion) {
+      long storedDroppedVersion = witness.updateDropRecord(table, entry.droppedVersion(), zxid);
+      if (entry.droppedVersion() < storedDroppedVersion) {
         loop.runCommand(reconciler -> reconciler.recordEarlierDrop(table, storedDroppedVersion));
       }
       witness.settings.writeSettings(table, entry.settings(), zxid);

@@ -3,74 +3,61 @@ package io.flipstore.coordinator.bucket;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.adminapi.status.TablePolicy;
-import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.RecordStore;
+import io.flipstore.objectstore.RecordStore.StoredRecord;
+import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.reconciler.state.TableSettings;
-import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Keeps each table's {@link TableSettings} in the bucket, for a restore. Thread-safe. */
 final class TableSettingsStore {
+  /** Replaces a damaged record, which may have held a freeze. */
+  private static final TableSettings FROZEN_DEFAULTS =
+      new TableSettings(null, true, TablePolicy.DEFAULTS, List.of(), null, 0);
 
-  private static final int FORMAT_VERSION = 1;
-
-  /** Stands for a damaged record, which may have held a freeze. */
-  private static final SettingsRecord DAMAGED_RECORD =
-      new SettingsRecord(0, 0, new TableSettings(null, true, TablePolicy.DEFAULTS, List.of()));
-
-  private record SettingsRecord(int formatVersion, long zxid, TableSettings settings) {
+  private record SettingsRecord(long zxid, TableSettings settings) {
     SettingsRecord {
       requireNonNull(settings, "settings is required");
     }
   }
 
-  private final BlobStore store;
+  private final RecordStore store;
 
-  TableSettingsStore(BlobStore store) {
+  TableSettingsStore(RecordStore store) {
     this.store = store;
   }
 
   TableSettings readSettings(String table, Consumer<String> unreadableObjects) throws IOException {
-    return readRecord(table, unreadableObjects).settings();
+    return readRecord(table, unreadableObjects).value().settings();
   }
 
-  /** Stores the settings of transaction {@code zxid}, unless the bucket has them or later ones. */
+  /**
+   * Stores the settings of transaction {@code zxid}, unless the bucket has later ones, or equal
+   * ones under a checksum.
+   */
   void writeSettings(String table, TableSettings settings, long zxid) throws IOException {
-    SettingsRecord stored = readRecord(table, _ -> {});
-    if (stored.equals(DAMAGED_RECORD)
-        || (stored.zxid() <= zxid && !stored.settings().equals(settings))) {
-      store.put(getKey(table), Json.toBytes(new SettingsRecord(FORMAT_VERSION, zxid, settings)));
+    StoredRecord<SettingsRecord> stored = readRecord(table, _ -> {});
+    if (stored.value().zxid() <= zxid
+        && !(stored.hasChecksum() && stored.value().settings().equals(settings))) {
+      store.writeRecord(BucketLayout.getSettingsKey(table), new SettingsRecord(zxid, settings));
     }
   }
 
-  private SettingsRecord readRecord(String table, Consumer<String> unreadableObjects)
+  private StoredRecord<SettingsRecord> readRecord(String table, Consumer<String> unreadableObjects)
       throws IOException {
-    Optional<byte[]> json = store.get(getKey(table));
-    if (json.isEmpty()) {
-      return new SettingsRecord(FORMAT_VERSION, 0, TableSettings.DEFAULTS);
-    }
     try {
-      SettingsRecord record = Json.parse(json.get(), SettingsRecord.class);
-      if (record.formatVersion() != FORMAT_VERSION) {
-        throw new IOException(
-            "expected format version " + FORMAT_VERSION + ", actual " + record.formatVersion());
-      }
-      return record;
-    } catch (IOException e) {
+      return store
+          .readRecord(BucketLayout.getSettingsKey(table), SettingsRecord.class)
+          .orElse(
+              new StoredRecord<>(
+                  new SettingsRecord(0, TableSettings.DEFAULTS), /* hasChecksum= */ true));
+    } catch (UnreadableRecordException e) {
       unreadableObjects.accept(
-          "Object "
-              + getKey(table)
-              + " is unreadable, so table "
-              + table
-              + " is frozen and has the default policy");
-      return DAMAGED_RECORD;
+          e.getMessage() + ". Table " + table + " is frozen and has the default policy");
+      return new StoredRecord<>(new SettingsRecord(0, FROZEN_DEFAULTS), /* hasChecksum= */ false);
     }
-  }
-
-  private static String getKey(String table) {
-    return BucketLayout.getVersionsPrefix(table) + "settings.json";
   }
 }

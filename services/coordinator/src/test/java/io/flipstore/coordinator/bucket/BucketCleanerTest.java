@@ -16,6 +16,7 @@ import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.format.Sha256;
+import io.flipstore.objectstore.BlobAccessDeniedException;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobVersion;
 import io.flipstore.objectstore.BucketLayout;
@@ -61,14 +62,9 @@ class BucketCleanerTest {
     }
 
     @Override
-    public boolean isVersioned(String key) {
-      return hasVersioning;
-    }
-
-    @Override
     public List<BlobVersion> listNoncurrentVersions(String keyPrefix) throws IOException {
       if (!permitsVersionRequests) {
-        throw new IOException("Status 403");
+        throw new BlobAccessDeniedException("Status 403", new IOException());
       }
       return noncurrentVersions.stream()
           .filter(version -> version.key().startsWith(keyPrefix))
@@ -146,12 +142,10 @@ class BucketCleanerTest {
   @Test
   void purgeDeletesNoncurrentVersionsOrFails() throws IOException {
     store.permitsVersionRequests = false;
-    await().until(() -> purger.purgeBucket(TABLE).isBucketPurged());
-
     store.hasVersioning = true;
     writeBuild(1);
     assertThatThrownBy(() -> await().until(() -> purger.purgeBucket(TABLE).isBucketPurged()))
-        .hasMessageContaining("noncurrent versions remain");
+        .hasMessageContaining("Noncurrent versions may remain");
     assertThat(store.noncurrentVersions).isNotEmpty();
 
     store.permitsVersionRequests = true;

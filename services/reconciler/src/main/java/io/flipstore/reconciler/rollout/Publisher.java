@@ -20,6 +20,7 @@ import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +83,7 @@ public final class Publisher {
     }
     queue.remove(key);
     if (result.state() == State.REJECTED) {
-      recordRejection(request, requireNonNull(result.reason()));
+      recordRejection(request.builds(), requireNonNull(result.reason()));
       return result;
     }
     capacity.applyPlan(requireNonNull(decision.plan()));
@@ -110,18 +112,16 @@ public final class Publisher {
     }
   }
 
-  /** Marks the last swap of the request's existing tables as failed. */
-  public void recordRejection(DatasetPublishRequest request, String reason) {
-    request
-        .builds()
-        .forEach((name, buildId) -> {
-          cluster.events.addWarning("Refused build %s of table %s: %s", buildId, name, reason);
-          Table table = cluster.tables.get(name);
-          if (table != null) {
-            table.setLastRejection(
-                new PublishRejection(buildId, reason, cluster.clock.getEpochMillis()));
-          }
-        });
+  /** Marks the last swap of the existing tables among {@code builds} as failed. */
+  public void recordRejection(Map<String, BuildId> builds, String reason) {
+    builds.forEach((name, buildId) -> {
+      cluster.events.addWarning("Refused build %s of table %s: %s", buildId, name, reason);
+      Table table = cluster.tables.get(name);
+      if (table != null) {
+        table.setLastRejection(
+            new PublishRejection(buildId, reason, cluster.clock.getEpochMillis()));
+      }
+    });
   }
 
   private List<Publication> createPublications(
@@ -179,10 +179,26 @@ public final class Publisher {
     return results;
   }
 
+  /** A request that its sender abandoned is a failed publish of each table without a later one. */
   public void expireRequests() {
-    queue
-        .values()
-        .removeIf(request -> cluster.nowMillis - request.lastSeenMillis() > REQUEST_TIMEOUT_MILLIS);
+    for (Iterator<WaitingRequest> requests = queue.values().iterator(); requests.hasNext(); ) {
+      WaitingRequest request = requests.next();
+      if (cluster.nowMillis - request.lastSeenMillis() > REQUEST_TIMEOUT_MILLIS) {
+        requests.remove();
+        Map<String, BuildId> builds = new TreeMap<>(request.builds());
+        builds.keySet().removeIf(table -> hasPublishSince(table, request.requestedAtMillis()));
+        recordRejection(
+            builds, "the request was abandoned while it waited: " + request.result().reason());
+      }
+    }
+  }
+
+  private boolean hasPublishSince(String tableName, long epochMillis) {
+    return Stream.ofNullable(cluster.tables.get(tableName))
+        .flatMap(table -> table.getVersions().stream())
+        .map(version -> version.publication)
+        .anyMatch(publication ->
+            !publication.isCarried() && publication.requestedAtMillis() >= epochMillis);
   }
 
   public PublishResult describeVersion(Version version) {

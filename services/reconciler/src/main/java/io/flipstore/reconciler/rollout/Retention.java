@@ -2,17 +2,22 @@ package io.flipstore.reconciler.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.status.PublishRejection;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,40 +35,49 @@ public final class Retention {
     this.publisher = publisher;
   }
 
-  public Set<BuildId> getBuildsToKeep() {
-    Set<BuildId> builds = new TreeSet<>(cluster.placements.keySet());
-    publisher.getWaitingRequests().forEach(request -> builds.add(request.buildId()));
-    for (Dataset dataset : cluster.datasets.values()) {
-      DatasetVersion target = Rollbacks.findDefaultTarget(dataset);
-      if (target != null
-          && target.getTableVersions().stream()
-              .noneMatch(version -> version.hasFlag(Flag.PURGED))) {
-        builds.addAll(target.getBuildIds());
-      }
+  /** An id is unique only once it is published, so no other table's builds count. */
+  public Set<BuildId> getBuildsToKeep(String tableName) {
+    Set<BuildId> builds = getWaitingBuilds(tableName);
+    cluster.placements.keySet().stream()
+        .filter(buildId -> isPlaced(tableName, buildId))
+        .forEach(builds::add);
+    Table table = cluster.tables.get(tableName);
+    if (table == null) {
+      return builds;
     }
-    for (Table table : cluster.tables.values()) {
-
-      TablePolicy policy = table.getPolicy();
-      table.getVersions().reversed().stream()
-          .filter(version -> !version.hasFlag(Flag.PURGED) && !version.hasFlag(Flag.BUILD_DELETED))
-          .filter(version ->
-              cluster.clock.getEpochMillis() - version.publication.requestedAtMillis()
-                  < policy.retainedBuildAgeMillis())
-          .map(version -> version.buildId)
-          .distinct()
-          .limit(policy.retainedBuildCount())
-          .forEach(builds::add);
+    DatasetVersion target = Rollbacks.findDefaultTarget(table.getDataset());
+    if (target != null
+        && target.getTableVersions().stream().noneMatch(version -> version.hasFlag(Flag.PURGED))) {
+      Optional.ofNullable(target.getBuilds().get(tableName)).ifPresent(builds::add);
     }
+    TablePolicy policy = table.getPolicy();
+    table.getVersions().reversed().stream()
+        .filter(version -> !version.hasFlag(Flag.PURGED) && !version.hasFlag(Flag.BUILD_DELETED))
+        .filter(version ->
+            cluster.clock.getEpochMillis() - version.publication.requestedAtMillis()
+                < policy.retainedBuildAgeMillis())
+        .map(version -> version.buildId)
+        .distinct()
+        .limit(policy.retainedBuildCount())
+        .forEach(builds::add);
     return builds;
+  }
+
+  private boolean isPlaced(String tableName, BuildId buildId) {
+    Placement placement = cluster.placements.get(buildId);
+    return placement != null && placement.table.equals(tableName);
+  }
+
+  private Set<BuildId> getWaitingBuilds(String tableName) {
+    return publisher.getWaitingRequests().stream()
+        .filter(request -> request.table().equals(tableName))
+        .map(PublishResult::buildId)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the builds of the placed versions and waiting publishes, or else the staged build. */
   public Set<BuildId> getPurgeCutoffBuilds(String tableName) {
-    Set<BuildId> builds =
-        publisher.getWaitingRequests().stream()
-            .filter(request -> request.table().equals(tableName))
-            .map(request -> request.buildId())
-            .collect(Collectors.toCollection(TreeSet::new));
+    Set<BuildId> builds = getWaitingBuilds(tableName);
     Table table = cluster.tables.get(tableName);
     if (table != null) {
       table.getPlacedVersions().forEach(version -> builds.add(version.buildId));
@@ -76,9 +90,10 @@ public final class Retention {
   }
 
   public Map<String, Set<BuildId>> getExpiredBuilds() {
-    Set<BuildId> buildsToKeep = getBuildsToKeep();
+
     Map<String, Set<BuildId>> expiredBuilds = new TreeMap<>();
     for (Table table : cluster.tables.values()) {
+      Set<BuildId> buildsToKeep = getBuildsToKeep(table.name);
       for (Version version : table.getVersions()) {
         if (!version.hasFlag(Flag.BUILD_DELETED) && !buildsToKeep.contains(version.buildId)) {
           expiredBuilds.computeIfAbsent(table.name, _ -> new TreeSet<>()).add(version.buildId);
@@ -92,6 +107,17 @@ public final class Retention {
     table.getVersions().stream()
         .filter(version -> builds.contains(version.buildId))
         .forEach(version -> version.addFlag(Flag.BUILD_DELETED));
+  }
+
+  /** Throws if the build that was to replace the served data did not go live. */
+  public void checkLastPublish(Table table) {
+    PublishRejection failure = table.toRecord().findFailedPublish();
+    if (failure != null && table.findCurrentVersion() != null) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "Cannot purge table %s: the publish of build %s failed (%s), so the data that it was to replace is still served. Publish a build, or use --force to purge the builds that are not served"
+              .formatted(table.name, failure.buildId(), failure.reason()));
+    }
   }
 
   public List<BuildId> purgeTable(Table table) {
@@ -140,9 +166,9 @@ public final class Retention {
     boolean mayHaveObsoleteFiles = !purgedBuilds.isEmpty() || table.hasDiscardedStagedBuild();
     Predicate<BuildReport> isObsolete =
         report ->
-            purgedBuilds.contains(report.buildId())
-                || (report.table().equals(table.name)
-                    && !cluster.placements.containsKey(report.buildId()));
+            report.table().equals(table.name)
+                && (purgedBuilds.contains(report.buildId())
+                    || !isPlaced(table.name, report.buildId()));
     Stream<String> memberIds =
         cluster.fleet.getServers().stream()
             .filter(server -> {

@@ -1,7 +1,13 @@
 package io.flipstore.reconciler.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flipstore.adminapi.status.PublishRejection;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.BuildId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -55,5 +61,37 @@ public record TableRecord(
         null,
         false,
         null);
+  }
+
+  /** Returns the last publish that named this table, if it failed and its build is not served. */
+  public @Nullable PublishRejection findFailedPublish() {
+    PublishRejection failure = lastRejection != null ? lastRejection : findFailedSwap();
+    return failure == null || isServed(failure.buildId()) ? null : failure;
+  }
+
+  private @Nullable PublishRejection findFailedSwap() {
+    return versions.reversed().stream()
+        .filter(version ->
+            version.publication().kind() == VersionKind.PUBLISH
+                && !version.publication().isCarried()
+                && version.publication().version() > droppedVersion)
+        .findFirst()
+        .filter(version ->
+            version.outcome() != SwapOutcome.PENDING && version.outcome() != SwapOutcome.LIVE)
+        .map(version ->
+            new PublishRejection(
+                version.publication().build().buildId(),
+                requireNonNullElse(version.reason(), "it did not go live"),
+                requireNonNullElse(version.finishedAtMillis(), 0L)))
+        .orElse(null);
+  }
+
+  /** A build that a rollback is replacing does not count. */
+  private boolean isServed(BuildId buildId) {
+    return versions.reversed().stream()
+        .filter(version ->
+            version.stage() == VersionState.STAGING || version.stage() == VersionState.ACTIVE)
+        .limit(1)
+        .anyMatch(version -> version.publication().build().buildId().equals(buildId));
   }
 }

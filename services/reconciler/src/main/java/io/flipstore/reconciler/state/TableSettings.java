@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.state;
 
+import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionState;
 import java.util.List;
@@ -10,11 +11,18 @@ import org.jspecify.annotations.Nullable;
  * The part of a {@link TableRecord} that neither publish records nor the routing give to a restore.
  *
  * @param abandonedVersions the versions that servers hold and that a rollback has left
+ * @param failedPublish what makes a purge refuse; absent in records of release 0.2.0
+ * @param droppedVersion a copy of the number in the drop record, in case that is damaged
  */
 public record TableSettings(
-    @Nullable String dataset, boolean isFrozen, TablePolicy policy, List<Long> abandonedVersions) {
+    @Nullable String dataset,
+    boolean isFrozen,
+    TablePolicy policy,
+    List<Long> abandonedVersions,
+    @Nullable PublishRejection failedPublish,
+    long droppedVersion) {
   public static final TableSettings DEFAULTS =
-      new TableSettings(null, false, TablePolicy.DEFAULTS, List.of());
+      new TableSettings(null, false, TablePolicy.DEFAULTS, List.of(), null, 0);
 
   public TableSettings {
     Objects.requireNonNull(policy, "policy is required");
@@ -31,6 +39,8 @@ public record TableSettings(
                 version.stage() != VersionState.REMOVED
                     && version.flags().contains(VersionRecord.Flag.ABANDONED))
             .map(version -> version.publication().version())
-            .toList());
+            .toList(),
+        table.findFailedPublish(),
+        table.droppedVersion());
   }
 }

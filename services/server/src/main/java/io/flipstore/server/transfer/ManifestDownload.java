@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches a build's manifest and stores it, for restarts and for peers. */
 final class ManifestDownload extends Transfer {
-  /** Twice the size of a manifest with the maximum partition count. */
-  private static final int MAX_MANIFEST_BYTES = 16 << 20;
-
   private final FileKey file;
   private final FileSources.RemoteFile remoteFile;
   private final Volume volume;
@@ -60,7 +57,7 @@ final class ManifestDownload extends Transfer {
     remoteFile.readFrom(
         0,
         stream -> {
-          byte[] content = Channels.newInputStream(stream).readNBytes(MAX_MANIFEST_BYTES);
+          byte[] content = Channels.newInputStream(stream).readNBytes(ManifestCodec.MAX_BYTES);
           try {
             result = decodeManifest(content, file);
           } catch (IOException e) {

@@ -97,7 +97,7 @@ public final class PatchCodecBenchmark {
             .build(table.getName(), new GeneratedRecordSource(table, generation))
             .buildId();
     String key = BucketLayout.getPartitionKey(table.getName(), buildId, 0);
-    byte[] content = store.get(key).orElseThrow();
+    byte[] content = store.get(key, /* maxBytes= */ 1 << 30).orElseThrow();
     indexes[generation - 1] =
         PartitionIndex.load(new BlobReader(store, key), content.length, key, buildId, 0);
     return content;

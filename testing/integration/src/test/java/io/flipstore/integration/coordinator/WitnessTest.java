@@ -1,6 +1,7 @@
 package io.flipstore.integration.coordinator;
 
 import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.PublishRecord;
 import io.flipstore.protocol.BuildId;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -156,6 +158,50 @@ class WitnessTest {
     assertThat(restoreCoordinator()).contains(key);
     CLUSTER.pushTable("intact", Map.of("key", "third"));
     waitForValue("damaged", "first");
+  }
+
+  @Test
+  void restoreNamesDamagedRecordsAndKeepsWhatTheyProtected() throws Exception {
+    Path input = CLUSTER.writeCsv(Map.of("key", "value"));
+    for (String table : List.of("flipped", "oversized", "dropped", "failed")) {
+      CLUSTER.runInProcess("push --wait", table, input).assertSuccess();
+      CLUSTER.runInProcess("freeze", table).assertSuccess();
+    }
+    CLUSTER.runInProcess("push failed", input).assertExitCode(1);
+    CLUSTER.runInProcess("unfreeze failed").assertSuccess();
+    CLUSTER.runInProcess("drop dropped --yes").assertSuccess();
+    String flippedKey = BucketLayout.getSettingsKey("flipped");
+    String oversizedKey = BucketLayout.getSettingsKey("oversized");
+    String dropKey = BucketLayout.getDropKey("dropped");
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      prepareWait()
+          .ignoreExceptions()
+          .until(() ->
+              readText(store, flippedKey).contains("is_frozen")
+                  && readText(store, BucketLayout.getSettingsKey("failed"))
+                      .contains("\"is_frozen\":false"));
+      nodes.killNode(COORDINATOR_ID);
+      store.put(
+          flippedKey, readText(store, flippedKey).replace("frozen", "frozeo").getBytes(UTF_8));
+      store.put(dropKey, readText(store, dropKey).replace("highest", "hhghest").getBytes(UTF_8));
+      store.put(oversizedKey, new byte[BlobStore.MAX_RECORD_BYTES + 1]);
+    }
+
+    assertThat(restoreCoordinator())
+        .contains(
+            flippedKey + " is corrupt",
+            dropKey + " is corrupt",
+            oversizedKey + " exceeds the size limit");
+
+    prepareWait().ignoreExceptions().until(() -> client.getTableStatus("flipped").isFrozen());
+    assertThat(client.getTableStatus("oversized").isFrozen()).isTrue();
+    assertThat(client.getTableStatus("dropped").isDropped()).isTrue();
+    assertThat(CLUSTER.runInProcess("purge failed --yes").assertExitCode(1).stderr())
+        .contains("is still served");
+  }
+
+  private static String readText(BlobStore store, String key) throws IOException {
+    return new String(store.get(key).orElseThrow(), UTF_8);
   }
 
   @Test

@@ -68,6 +68,11 @@ final class PurgeCommand extends TableCommand {
           "Wait for a running swap, unfinished builds and all servers, and fail unless nothing is left.")
   private boolean waitsForCompletion;
 
+  @Option(
+      names = "--force",
+      description = "Purge although the last publish failed, so that older data is still served.")
+  private boolean isForced;
+
   @Override
   void runCommand(CoordinatorClient client) throws IOException {
     confirmation.requireConfirmation(
@@ -149,7 +154,7 @@ final class PurgeCommand extends TableCommand {
       CoordinatorClient client, SwapWaiter waiter, Set<BuildId> purgedBuildIds) {
     // The status is read first, so that a swap that ends between the two calls is not missed.
     List<BuildId> initialBuildIds = getServedBuildIds(client);
-    purgedBuildIds.addAll(client.purgeTable(table).buildIds());
+    purgedBuildIds.addAll(client.purgeTable(table, isForced).buildIds());
     Set<BuildId> replacedBuildIds = getReplacedBuildIds(initialBuildIds);
     if (!waitsForCompletion || replacedBuildIds.isEmpty()) {
       return replacedBuildIds;
@@ -165,7 +170,7 @@ final class PurgeCommand extends TableCommand {
     replacedBuildIds.retainAll(servedBuildIds);
     // After a failed swap, another purge would delete the new build instead of the old one.
     if (replacedBuildIds.isEmpty()) {
-      purgedBuildIds.addAll(client.purgeTable(table).buildIds());
+      purgedBuildIds.addAll(client.purgeTable(table, isForced).buildIds());
     }
     return replacedBuildIds;
   }

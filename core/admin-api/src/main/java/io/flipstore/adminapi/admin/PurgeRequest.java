@@ -1,0 +1,4 @@
+package io.flipstore.adminapi.admin;
+
+/** {@code isForced} purges a table although its last publish failed. */
+public record PurgeRequest(boolean isForced) {}

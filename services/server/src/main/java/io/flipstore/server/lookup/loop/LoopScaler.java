@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * does, so it is as few as the load allows; see journal/server-cpu.md. Thread-safe.
  */
 public final class LoopScaler {
+  private static final boolean IS_FIXED = Boolean.getBoolean("x.fixed");
   private static final int GROWTH_FACTOR = 4;
 
   /** The time in which connections reach the added loops. */
@@ -40,7 +41,7 @@ public final class LoopScaler {
   }
 
   public int getActiveCount() {
-    return activeCount;
+    return IS_FIXED ? maxCount : activeCount;
   }
 
   public void recordSaturation(long nowNanos) {

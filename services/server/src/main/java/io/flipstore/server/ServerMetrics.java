@@ -31,10 +31,6 @@ final class ServerMetrics {
 
   void addLookupMetrics(LookupServer server, ResourceMonitor resources) {
     LookupStatistics lookups = server.getStatistics();
-    metrics.addGauge(
-        "active_loops",
-        "Event loops over which connections are spread.",
-        server::getActiveLoopCount);
     metrics.addCounter(
         "loop_stalls_total",
         "Times that other work held a lookup loop for 1 ms or more.",

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.server.lookup.loop.LookupLoop;
-import io.flipstore.server.lookup.loop.LoopLoad;
-import io.flipstore.server.lookup.loop.LoopScaler;
 import io.flipstore.server.lookup.request.SharedState;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,19 +20,18 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /** The threads of a {@link LookupServer}. Thread-safe. */
 final class LookupLoops implements AutoCloseable {
-  private static final long LOAD_INTERVAL_MILLIS = 250;
 
   final Transport socketTransport;
-  final LoopScaler scaler;
 
-  /** Accepts and authenticates connections, which would delay lookups on any other loop. */
-  final LookupLoop acceptLoop;
+  /** Accepts connections and runs their TLS handshakes, which would delay lookups. */
+  final EventLoopGroup acceptLoop;
 
+  /** Checksumming, encrypting and sending 16 MiB takes milliseconds, which would do the same. */
   final LookupLoop largeValueLoop;
+
   private final List<LookupLoop> lookupLoops = new ArrayList<>();
 
   /** With io_uring it reads only large values. The read slots bound its size. */
@@ -40,41 +39,29 @@ final class LookupLoops implements AutoCloseable {
       Executors.newCachedThreadPool(new DefaultThreadFactory("disk-read", true));
 
   private final BitSet connectionNumbers = new BitSet();
-  private long loadSampleNanos = System.nanoTime();
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with its event loop.
   LookupLoops(LookupSettings settings, SharedState shared, Callable<IoUring> ringOpener) {
     socketTransport = settings.transport().selectSocketTransport();
     int loopCount =
         settings.threads() > 0 ? settings.threads() : Runtime.getRuntime().availableProcessors();
-    scaler = new LoopScaler(loopCount, System.nanoTime());
+
     for (int index = 0; index < loopCount; index++) {
-      LoopLoad load =
-          new LoopLoad(
-              () -> scaler.recordSaturation(System.nanoTime()), shared.statistics::recordTaskTime);
+
       lookupLoops.add(
           new LookupLoop(
               "lookup",
               socketTransport,
               shared,
-              load,
+              shared.statistics::recordTaskTime,
               readPool,
               settings.transport() == LookupTransport.IO_URING ? ringOpener : null));
     }
     lookupLoops.forEach(LookupLoop::shortenTimeSlice);
     acceptLoop =
-        new LookupLoop(
-            "accept", socketTransport, shared, new LoopLoad(() -> {}, _ -> {}), readPool, null);
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("accept", true), socketTransport.createIoHandlerFactory());
     largeValueLoop =
-        new LookupLoop(
-            "large-value",
-            socketTransport,
-            shared,
-            new LoopLoad(() -> {}, _ -> {}),
-            readPool,
-            null);
-    acceptLoop.scheduleWithFixedDelay(
-        this::sampleLoad, LOAD_INTERVAL_MILLIS, LOAD_INTERVAL_MILLIS, MILLISECONDS);
+        new LookupLoop("large-value", socketTransport, shared, _ -> {}, readPool, null);
   }
 
   /** Returns why some loop reads the disk from the thread pool although io_uring is configured. */
@@ -82,20 +69,21 @@ final class LookupLoops implements AutoCloseable {
     return lookupLoops.stream().map(loop -> loop.ringFailure).filter(Objects::nonNull).findFirst();
   }
 
-  /** Returns a function that gives the loop on which {@code channel} belongs at that moment. */
-  synchronized Supplier<LookupLoop> assignChannel(Channel channel) {
+  /** Returns the loop for {@code channel}. Open channels are spread evenly over the loops. */
+  synchronized LookupLoop assignChannel(Channel channel) {
     int number = connectionNumbers.nextClearBit(0);
     connectionNumbers.set(number);
     channel.closeFuture().addListener(_ -> releaseNumber(number));
-    return () -> lookupLoops.get(number % scaler.getActiveCount());
+    return lookupLoops.get(number % lookupLoops.size());
   }
 
   /** Waits for the running reads and stops all threads. The connections must be closed. */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // All loops stop in parallel, and are then awaited.
   public void close() {
+    acceptLoop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     List<LookupLoop> loops = new ArrayList<>(lookupLoops);
-    loops.addAll(List.of(acceptLoop, largeValueLoop));
+    loops.add(largeValueLoop);
     // The kernel writes to a read's buffer until the read completes.
     for (LookupLoop loop : loops) {
       while (!loop.submit(loop.worker::isIdle).syncUninterruptibly().getNow()) {
@@ -109,12 +97,5 @@ final class LookupLoops implements AutoCloseable {
 
   private synchronized void releaseNumber(int number) {
     connectionNumbers.clear(number);
-  }
-
-  private void sampleLoad() {
-    long nowNanos = System.nanoTime();
-    double busyNanos = lookupLoops.stream().mapToDouble(loop -> loop.load.takeBusyNanos()).sum();
-    scaler.recordLoad(busyNanos / (nowNanos - loadSampleNanos), nowNanos);
-    loadSampleNanos = nowNanos;
   }
 }

@@ -16,11 +16,10 @@ import io.flipstore.server.lookup.catalog.VersionTraffic;
 import io.flipstore.server.lookup.disk.DescriptorCache;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.endpoint.HandOffHandler;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.PrefaceHandler;
-import io.flipstore.server.lookup.loop.ConnectionMover;
 import io.flipstore.server.lookup.loop.LookupLoop;
-import io.flipstore.server.lookup.loop.LoopScaler;
 import io.flipstore.server.lookup.request.Connection;
 import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.request.SharedState;
@@ -125,7 +124,8 @@ public final class LookupServer implements AutoCloseable {
                     .pipeline()
                     .addLast(
                         new PrefaceHandler(
-                            loops.largeValueLoop, LookupServer.this::acceptConnection));
+                            _ -> addHandlers(channel, loops.assignChannel(channel)),
+                            _ -> addHandlers(channel, loops.largeValueLoop)));
               }
             });
     Channel listener = ServerChannels.bindChannel(bootstrap, shared.endpoint.address());
@@ -187,15 +187,6 @@ public final class LookupServer implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the count of event loops over which connections are spread now. */
-  public int getActiveLoopCount() {
-    return getScaler().getActiveCount();
-  }
-
-  LoopScaler getScaler() {
-    return loops.scaler;
-  }
-
   public KeyProber createProber() {
     return new KeyProber(shared.cache, () -> shared.catalog);
   }
@@ -234,19 +225,17 @@ public final class LookupServer implements AutoCloseable {
     shared.cache.close();
   }
 
-  private void acceptConnection(Channel channel) {
+  private void addHandlers(Channel channel, LookupLoop loop) {
     channel.config().setWriteBufferWaterMark(REPLY_BACKLOG);
 
     SslContext sslContext = shared.endpoint.sslContext();
     if (sslContext != null) {
-      // A handshake takes milliseconds of CPU, which would delay every lookup of this event loop.
+      // A handshake takes milliseconds of CPU, so one event loop could run only a few hundred a
+      // second.
       channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), ForkJoinPool.commonPool()));
     }
-    LookupLoop loop = (LookupLoop) channel.eventLoop();
-    Connection connection = new Connection(channel, shared, loop.worker);
-    if (!loops.largeValueLoop.inEventLoop()) {
-      channel.pipeline().addLast(new ConnectionMover(connection, loops.assignChannel(channel)));
-    }
-    channel.pipeline().addLast(connection);
+    channel
+        .pipeline()
+        .addLast(new HandOffHandler(loop, new Connection(channel, shared, loop.worker)));
   }
 }

@@ -1,7 +1,6 @@
 package io.flipstore.server.lookup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.format.PartitionFiles;
@@ -50,7 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Checks answers while connections move between event loops. */
+/** Checks that connections reach every lookup loop, and get right answers there. */
 class LookupLoopsTest {
   private static final PartitionSpec SPEC = new PartitionSpec(new BuildId(1), 7, 0, 1);
   private static final long QUALIFIED_BUILD_ID = SPEC.buildId().getQualifiedId("table");
@@ -74,14 +73,13 @@ class LookupLoopsTest {
 
   @ParameterizedTest
   @EnumSource
-  void everyLookupGetsOneRightAnswerWhileLoopsAreAddedAndRemoved(LookupTransport transport)
-      throws Exception {
-    assertAnswersDuringMoves(startServer(transport, IoUring::open));
+  void everyLookupGetsOneRightAnswerOnEveryLoop(LookupTransport transport) throws Exception {
+    assertAnswersOnAllLoops(startServer(transport, IoUring::open));
   }
 
   @Test
   @SuppressWarnings("deprecation") // Its replacement is in another artifact.
-  void tlsSessionsSurviveMoves() throws Exception {
+  void tlsSessionsSurviveTheHandOff() throws Exception {
     var certificate = new io.netty.handler.ssl.util.SelfSignedCertificate();
     sslContext = SslContextBuilder.forServer(certificate.key(), certificate.cert()).build();
     SslContext clientContext =
@@ -92,7 +90,7 @@ class LookupLoopsTest {
     socketFactory = ((JdkSslContext) clientContext).context().getSocketFactory();
     certificate.delete();
 
-    assertAnswersDuringMoves(startServer(LookupTransport.IO_URING, IoUring::open));
+    assertAnswersOnAllLoops(startServer(LookupTransport.IO_URING, IoUring::open));
   }
 
   @Test
@@ -109,7 +107,7 @@ class LookupLoopsTest {
             });
 
     assertThat(server.getFallbacks()).singleElement().asString().contains("io_uring", "errno 12");
-    assertAnswersDuringMoves(address);
+    assertAnswersOnAllLoops(address);
   }
 
   private InetSocketAddress startServer(LookupTransport transport, Callable<IoUring> ringOpener)
@@ -154,18 +152,13 @@ class LookupLoopsTest {
     return server.listen();
   }
 
-  private void assertAnswersDuringMoves(InetSocketAddress address) throws Exception {
+  private void assertAnswersOnAllLoops(InetSocketAddress address) throws Exception {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       List<Future<BlockingConnection>> clients = new ArrayList<>();
       for (int pipelineDepth : List.of(4, 8, 20, 50, 100, 200)) {
         clients.add(executor.submit(() -> lookUpAllKeys(address, pipelineDepth)));
       }
-      long nowNanos = System.nanoTime();
       for (int step = 1; !clients.stream().allMatch(Future::isDone); step++) {
-        server.getScaler().recordSaturation(nowNanos + SECONDS.toNanos(100L * step));
-        server
-            .getScaler()
-            .recordLoad(step % LOOP_COUNT, nowNanos + SECONDS.toNanos(100L * step + 50));
         routingLog.publish(new Routing("cluster", step, Map.of(), Map.of(), Map.of()));
         server.confirmRouting(BootClock.readNanos());
         Thread.sleep(2);
@@ -184,8 +177,8 @@ class LookupLoopsTest {
       throws IOException {
     BlockingConnection connection =
         new BlockingConnection(socketFactory.createSocket(address.getAddress(), address.getPort()));
+    // Frames follow HELLO without a wait, so they arrive before, during and after the hand-off.
     connection.sendFrames(new Hello("")::writeFrame);
-    connection.receiveFrame();
     connection.sendFrames(new Subscription(0, Subscription.LargeUpdateMode.ONE_FRAME)::writeFrame);
     BitSet answeredIds = new BitSet();
     while (answeredIds.cardinality() < KEY_COUNT) {
@@ -195,7 +188,7 @@ class LookupLoopsTest {
               .forEach(id -> Frames.writeLookup(out, id, 1, QUALIFIED_BUILD_ID, createKey(id))));
       while (answeredIds.nextClearBit(firstId) < firstId + pipelineDepth) {
         ByteBuf frame = connection.receiveFrame();
-        if (Frames.getType(frame, 0) != FrameType.ROUTING) {
+        if (!Set.of(FrameType.HELLO_REPLY, FrameType.ROUTING).contains(Frames.getType(frame, 0))) {
           int id = Frames.getRequestId(frame, 0);
           assertThat(answeredIds.get(id)).isFalse();
           assertThat(Frames.slicePayload(frame, 0).toString(UTF_8)).isEqualTo(createValue(id));

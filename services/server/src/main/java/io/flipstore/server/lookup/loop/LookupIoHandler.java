@@ -22,7 +22,6 @@ final class LookupIoHandler implements IoHandler {
   private final SocketContext socketContext = new SocketContext();
   private @Nullable IoUring ring;
   private @Nullable IoUringDiskReader ringReader;
-  private long waitNanos;
 
   LookupIoHandler(IoHandler sockets) {
     this.sockets = sockets;
@@ -47,18 +46,10 @@ final class LookupIoHandler implements IoHandler {
     return ringReader == null ? blockingReader : ringReader.createReader(listener, blockingReader);
   }
 
-  /** Returns how long the last cycle waited for events. */
-  long getWaitNanos() {
-    return waitNanos;
-  }
-
   @Override
   public int run(IoHandlerContext context) {
     socketContext.loopContext = context;
-    socketContext.activeNanos = 0;
-    long startNanos = System.nanoTime();
     int eventCount = sockets.run(socketContext);
-    waitNanos = System.nanoTime() - startNanos - socketContext.activeNanos;
     if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
       ring.submitReads();
       eventCount += ring.handleCompletions(ringReader);
@@ -111,7 +102,6 @@ final class LookupIoHandler implements IoHandler {
   @SuppressWarnings("NullAway.Init") // run sets loopContext first.
   private final class SocketContext implements IoHandlerContext {
     IoHandlerContext loopContext;
-    long activeNanos;
 
     @Override
     public boolean canBlock() {
@@ -126,16 +116,6 @@ final class LookupIoHandler implements IoHandler {
     @Override
     public long deadlineNanos() {
       return loopContext.deadlineNanos();
-    }
-
-    @Override
-    public boolean shouldReportActiveIoTime() {
-      return true;
-    }
-
-    @Override
-    public void reportActiveIoTime(long nanos) {
-      activeNanos = nanos;
     }
   }
 }

@@ -10,11 +10,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop with its {@link LookupWorker}. It measures its own load, and returns to its sockets
- * during a long series of tasks.
+ * An event loop with its {@link LookupWorker}. It returns to its sockets during a long series of
+ * tasks.
  */
 public final class LookupLoop extends SingleThreadIoEventLoop {
   /** The shortest that Linux allows, so that a lookup preempts transfers and the JIT compiler. */
@@ -22,29 +23,34 @@ public final class LookupLoop extends SingleThreadIoEventLoop {
 
   private static final long TASK_BUDGET_NANOS = 300_000;
 
-  public final LoopLoad load;
   public final LookupWorker worker;
 
   /** Why the disk is read from the thread pool although a ring was requested. */
   public final @Nullable Throwable ringFailure;
 
   private final LookupIoHandler handler = (LookupIoHandler) ioHandler();
+  private final LongConsumer taskTimeListener;
   private long ioEndNanos;
   private boolean hasRunTask;
 
-  /** Starts the loop. {@code ringOpener} runs on it, and may throw {@link IOException}. */
+  /**
+   * Starts the loop.
+   *
+   * @param taskTimeListener gets the nanoseconds for which tasks kept the loop from its I/O
+   * @param ringOpener runs on the loop, and may throw {@link IOException}
+   */
   public LookupLoop(
       String threadName,
       Transport transport,
       SharedState shared,
-      LoopLoad load,
+      LongConsumer taskTimeListener,
       Executor readPool,
       @Nullable Callable<IoUring> ringOpener) {
     super(
         null,
         new DefaultThreadFactory(threadName, true),
         executor -> new LookupIoHandler(transport.createIoHandlerFactory().newHandler(executor)));
-    this.load = load;
+    this.taskTimeListener = taskTimeListener;
     ringFailure =
         ringOpener == null
             ? null
@@ -70,12 +76,12 @@ public final class LookupLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    long startNanos = System.nanoTime();
-    long taskNanos = hasRunTask ? startNanos - ioEndNanos : 0;
+    if (hasRunTask) {
+      taskTimeListener.accept(System.nanoTime() - ioEndNanos);
+    }
     int eventCount = super.runIo();
     ioEndNanos = System.nanoTime();
     hasRunTask = false;
-    load.recordCycle(taskNanos, ioEndNanos - startNanos - handler.getWaitNanos());
     return eventCount;
   }
 

@@ -28,8 +28,7 @@ final class ReplyWriter {
   private final Channel channel;
   private final BufferBudget largeBufferBudget;
   private final Runnable capacityListener;
-  private final ChannelExecutor executor;
-  private final Runnable scheduledFlush;
+  private final Runnable scheduledFlush = this::runScheduledFlush;
   private @Nullable ByteBuf pending;
   private int expectedBytes = MIN_BUFFER_BYTES;
   private boolean isFlushScheduled;
@@ -49,8 +48,6 @@ final class ReplyWriter {
     this.channel = channel;
     this.largeBufferBudget = largeBufferBudget;
     this.capacityListener = capacityListener;
-    executor = new ChannelExecutor(channel);
-    scheduledFlush = executor.bindTask(this::runScheduledFlush);
   }
 
   /** Returns whether the client reads fast enough for more work to be done for it. */
@@ -100,13 +97,15 @@ final class ReplyWriter {
       return buffer;
     }
     isAwaitingBudget = true;
-    executor.schedule(
-        () -> {
-          isAwaitingBudget = false;
-          capacityListener.run();
-        },
-        ALLOCATION_RETRY_MILLIS,
-        MILLISECONDS);
+    channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              isAwaitingBudget = false;
+              capacityListener.run();
+            },
+            ALLOCATION_RETRY_MILLIS,
+            MILLISECONDS);
     return null;
   }
 
@@ -137,19 +136,21 @@ final class ReplyWriter {
     isProgressCheckScheduled = true;
     long progress = getSendProgress();
     long refusalCount = largeBufferBudget.getRefusalCount();
-    executor.schedule(
-        () -> {
-          isProgressCheckScheduled = false;
-          if (!channel.isWritable()
-              && getSendProgress() == progress
-              && largeBufferBudget.getRefusalCount() > refusalCount) {
-            channel.close();
-          } else {
-            scheduleProgressCheck();
-          }
-        },
-        PROGRESS_TIMEOUT_MILLIS,
-        MILLISECONDS);
+    channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              isProgressCheckScheduled = false;
+              if (!channel.isWritable()
+                  && getSendProgress() == progress
+                  && largeBufferBudget.getRefusalCount() > refusalCount) {
+                channel.close();
+              } else {
+                scheduleProgressCheck();
+              }
+            },
+            PROGRESS_TIMEOUT_MILLIS,
+            MILLISECONDS);
   }
 
   /** Returns a number that changes whenever the socket accepts bytes of a large buffer. */
@@ -162,7 +163,7 @@ final class ReplyWriter {
   public void scheduleDelayedFlush() {
     if (!isDelayedFlushScheduled) {
       isDelayedFlushScheduled = true;
-      executor.schedule(this::runDelayedFlush, FLUSH_DELAY_NANOS, NANOSECONDS);
+      channel.eventLoop().schedule(this::runDelayedFlush, FLUSH_DELAY_NANOS, NANOSECONDS);
     }
   }
 

@@ -13,7 +13,6 @@ import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.protocol.wire.Subscription;
-import io.flipstore.server.lookup.reply.ChannelExecutor;
 import io.flipstore.server.lookup.reply.ReplyWriter;
 import io.flipstore.server.lookup.routing.RoutingSubscriber;
 import io.netty.buffer.ByteBuf;
@@ -54,9 +53,8 @@ final class Connection extends ByteToMessageDecoder {
 
   private final Channel channel;
   private final SharedState shared;
-  private LookupWorker worker;
+  private final LookupWorker worker;
   private int pendingLookupCount;
-  private @Nullable Runnable idleListener;
   private @Nullable String token;
   private Predicate<String> readableTables = table -> false;
   private long authorizationExpiryNanos;
@@ -72,8 +70,7 @@ final class Connection extends ByteToMessageDecoder {
     this.shared = shared;
     this.worker = worker;
     replies =
-        new ReplyWriter(
-            channel, shared.largeBufferBudget, () -> this.worker.resumeConnection(this));
+        new ReplyWriter(channel, shared.largeBufferBudget, () -> worker.resumeConnection(this));
   }
 
   @Override
@@ -174,23 +171,9 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  public boolean isAuthenticated() {
-    return token != null && !isClosed;
-  }
-
-  /** Sets the worker of the event loop to which the channel is moving. */
-  public void setWorker(LookupWorker nextWorker) {
-    worker = nextWorker;
-  }
-
   /** Returns the count of lookups that are queued or wait for the disk. */
-  public int getPendingLookupCount() {
+  int getPendingLookupCount() {
     return pendingLookupCount;
-  }
-
-  /** Sets what runs when the last pending lookup finishes. */
-  public void setIdleListener(@Nullable Runnable listener) {
-    idleListener = listener;
   }
 
   void addPendingLookup() {
@@ -198,9 +181,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void removePendingLookup() {
-    if (--pendingLookupCount == 0 && idleListener != null) {
-      idleListener.run();
-    }
+    pendingLookupCount--;
   }
 
   boolean canReadTable(String table) {
@@ -213,7 +194,8 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Sends a GOAWAY frame from the event loop. Thread-safe. */
   public void scheduleGoAway() {
-    new ChannelExecutor(channel)
+    channel
+        .eventLoop()
         .execute(() -> {
           writeGoAwayIfDraining();
           replies.flush();

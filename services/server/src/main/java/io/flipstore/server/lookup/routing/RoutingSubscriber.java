@@ -3,10 +3,10 @@ package io.flipstore.server.lookup.routing;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.protocol.wire.Subscription.LargeUpdateMode;
-import io.flipstore.server.lookup.reply.ChannelExecutor;
 import io.flipstore.server.lookup.reply.ReplyWriter;
 import io.flipstore.server.lookup.system.BootClock;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +21,7 @@ final class RoutingSubscriber {
   private static final long BACKLOG_RETRY_MICROS = 1000;
 
   private final Channel channel;
-  private final ChannelExecutor executor;
+  private final EventLoop eventLoop;
   private final ReplyWriter replies;
   private final RoutingRelay relay;
   private LargeUpdateMode mode;
@@ -33,7 +33,7 @@ final class RoutingSubscriber {
   public RoutingSubscriber(
       Channel channel, ReplyWriter replies, RoutingRelay relay, Subscription subscription) {
     this.channel = channel;
-    executor = new ChannelExecutor(channel);
+    eventLoop = channel.eventLoop();
     this.replies = replies;
     this.relay = relay;
     mode = subscription.mode();
@@ -57,7 +57,7 @@ final class RoutingSubscriber {
 
   /** Thread-safe. */
   void schedulePush() {
-    executor.execute(this::startPush);
+    eventLoop.execute(this::startPush);
   }
 
   // A client whose replies have backed up catches up at the first keep-alive after they drain.
@@ -68,7 +68,7 @@ final class RoutingSubscriber {
       long startNanos = BootClock.readNanos();
       relay
           .createPushAsync(pushedRevision)
-          .thenAcceptAsync(push -> sendPush(push, startNanos), executor);
+          .thenAcceptAsync(push -> sendPush(push, startNanos), eventLoop);
     }
   }
 
@@ -96,7 +96,7 @@ final class RoutingSubscriber {
       return;
     }
     if (!channel.isWritable()) {
-      executor.schedule(
+      eventLoop.schedule(
           () -> sendFragment(push, updateIndex, offset, startNanos),
           BACKLOG_RETRY_MICROS,
           TimeUnit.MICROSECONDS);
@@ -110,7 +110,7 @@ final class RoutingSubscriber {
     replies.flush();
     boolean isLast = end == update.length;
     // Unlike execute, schedule lets the loop read its sockets first.
-    executor.schedule(
+    eventLoop.schedule(
         () ->
             sendFragment(
                 push, isLast ? updateIndex + 1 : updateIndex, isLast ? 0 : end, startNanos),

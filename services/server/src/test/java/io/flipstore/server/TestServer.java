@@ -12,12 +12,12 @@ import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
-import io.flipstore.protocol.wire.Hello;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.NodeContext;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.ServiceClient;
+import io.flipstore.server.lookup.ClientFrames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -149,8 +149,8 @@ final class TestServer {
   /** Returns the value, {@code ABSENT}, or the error code and the successor version. */
   String lookUpKey(long version, Manifest build, int keyIndex) throws IOException {
     ByteBuf request = Unpooled.buffer();
-    new Hello("").writeFrame(request);
-    Frames.writeLookup(
+    ClientFrames.createHello("").writeFrame(request);
+    ClientFrames.writeLookup(
         request,
         1,
         version,

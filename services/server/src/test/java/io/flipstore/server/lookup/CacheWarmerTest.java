@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup;
 
+import static io.flipstore.server.lookup.ClientFrames.receiveReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -10,7 +11,6 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
-import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.server.lookup.catalog.RateMeter;
@@ -53,8 +53,8 @@ class CacheWarmerTest {
             new RoutingLog(),
             (file, failure) -> {});
     connection = new BlockingConnection(server.listen());
-    connection.sendFrames(new Hello("")::writeFrame);
-    connection.receiveFrame();
+    connection.sendFrames(ClientFrames.createHello("")::writeFrame);
+    receiveReply(connection);
   }
 
   @AfterEach
@@ -108,9 +108,9 @@ class CacheWarmerTest {
     for (int index = 0; index < HOT_KEY_COUNT; index++) {
       byte[] key = createKey(index);
       connection.sendFrames(out ->
-          Frames.writeLookup(
+          ClientFrames.writeLookup(
               out, 1, version.version(), version.buildId().getQualifiedId("table"), key));
-      ByteBuf reply = connection.receiveFrame();
+      ByteBuf reply = receiveReply(connection);
       boolean isPresent = isPresent(build, index);
       assertThat(Frames.getType(reply, 0))
           .isEqualTo(isPresent ? FrameType.VALUE : FrameType.ABSENT);

@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup;
 
+import static io.flipstore.server.lookup.ClientFrames.receiveReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +11,6 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
-import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.runtime.ByteSize;
@@ -178,16 +178,17 @@ class LookupLoopsTest {
     BlockingConnection connection =
         new BlockingConnection(socketFactory.createSocket(address.getAddress(), address.getPort()));
     // Frames follow HELLO without a wait, so they arrive before, during and after the hand-off.
-    connection.sendFrames(new Hello("")::writeFrame);
-    connection.sendFrames(new Subscription(0, Subscription.LargeUpdateMode.ONE_FRAME)::writeFrame);
+    connection.sendFrames(ClientFrames.createHello("")::writeFrame);
+    connection.sendFrames(new Subscription(0, Subscription.LargeUpdateMode.OMIT)::writeFrame);
     BitSet answeredIds = new BitSet();
     while (answeredIds.cardinality() < KEY_COUNT) {
       int firstId = answeredIds.cardinality() + 1;
       connection.sendFrames(out ->
           IntStream.range(firstId, firstId + pipelineDepth)
-              .forEach(id -> Frames.writeLookup(out, id, 1, QUALIFIED_BUILD_ID, createKey(id))));
+              .forEach(
+                  id -> ClientFrames.writeLookup(out, id, 1, QUALIFIED_BUILD_ID, createKey(id))));
       while (answeredIds.nextClearBit(firstId) < firstId + pipelineDepth) {
-        ByteBuf frame = connection.receiveFrame();
+        ByteBuf frame = receiveReply(connection);
         if (!Set.of(FrameType.HELLO_REPLY, FrameType.ROUTING).contains(Frames.getType(frame, 0))) {
           int id = Frames.getRequestId(frame, 0);
           assertThat(answeredIds.get(id)).isFalse();
@@ -204,6 +205,6 @@ class LookupLoopsTest {
   }
 
   private static String createValue(int id) {
-    return ("value-" + id).repeat(id % 500 == 0 ? 50_000 : 1);
+    return ("value-" + id).repeat(id % 500 == 0 ? 5000 : 1);
   }
 }

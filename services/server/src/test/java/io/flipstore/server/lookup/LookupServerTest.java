@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup;
 
+import static io.flipstore.server.lookup.ClientFrames.receiveReply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +16,6 @@ import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
-import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.RoutingPush;
@@ -117,12 +117,15 @@ class LookupServerTest {
     assertThat(statistics.getDiskReadCount()).isEqualTo(1);
     assertAnswer("absent", lookUpKey("absent"));
     assertThat(statistics.getDiskReadCount()).isEqualTo(2);
-    assertAnswer("largest", lookUpKey("largest"));
+    try (BlockingConnection large = openLargeValueConnection()) {
+      assertAnswer("largest", lookUpLargeValue(large, "largest"));
+    }
     assertThat(statistics.getDiskReadCount()).isEqualTo(4);
     assertAnswer("key-5", lookUpKey("key-5"));
     assertAnswer("absent", lookUpKey("absent"));
     assertThat(statistics.getDiskReadCount()).isEqualTo(4);
-    assertThat(server.getTraffic("table", 1, BUILD_ID).getLookupCount()).isEqualTo(5);
+    // The large value was requested in two lanes.
+    assertThat(server.getTraffic("table", 1, BUILD_ID).getLookupCount()).isEqualTo(6);
   }
 
   @Test
@@ -153,7 +156,7 @@ class LookupServerTest {
   void answersPipelinedLookupsOfEveryValueLength() throws IOException {
     sendLookups(connection, 4000, requestId -> "key-" + (requestId - 1));
     for (int i = 0; i < 4000; i++) {
-      ByteBuf frame = connection.receiveFrame();
+      ByteBuf frame = receiveReply(connection);
       assertAnswer("key-" + (Frames.getRequestId(frame, 0) - 1), frame);
     }
     String longestKey = "k".repeat(Limits.MAX_KEY_BYTES);
@@ -172,14 +175,14 @@ class LookupServerTest {
             Frames.writeHeader(out, FrameType.PING, id, 0);
           } else {
             long version = id % 13 == 0 ? 2 : 1;
-            Frames.writeLookup(
+            ClientFrames.writeLookup(
                 out, id, version, QUALIFIED_BUILD_ID, keys.apply(id).getBytes(UTF_8));
           }
         }
       });
       Set<Integer> answeredIds = new HashSet<>();
       while (answeredIds.size() < requestCount) {
-        ByteBuf frame = connection.receiveFrame();
+        ByteBuf frame = receiveReply(connection);
         int id = Frames.getRequestId(frame, 0);
         assertThat(answeredIds.add(id)).isTrue();
         if (id % 71 == 0) {
@@ -252,10 +255,10 @@ class LookupServerTest {
   @Test
   void closingAPartitionUnderLoadGivesRightAnswersOrTypedErrors() throws IOException {
     sendLookups(connection, 3000, requestId -> "key-" + requestId);
-    connection.receiveFrame();
+    receiveReply(connection);
     partition.close();
     for (int i = 1; i < 3000; i++) {
-      ByteBuf frame = connection.receiveFrame();
+      ByteBuf frame = receiveReply(connection);
       if (Frames.getType(frame, 0) == FrameType.ERROR) {
         assertThat(readError(frame).code()).isEqualTo(ErrorCode.PARTITION_NOT_HELD);
       } else {
@@ -268,10 +271,11 @@ class LookupServerTest {
 
   @Test
   void clientThatDoesNotReadCausesFewReadsAndDelaysNoOther() throws IOException {
-    try (BlockingConnection slowReader = openConnection()) {
-      sendLookups(slowReader, 1000, requestId -> "megabyte");
+    try (BlockingConnection slowReader = openLargeValueConnection();
+        BlockingConnection reader = openLargeValueConnection()) {
+      sendLookups(slowReader, 1000, requestId -> "megabyte", Lane.LARGE_VALUE);
       for (int i = 0; i < 200; i++) {
-        assertAnswer("megabyte", lookUpKey("megabyte"));
+        assertAnswer("megabyte", lookUpLargeValue(reader, "megabyte"));
       }
       // Beyond its 1,000 block reads, only the values that fit the socket buffers were read.
       assertThat(server.getStatistics().getDiskReadCount()).isLessThan(2 * 200 + 1000 + 100);
@@ -281,14 +285,14 @@ class LookupServerTest {
 
   @Test
   void repeatsALargeValueOnItsOwnConnectionWithTwoReadsInAll() throws IOException {
-    sendTimedLookup(connection, "largest", Lane.INTERACTIVE);
-    assertThat(Frames.getType(connection.receiveFrame(), 0)).isEqualTo(FrameType.LARGE_VALUE);
+    sendLookup(connection, "largest", Lane.INTERACTIVE);
+    assertThat(Frames.getType(receiveReply(connection), 0)).isEqualTo(FrameType.LARGE_VALUE);
     try (BlockingConnection large = openLargeValueConnection()) {
-      sendTimedLookup(large, "largest", Lane.LARGE_VALUE);
-      assertAnswer("largest", large.receiveFrame());
+      sendLookup(large, "largest", Lane.LARGE_VALUE);
+      assertAnswer("largest", receiveReply(large));
       assertThat(server.getStatistics().getDiskReadCount()).isEqualTo(2);
-      sendTimedLookup(large, "megabyte", Lane.LARGE_VALUE);
-      assertAnswer("megabyte", large.receiveFrame());
+      sendLookup(large, "megabyte", Lane.LARGE_VALUE);
+      assertAnswer("megabyte", receiveReply(large));
     }
     await().until(() -> server.getStatistics().getConnectionCount() == 1);
   }
@@ -299,11 +303,11 @@ class LookupServerTest {
     try (BlockingConnection reader = openLargeValueConnection()) {
       while (frozenReaders.size() < 17) {
         frozenReaders.add(openLargeValueConnection());
-        sendTimedLookup(frozenReaders.getLast(), "largest", Lane.LARGE_VALUE);
+        sendLookup(frozenReaders.getLast(), "largest", Lane.LARGE_VALUE);
       }
       await().until(() -> server.getStatistics().getDiskReadCount() >= 30);
-      sendTimedLookup(reader, "largest", Lane.LARGE_VALUE);
-      assertAnswer("largest", reader.receiveFrame());
+      sendLookup(reader, "largest", Lane.LARGE_VALUE);
+      assertAnswer("largest", receiveReply(reader));
     } finally {
       for (BlockingConnection frozen : frozenReaders) {
         frozen.close();
@@ -316,7 +320,8 @@ class LookupServerTest {
       throws IOException, InterruptedException {
     int requestCount = 100_000;
     // The large values at the front hold the queue up, however fast the disk answers the rest.
-    IntFunction<String> keys = requestId -> requestId <= 200 ? "megabyte" : "absent-" + requestId;
+    IntFunction<String> keys =
+        requestId -> requestId <= 4000 ? "50-kilobytes" : "absent-" + requestId;
     Thread sender =
         Thread.ofPlatform()
             .start(() -> {
@@ -327,7 +332,7 @@ class LookupServerTest {
               }
             });
     for (int i = 0; i < requestCount; i++) {
-      ByteBuf frame = connection.receiveFrame();
+      ByteBuf frame = receiveReply(connection);
       if (Frames.getType(frame, 0) == FrameType.ERROR) {
         assertThat(readError(frame).code()).isEqualTo(ErrorCode.OVERLOADED);
       } else {
@@ -342,7 +347,7 @@ class LookupServerTest {
   void malformedFrameClosesOnlyItsConnection() throws IOException {
     try (BlockingConnection other = openConnection()) {
       other.sendFrames(out -> out.writeBytes("GET / HTTP/1.1\r\n".getBytes(UTF_8)));
-      assertThat(readError(other.receiveFrame()).code()).isEqualTo(ErrorCode.PROTOCOL_ERROR);
+      assertThat(readError(receiveReply(other)).code()).isEqualTo(ErrorCode.PROTOCOL_ERROR);
       assertThatThrownBy(other::receiveFrame).isInstanceOf(IOException.class);
     }
     assertAnswer("key-5", lookUpKey("key-5"));
@@ -352,11 +357,11 @@ class LookupServerTest {
   void refusesLookupsWithoutAnAcceptedToken() throws IOException {
     try (BlockingConnection other = new BlockingConnection(address)) {
       sendLookups(other, 1, requestId -> "key-5");
-      assertThat(readError(other.receiveFrame()).code()).isEqualTo(ErrorCode.PROTOCOL_ERROR);
+      assertThat(readError(receiveReply(other)).code()).isEqualTo(ErrorCode.PROTOCOL_ERROR);
     }
     try (BlockingConnection other = new BlockingConnection(address)) {
-      other.sendFrames(new Hello("unknown")::writeFrame);
-      assertThat(readError(other.receiveFrame()).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+      other.sendFrames(ClientFrames.createHello("unknown")::writeFrame);
+      assertThat(readError(receiveReply(other)).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
     }
     acceptedToken = "rotated";
     ByteBuf refusal =
@@ -382,7 +387,7 @@ class LookupServerTest {
   @Test
   void drainSendsGoAwayAndKeepsAnswering() throws IOException {
     server.startDrain();
-    assertThat(Frames.getType(connection.receiveFrame(), 0)).isEqualTo(FrameType.GOAWAY);
+    assertThat(Frames.getType(receiveReply(connection), 0)).isEqualTo(FrameType.GOAWAY);
     assertAnswer("key-5", lookUpKey("key-5"));
   }
 
@@ -392,6 +397,7 @@ class LookupServerTest {
       values.put("key-" + i, new byte[i % 10 == 9 ? 3 * i : i % 100]);
     }
     values.put("k".repeat(Limits.MAX_KEY_BYTES), new byte[10]);
+    values.put("50-kilobytes", new byte[50 << 10]);
     values.put("megabyte", new byte[1 << 20]);
     values.put("largest", new byte[Limits.MAX_VALUE_BYTES]);
     values.values().forEach(new Random(1)::nextBytes);
@@ -424,18 +430,9 @@ class LookupServerTest {
         file, BUILD_ID, 0, new Disk(0), DirectFiles.probeDirectIo(file) == null);
   }
 
-  private static void sendTimedLookup(BlockingConnection target, String key, Lane lane)
+  private static void sendLookup(BlockingConnection target, String key, Lane lane)
       throws IOException {
-    target.sendFrames(out ->
-        Frames.writeTimedLookup(
-            out,
-            1,
-            1,
-            BUILD_ID.getQualifiedId("table"),
-            key.getBytes(UTF_8),
-            Long.MAX_VALUE,
-            Long.MAX_VALUE,
-            lane));
+    sendLookups(target, 1, requestId -> key, lane);
   }
 
   private BlockingConnection openLargeValueConnection() throws IOException {
@@ -450,25 +447,42 @@ class LookupServerTest {
   }
 
   private static BlockingConnection exchangeHello(BlockingConnection opened) throws IOException {
-    opened.sendFrames(new Hello("reader")::writeFrame);
-    assertThat(HelloReply.readPayload(Frames.slicePayload(opened.receiveFrame(), 0)))
+    opened.sendFrames(ClientFrames.createHello("reader")::writeFrame);
+    assertThat(HelloReply.readPayload(Frames.slicePayload(receiveReply(opened), 0)))
         .isEqualTo(new HelloReply("cluster", "server"));
     return opened;
   }
 
   private static void sendLookups(
       BlockingConnection target, int count, IntFunction<String> keyByRequestId) throws IOException {
+    sendLookups(target, count, keyByRequestId, Lane.INTERACTIVE);
+  }
+
+  private static void sendLookups(
+      BlockingConnection target, int count, IntFunction<String> keyByRequestId, Lane lane)
+      throws IOException {
     target.sendFrames(out -> {
       for (int requestId = 1; requestId <= count; requestId++) {
-        Frames.writeLookup(
-            out, requestId, 1, QUALIFIED_BUILD_ID, keyByRequestId.apply(requestId).getBytes(UTF_8));
+        ClientFrames.writeLookup(
+            out,
+            requestId,
+            1,
+            QUALIFIED_BUILD_ID,
+            keyByRequestId.apply(requestId).getBytes(UTF_8),
+            lane);
       }
     });
   }
 
   private ByteBuf lookUpKey(String key) throws IOException {
     sendLookups(connection, 1, requestId -> key);
-    return connection.receiveFrame();
+    return receiveReply(connection);
+  }
+
+  private ByteBuf lookUpLargeValue(BlockingConnection large, String key) throws IOException {
+    assertThat(Frames.getType(lookUpKey(key), 0)).isEqualTo(FrameType.LARGE_VALUE);
+    sendLookup(large, key, Lane.LARGE_VALUE);
+    return receiveReply(large);
   }
 
   private ByteBuf lookUpInOtherTable(String key) throws IOException {
@@ -476,8 +490,8 @@ class LookupServerTest {
   }
 
   private ByteBuf lookUpKey(long buildId, String key) throws IOException {
-    connection.sendFrames(out -> Frames.writeLookup(out, 1, 1, buildId, key.getBytes(UTF_8)));
-    return connection.receiveFrame();
+    connection.sendFrames(out -> ClientFrames.writeLookup(out, 1, 1, buildId, key.getBytes(UTF_8)));
+    return receiveReply(connection);
   }
 
   private ProbeResult probeKey(long version, String key) {
@@ -485,7 +499,7 @@ class LookupServerTest {
   }
 
   private RoutingPush receiveRouting() throws IOException {
-    return RoutingPush.readPayload(Frames.slicePayload(connection.receiveFrame(), 0));
+    return RoutingPush.readPayload(Frames.slicePayload(receiveReply(connection), 0));
   }
 
   private static ErrorReply readError(ByteBuf frame) {

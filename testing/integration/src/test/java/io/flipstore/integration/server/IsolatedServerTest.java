@@ -16,6 +16,7 @@ import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
+import io.flipstore.protocol.wire.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
@@ -96,16 +97,26 @@ class IsolatedServerTest {
     ErrorCode findError() throws IOException {
       ByteBuf request = Unpooled.buffer();
       new Hello("").writeFrame(request);
-      Frames.writeLookup(request, 1, 1, qualifiedBuildId, key.getBytes(UTF_8));
+      Frames.writeTimedLookup(
+          request,
+          1,
+          1,
+          qualifiedBuildId,
+          key.getBytes(UTF_8),
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          Lane.INTERACTIVE);
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
         request.readBytes(socket.getOutputStream(), request.readableBytes());
         DataInputStream input = new DataInputStream(socket.getInputStream());
-        input.skipNBytes(input.readInt() - Integer.BYTES);
-        int replyBytes = input.readInt();
-        ByteBuf reply =
-            Unpooled.buffer()
-                .writeInt(replyBytes)
-                .writeBytes(input.readNBytes(replyBytes - Integer.BYTES));
+        ByteBuf reply;
+        do {
+          int replyBytes = input.readInt();
+          reply =
+              Unpooled.buffer()
+                  .writeInt(replyBytes)
+                  .writeBytes(input.readNBytes(replyBytes - Integer.BYTES));
+        } while (Frames.getRequestId(reply, 0) == Frames.CONNECTION_REQUEST_ID);
         return Frames.getType(reply, 0) == FrameType.ERROR
             ? ErrorReply.readPayload(Frames.slicePayload(reply, 0)).code()
             : null;

@@ -2,6 +2,7 @@ package io.flipstore.load.peers;
 
 import io.flipstore.load.data.GeneratedTable;
 import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 
@@ -9,7 +10,8 @@ import io.netty.buffer.Unpooled;
 public record EchoProtocol(GeneratedTable table) implements PeerProtocol {
   @Override
   public void writeRequest(ByteBuf out, int requestIndex, long keyIndex) {
-    Frames.writeLookup(out, requestIndex, 0, 0, table.getKey(keyIndex));
+    Frames.writeTimedLookup(
+        out, requestIndex, 0, 0, table.getKey(keyIndex), 0, 0, Lane.INTERACTIVE);
   }
 
   @Override

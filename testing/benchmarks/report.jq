@@ -7,5 +7,3 @@ def load: if .lookups.totals.request_count > 0 then .lookups else .echo end;
 def latency: load | .totals | {latency_millis, error_count};
 
 def throughput: load | {per_second: (.totals.counts.answers / .duration_seconds), answers_per_cpu_second};
-
-def worst_windows: .lookups | {worst_steady, worst_swap};

@@ -14,6 +14,7 @@ final class Bottlenecks {
 
   private static final List<Limit> LIMITS =
       List.of(
+          new Limit(Gauge.STEAL_PERCENT, 5, "steal time"),
           new Limit(Gauge.LOAD_CORES_PERCENT, 90, "generator cores saturated"),
           new Limit(Gauge.LOAD_THREAD_PERCENT, 90, "generator thread saturated"),
           new Limit(Gauge.DELAY_THREAD_PERCENT, 80, "delay line saturated"),

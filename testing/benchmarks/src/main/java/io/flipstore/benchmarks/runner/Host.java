@@ -53,6 +53,10 @@ record Host(
     return Files.createDirectories(outputDirectory.resolve("logs")).resolve(processName + ".log");
   }
 
+  Path getHistoryDirectory(String measurementName) {
+    return dataDirectory.resolve("history").resolve(measurementName);
+  }
+
   Dataset getDataset() {
     return new Dataset(
         "bench",

@@ -18,6 +18,13 @@ record HostRecord(
     List<HistoryEvent> events,
     List<Sample> samples,
     List<String> notes) {
+  double getMeanStealPercent() {
+    return samples.stream()
+        .mapToDouble(sample -> sample.values().getOrDefault(HostSampler.Gauge.STEAL_PERCENT, 0.0))
+        .average()
+        .orElse(0);
+  }
+
   /** The time of one step, from {@code startSecond} up to {@code endSecond}. */
   record TimeRange(TargetKind kind, String label, long startSecond, long endSecond) {
     boolean containsSecond(long epochSecond) {

@@ -44,7 +44,7 @@ final class Measurement {
     this.host = host;
     this.network = network;
     this.records = records;
-    historyDirectory = host.dataDirectory().resolve("history").resolve(name);
+    historyDirectory = host.getHistoryDirectory(name);
     if (Files.exists(historyDirectory)) {
       throw new IllegalArgumentException("A measurement named '" + name + "' exists");
     }
@@ -242,7 +242,8 @@ final class Measurement {
       swaps.addAll(Tasks.awaitResult(runningSwaps));
       int windowSeconds = host.settings().getInt("window");
       long elapsedMillis =
-          System.currentTimeMillis() + Windows.SWAP_CLEANUP_MILLIS - stepSecond * 1000;
+          Math.max(
+              0, swaps.getLast().endMillis() + Windows.SWAP_CLEANUP_MILLIS - stepSecond * 1000);
       records.putRecord(
           name, stepSecond + Math.ceilDiv(elapsedMillis, windowSeconds * 1000L) * windowSeconds);
     }

@@ -34,7 +34,7 @@ import org.HdrHistogram.Histogram;
 record Result(
     String name,
     Map<String, String> settings,
-    List<String> hosts,
+    Map<String, Double> stealPercentByHost,
     long answerCount,
     long failedCount,
     long warmUpFailedCount,
@@ -110,7 +110,8 @@ record Result(
     return new Result(
         name,
         settings.values(),
-        records.stream().map(HostRecord::host).toList(),
+        records.stream()
+            .collect(Collectors.toMap(HostRecord::host, HostRecord::getMeanStealPercent)),
         check.answerCount(),
         check.errorCount(),
         check.lookups().warmUp().errorCount(),

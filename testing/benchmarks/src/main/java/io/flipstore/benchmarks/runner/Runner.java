@@ -24,7 +24,7 @@ final class Runner {
         RUN_DIRECTORY/run-scenario host HOST DATA_DIRECTORY OUTPUT_DIRECTORY ACTION
           start                         start the nodes, build the tables and publish them
           measure NAME [NAME=VALUE...]  measure; the first host prints the summary of all hosts
-          report NAME [NAME=VALUE...]   print it again, with other ranges or windows; load hosts print their own
+          report NAME [NAME=VALUE...]   wait for a measurement and print it; a load host prints its own part
           stop                          kill the nodes
       SCENARIO is a name in scenarios/ or a .properties file. scenarios/defaults.properties describes every setting.
       The exit code is 1 if an answer was wrong or a swap did not go live. Failed lookups do not affect it.\
@@ -205,14 +205,12 @@ final class Runner {
    */
   private static Result reportResult(Host host, String name, String title, List<String> overrides)
       throws IOException, InterruptedException {
+    if (!Files.exists(host.getHistoryDirectory(name))) {
+      throw new IllegalArgumentException("This host has no measurement named '" + name + "'");
+    }
     List<HostRecord> hostRecords = new ArrayList<>();
     try (SharedRecords records = new SharedRecords(host, "measurements/" + name)) {
-      HostRecord own =
-          records
-              .findRecord("result/" + host.name(), HostRecord.class)
-              .orElseThrow(() ->
-                  new IllegalArgumentException(
-                      "This host has not completed a measurement named '" + name + "'"));
+      HostRecord own = records.awaitRecord("result/" + host.name(), HostRecord.class);
       if (host.isPublisher()) {
         records.awaitHostRecords("result", Role.LOAD, HostRecord.class);
         long deadlineMillis = System.currentTimeMillis() + OPTIONAL_RECORD_TIMEOUT_SECONDS * 1000;

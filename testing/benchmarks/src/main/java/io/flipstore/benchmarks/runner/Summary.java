@@ -4,6 +4,7 @@ import io.flipstore.benchmarks.runner.HostSampler.Gauge;
 import io.flipstore.load.check.Latency;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -63,6 +64,15 @@ final class Summary {
                 findMaximum(result, Gauge.SERVER_PROCESS_PERCENT),
                 findMaximum(result, Gauge.COORDINATOR_PROCESS_PERCENT),
                 findMaximum(result, Gauge.LOAD_PROCESS_PERCENT)));
+    if (result.stealPercentByHost().size() > 1) {
+      lines.add(
+          "highest mean steal: "
+              + result.stealPercentByHost().entrySet().stream()
+                  .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                  .limit(3)
+                  .map(host -> "%s %.0f%%".formatted(host.getKey(), host.getValue()))
+                  .collect(Collectors.joining(", ")));
+    }
     if (!result.swaps().stream().allMatch(Swap::isLive)) {
       lines.add(1, "A SWAP DID NOT GO LIVE");
     }

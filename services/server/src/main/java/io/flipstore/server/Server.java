@@ -32,6 +32,7 @@ import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.PeerUploads;
 import io.flipstore.server.storage.DataDirectory;
 import io.flipstore.server.storage.FileKey;
+import io.flipstore.server.storage.StateFileWriter;
 import io.flipstore.server.storage.Volume;
 import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.FileReconciler;
@@ -94,11 +95,15 @@ public final class Server implements AutoCloseable {
       DataDirectory directory =
           new DataDirectory(node.getDataDirectory(), configuration.getClusterId(), node.getId());
       long diskId = directory.initializeDirectory();
-      RoutingStore routingStore =
-          new RoutingStore(directory.getRoutingFile(), configuration.getClusterId(), node.getId());
       IoSupport ioSupport = IoSupport.probe(configuration, directory.getIdentityFile());
       Volumes volumes = new Volumes(directory, settings);
       closeActions.push(volumes::close);
+      RoutingStore routingStore =
+          new RoutingStore(
+              directory.getRoutingFile(),
+              new StateFileWriter(volumes.getPrimary().getHealth())::writeFile,
+              configuration.getClusterId(),
+              node.getId());
       ServiceClient probeClient = new ServiceClient(configuration);
       LinkPacer link =
           new LinkPacer(

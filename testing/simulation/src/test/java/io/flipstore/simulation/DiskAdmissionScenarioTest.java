@@ -30,7 +30,7 @@ class DiskAdmissionScenarioTest extends ScenarioFixture {
 
     assertThat(publishPartitions(2, 1_500).reason()).contains("must fit on one disk");
     assertThat(publishPartitions(7, 700).state()).isEqualTo(State.REJECTED);
-    assertThat(publishPartitions(20, 200).state()).isNotEqualTo(State.REJECTED);
+    swapTo(cluster.blobStore.createBuild(cluster.random, 20, 200));
   }
 
   @Test

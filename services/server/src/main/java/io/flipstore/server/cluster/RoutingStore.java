@@ -9,7 +9,6 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
-import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -66,7 +65,14 @@ public final class RoutingStore {
    */
   public record Position(long revision, List<Long> digests, boolean isUnstored) {}
 
+  /** Replaces a file atomically and durably. */
+  @FunctionalInterface
+  public interface DurableWriter {
+    void writeFile(Path file, byte[] content) throws IOException;
+  }
+
   private final Path file;
+  private final DurableWriter writer;
   private final String clusterId;
   private final String serverId;
   private RoutingLog log = new RoutingLog(0);
@@ -75,8 +81,10 @@ public final class RoutingStore {
   private boolean isUnstored;
   private @Nullable CriticalState storedState;
 
-  public RoutingStore(Path file, String clusterId, String serverId) throws IOException {
+  public RoutingStore(Path file, DurableWriter writer, String clusterId, String serverId)
+      throws IOException {
     this.file = file;
+    this.writer = writer;
     this.clusterId = clusterId;
     this.serverId = serverId;
     storedRevision = readFile().revision();
@@ -142,12 +150,13 @@ public final class RoutingStore {
         .put(SNAPSHOT_OFFSET, snapshot);
     content.putInt(CHECKSUM_OFFSET, computeChecksum(content.array()));
     try {
-      AtomicFiles.write(file, content.array());
+      writer.writeFile(file, content.array());
       storedRevision = routing.revision();
       storedAtNanos = nowNanos;
       storedState = state;
     } catch (IOException e) {
-      // A server with a full disk must still follow the routing. The others remain as witnesses.
+      // A server with a full or hung disk must still follow the routing. The others remain as
+      // witnesses.
       ERRORS.warn("Cannot write " + file, e);
     }
     isUnstored = !state.equals(storedState);

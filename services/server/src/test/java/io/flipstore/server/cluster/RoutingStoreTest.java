@@ -10,6 +10,7 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.runtime.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,8 @@ class RoutingStoreTest {
   @TempDir Path directory;
 
   private RoutingStore openStore() throws IOException {
-    return new RoutingStore(directory.resolve("routing.bin"), "cluster", "server");
+    return new RoutingStore(
+        directory.resolve("routing.bin"), AtomicFiles::write, "cluster", "server");
   }
 
   private static List<byte[]> createSnapshot(String clusterId, long revision) {

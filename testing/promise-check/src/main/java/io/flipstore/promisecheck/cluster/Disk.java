@@ -72,6 +72,11 @@ public record Disk(Path directory) {
         directory.toString());
   }
 
+  public void allocateSpace(long sizeBytes) {
+    Command.runProgram(
+        "fallocate", "--length=" + sizeBytes, directory.resolve("padding").toString());
+  }
+
   public void attachDirectory() {
     History.logStep("attach " + directory.getFileName());
     Command.runProgram("umount", "--lazy", directory.toString());

@@ -1,6 +1,7 @@
 package io.flipstore.promisecheck.scenarios;
 
 import static io.flipstore.promisecheck.check.Conditions.expectTrue;
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
 import static io.flipstore.promisecheck.history.Content.SECOND;
 import static io.flipstore.promisecheck.history.Content.TABLE;
 import static io.flipstore.promisecheck.history.Content.THIRD;
@@ -94,8 +95,12 @@ record DiskScenarios(Cluster cluster, Operator operator, Load load) {
     String buildId = operator.buildContent(content, "--partitions=1");
     long sizeBytes = cluster.findFiles(buildId + "*/*.partition").getFirst().toFile().length();
     MultiDiskServer server = new MultiDiskServer(cluster, operator, load);
-    server.getDisks().forEach(disk -> disk.mountEmptyFileSystem(sizeBytes * 3 / 4));
+    server.getDisks().forEach(disk -> disk.mountEmptyFileSystem(70L << 20));
     server.configureDisks();
+    long excessBytes = server.getFreeBytes() / 3 - sizeBytes * 3 / 4;
+    server.getDisks().forEach(disk -> disk.allocateSpace(excessBytes));
+    waitUntil(
+        "the server reports the remaining space", () -> server.getFreeBytes() <= sizeBytes * 9 / 4);
 
     Command publish = operator.tryPublish(content);
     publish.expectFailure();
@@ -110,8 +115,7 @@ record DiskScenarios(Cluster cluster, Operator operator, Load load) {
     MultiDiskServer server = new MultiDiskServer(cluster, operator, load);
     server.getDisks().forEach(disk -> disk.mountEmptyFileSystem(2_000_000_000));
     server.configureDisks();
-    long freeBytes =
-        operator.getServerStatus(MultiDiskServer.ID).at("/resources/disk_free_bytes").asLong();
+    long freeBytes = server.getFreeBytes();
     expectTrue(
         Math.round(freeBytes / 1e6) == 3 * 1_900,
         "5,700 MB for partitions, got " + freeBytes + " bytes");

@@ -2,6 +2,7 @@ package io.flipstore.promisecheck.scenarios;
 
 import static io.flipstore.promisecheck.check.Conditions.expectTrue;
 import static io.flipstore.promisecheck.check.Conditions.waitUntil;
+import static io.flipstore.promisecheck.history.Content.FIRST;
 import static io.flipstore.promisecheck.history.Content.SECOND;
 import static io.flipstore.promisecheck.history.Content.TABLE;
 import static io.flipstore.promisecheck.history.Content.THIRD;
@@ -41,6 +42,29 @@ record FileSystemScenarios(Cluster cluster, Operator operator, Load load) {
     expectTrue(files.isEmpty(), "no file of the purged builds, found " + files);
     operator.completeSwap(getSimilarContent(5).withRowCount(60_000));
     expectTrue(!disk.findFiles(".partition").isEmpty(), "partitions on the recovered disk");
+  }
+
+  /** The server has no other disk, so the other server of its group must take its share. */
+  @Scenario(serversPerGroup = 2)
+  void freezeDataDirectory() {
+    cluster.stopNodes("server-c-0");
+    LoopDisk fileSystem = LoopDisk.mountImage(cluster.getDisk("server-c-0").directory());
+    cluster.startNodes("server-c-0");
+    load.expectServed(FIRST);
+    fileSystem.freezeDuring(() -> {
+      operator.completeSwap(SECOND);
+      waitUntil(
+          "status reports the disk",
+          () ->
+              operator
+                  .getServerStatus("server-c-0")
+                  .path("problems")
+                  .toString()
+                  .contains("is read-only"));
+      operator.completeSwap(THIRD);
+      load.expectServed(THIRD);
+    });
+    operator.runCommand("purge", TABLE, "--yes", "--wait");
   }
 
   @Scenario(confinesGateways = true, settings = "lookup.cache_size=0")

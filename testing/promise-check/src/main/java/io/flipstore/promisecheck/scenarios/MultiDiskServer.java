@@ -53,6 +53,10 @@ record MultiDiskServer(Cluster cluster, Operator operator, Load load) {
         "a download of the " + lostBytes + " lost bytes, got " + repairBytes);
   }
 
+  long getFreeBytes() {
+    return operator.getServerStatus(ID).requiredAt("/resources/disk_free_bytes").asLong();
+  }
+
   void waitForUnavailableDisks(int expectedCount) {
     waitUntil(
         ID + " reports " + expectedCount + " unavailable disks",

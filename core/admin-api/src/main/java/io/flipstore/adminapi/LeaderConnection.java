@@ -5,6 +5,7 @@ import io.flipstore.adminapi.admin.AdminException.Code;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.HttpService;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -56,11 +57,16 @@ final class LeaderConnection {
           failures.put(coordinator.id() + " at " + coordinator.address(), e);
         } catch (HttpException e) {
           AdminException error = AdminException.fromHttpException(e);
-          if (error.getCode() != Code.UNAVAILABLE && findLeaderId(e) == null) {
+          if (error.getCode() != Code.UNAVAILABLE && findLeaderId(e) == null && !lacksRoute(e)) {
             throw error;
           }
           failures.put(coordinator.id(), e);
         }
+      }
+      if (leaderLacksRoute(failures)) {
+        throw new AdminException(
+            Code.API_VERSION_MISMATCH,
+            "The leader runs an older release without " + path + ". Upgrade the coordinators");
       }
       if (System.nanoTime() - startNanos >= retryTimeout.toNanos()
           || failures.values().stream().allMatch(ConnectException.class::isInstance)) {
@@ -120,6 +126,21 @@ final class LeaderConnection {
     return failureNanos != null && System.nanoTime() - failureNanos < SUSPICION_PERIOD.toNanos();
   }
 
+  /** An older follower lacks the route too, so its answer alone decides nothing. */
+  private static boolean leaderLacksRoute(Map<String, Exception> failures) {
+    return (!failures.isEmpty()
+            && failures.values().stream().allMatch(LeaderConnection::lacksRoute))
+        || failures.values().stream()
+            .map(failure ->
+                failure instanceof HttpException redirect ? findLeaderId(redirect) : null)
+            .anyMatch(leaderId -> leaderId != null && lacksRoute(failures.get(leaderId)));
+  }
+
+  private static boolean lacksRoute(@Nullable Exception failure) {
+    return failure instanceof HttpException error
+        && error.getCode().equals(HttpService.UNKNOWN_PATH_CODE);
+  }
+
   private static @Nullable String findLeaderId(HttpException error) {
     return error.getCode().equals(CoordinatorApi.NOT_LEADER_CODE)
         ? error.getDetails().get(CoordinatorApi.LEADER_DETAIL)
@@ -130,7 +151,12 @@ final class LeaderConnection {
     return new AdminException(
         Code.UNAVAILABLE,
         failures.entrySet().stream()
-            .map(failure -> failure.getKey() + ": " + Errors.describe(failure.getValue()))
+            .map(failure ->
+                failure.getKey()
+                    + ": "
+                    + (lacksRoute(failure.getValue())
+                        ? "it runs an older release; upgrade it"
+                        : Errors.describe(failure.getValue())))
             .collect(Collectors.joining("; ", "No coordinator leader answered. ", "")));
   }
 }

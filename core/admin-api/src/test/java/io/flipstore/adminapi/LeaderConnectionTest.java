@@ -87,6 +87,26 @@ class LeaderConnectionTest {
         .hasMessage("No coordinator leader answered. first: gated; second: electing");
   }
 
+  @Test
+  void olderFollowerIsSkippedAndOlderLeaderIsReported() throws IOException {
+    CoordinatorAddress older =
+        startCoordinator(
+            "older",
+            _ -> {
+              throw new HttpException(404, HttpService.UNKNOWN_PATH_CODE, "");
+            });
+
+    sendRequest(createConnection(older, startLeader("leader")));
+    assertThat(calledIds).containsExactly("older", "leader");
+
+    for (LeaderConnection connection :
+        List.of(
+            createConnection(older), createConnection(older, startFollower("newer", "older")))) {
+      assertThatThrownBy(() -> sendRequest(connection))
+          .hasMessageEndingWith("Upgrade the coordinators");
+    }
+  }
+
   private static void sendRequest(LeaderConnection connection) {
     connection.sendRequest(CoordinatorApi.STATUS_PATH, null, Duration.ZERO);
   }

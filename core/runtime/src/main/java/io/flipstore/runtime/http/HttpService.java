@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  * status 500. Routes are open until their handler calls {@link Exchange#requireRight}.
  */
 public final class HttpService implements AutoCloseable {
+  public static final String UNKNOWN_PATH_CODE = "unknown_path";
+
   private static final int ACCEPT_BACKLOG = 4096;
 
   static {
@@ -148,7 +150,7 @@ public final class HttpService implements AutoCloseable {
       }
     }
     if (allowedMethods.isEmpty()) {
-      throw new HttpException(404, "unknown_path", "No route matches the request path");
+      throw new HttpException(404, UNKNOWN_PATH_CODE, "No route matches the request path");
     }
     exchange.setResponseHeader("Allow", String.join(", ", allowedMethods));
     throw new HttpException(405, "method_not_allowed", "Expected one of " + allowedMethods);

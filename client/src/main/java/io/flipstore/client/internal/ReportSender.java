@@ -1,9 +1,9 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.protocol.Limits;
-import io.flipstore.protocol.wire.LookupHistogram;
 import io.flipstore.protocol.wire.LookupReport;
-import java.util.Map;
+import io.flipstore.protocol.wire.LookupTimeline;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,7 @@ final class ReportSender {
   private final ConnectionPool pool;
   private final LookupRecorder recorder;
   private final String zone;
+  private final LookupTimeline unsent = new LookupTimeline();
   private final int hashMultiplier =
       0x9E3779B9 * (1 + 2 * ThreadLocalRandom.current().nextInt(COLLECTOR_COUNT));
   private long lastReportNanos = System.nanoTime();
@@ -47,13 +48,18 @@ final class ReportSender {
 
   /** Keeps the counts while no server answers. Discards them if only older releases do. */
   void sendReport(long nowNanos) {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    recorder.drainCounts().forEach((table, counts) -> unsent.addCounts(nowMillis, table, counts));
     Connection collector = findCollector(nowNanos);
     if (collector == null) {
       return;
     }
-    Map<String, LookupHistogram> counts = recorder.drainCounts();
-    if (!counts.isEmpty() && collector.acceptsReports()) {
-      long sizeBytes = collector.writeReport(new LookupReport(zone, counts));
+    List<LookupReport> reports = unsent.drainReports(zone, nowMillis);
+    if (!reports.isEmpty() && collector.acceptsReports()) {
+      long sizeBytes = 0;
+      for (LookupReport report : reports) {
+        sizeBytes += collector.writeReport(report);
+      }
       lastReportNanos = nowNanos;
       intervalNanos =
           Math.min(

@@ -2,6 +2,7 @@ package io.flipstore.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,10 +17,13 @@ import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.http.ServiceClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -120,6 +124,61 @@ class ClientLatencyTest {
     assertThat(fetchSwapLatency().at("/during/p99_micros").asInt()).isGreaterThan(600_000);
     assertThat(CLUSTER.runInProcess("versions swapped").stdout())
         .containsPattern("[0-9.]+/[0-9.]+ ms +[0-9.]+/[0-9]{3,}[.0-9]+ ms");
+  }
+
+  @Test
+  void outageIsPlottedOnceAndAtItsTime() throws Exception {
+    LocalCluster nodes = CLUSTER.getLocalCluster();
+    CLUSTER.pushTable("paused", Map.of(BackgroundLookups.PRESENT_KEY, "1"));
+    Map<Long, Long> errorCountsByWindow = new ConcurrentHashMap<>();
+    LookupListener listener =
+        (_, _, _, _, errors) ->
+            errorCountsByWindow.merge(
+                System.currentTimeMillis() / 10_000 * 10_000, (long) errors, Long::sum);
+    try (var lookups =
+        new BackgroundLookups(
+            CLUSTER
+                .prepareClient("a")
+                .timeout(Duration.ofSeconds(1))
+                .lookupListener(listener)
+                .build(),
+            "paused")) {
+      waitForMetrics("flipstore_client_lookup_seconds_count{table='paused'");
+      nodes.pauseNode("server-a-0");
+      Thread.sleep(16_000);
+      // The server's batches time out and are sent again, and every copy arrives late.
+      nodes.pauseNode("coordinator-0");
+      nodes.resumeNode("server-a-0");
+      Thread.sleep(5_000);
+      nodes.resumeNode("coordinator-0");
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> {
+            Map<Long, Long> plotted = fetchErrorCountsByWindow("paused");
+            assertThat(plotted.values().stream().mapToLong(count -> count).sum())
+                .isPositive()
+                .isEqualTo(lookups.getErrorCount());
+            errorCountsByWindow.forEach((startMillis, count) ->
+                assertThat(plotted.getOrDefault(startMillis, 0L))
+                    .isCloseTo(count, within(3L * BackgroundLookups.LOOKUPS_PER_SECOND)));
+          });
+    }
+  }
+
+  private static Map<Long, Long> fetchErrorCountsByWindow(String table) throws IOException {
+    return new ServiceClient(Configuration.createEmpty())
+        .getJson(
+            CLUSTER.getLocalCluster().getNode("coordinator-0").getHttpAddress(),
+            "/console/tables/" + table + "/latency",
+            JsonNode.class,
+            TIMEOUT)
+        .at("/zones/0/last_hour")
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                point -> point.required("start_at_millis").asLong(),
+                point -> point.required("error_count").asLong()));
   }
 
   private static JsonNode fetchSwapLatency() {

@@ -1,14 +1,47 @@
 package io.flipstore.adminapi.heartbeat;
 
+import io.flipstore.protocol.wire.LookupReport;
+import io.flipstore.protocol.wire.ProtocolException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What clients have reported to one server since its previous batch.
+ * What clients have reported to one server since its previous batch. Servers of release 0.2.0 send
+ * only {@code reports}.
  *
- * @param reports the result of {@code LookupReport.toBytes} for each zone
+ * @param reports results of {@link LookupReport#toBytes}
+ * @param agesMillis the age of each report at {@code createdAtMillis}
+ * @param createdAtMillis the server's epoch time, so that all coordinators agree on the time of a
+ *     report, however late it reaches them
+ * @param id random, and the same in a retry
  */
-public record LookupReportBatch(List<byte[]> reports) {
+public record LookupReportBatch(
+    List<byte[]> reports,
+    List<Long> agesMillis,
+    @Nullable Long createdAtMillis,
+    @Nullable Long id) {
   public LookupReportBatch {
     reports = List.copyOf(reports);
+    agesMillis =
+        List.copyOf(
+            Objects.requireNonNullElse(agesMillis, Collections.nCopies(reports.size(), 0L)));
+    if (agesMillis.size() != reports.size() || agesMillis.stream().anyMatch(age -> age < 0)) {
+      throw new IllegalArgumentException(
+          "ages_millis must have " + reports.size() + " non-negative elements");
+    }
+  }
+
+  /** Omits implausible counts. Throws {@link ProtocolException} if a report is malformed. */
+  public List<LookupReport> decodeReports() {
+    return IntStream.range(0, reports.size())
+        .mapToObj(index -> {
+          LookupReport report = LookupReport.fromBytes(reports.get(index));
+          report.tables().values().removeIf(counts -> !counts.isPlausibleReport());
+          return new LookupReport(report.zone(), report.tables(), agesMillis.get(index));
+        })
+        .toList();
   }
 }

@@ -1,6 +1,8 @@
 package io.flipstore.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -32,6 +34,14 @@ public final class LookupHistogram {
   private static final int[] BUCKET_TABLE =
       IntStream.rangeClosed(1, 400).map(step -> searchBucket(step * TABLE_STEP_NANOS)).toArray();
 
+  /** Sums saturate here, so that the total of all buckets fits in a long. */
+  private static final long MAX_SUM = 1L << 57;
+
+  /** About 35 minutes of a cluster's target load of 2 million lookups per second. */
+  private static final long MAX_REPORTED_COUNT = 1L << 32;
+
+  private static final double MAX_REPORTED_LATENCY_SECONDS = 86_400;
+
   private final long[] callCounts = new long[BUCKET_COUNT];
   private long totalMicros;
   private long hitCount;
@@ -58,12 +68,26 @@ public final class LookupHistogram {
 
   public void addCounts(LookupHistogram other) {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-      callCounts[bucket] += other.callCounts[bucket];
+      callCounts[bucket] = addSaturating(callCounts[bucket], other.callCounts[bucket]);
     }
-    totalMicros += other.totalMicros;
-    hitCount += other.hitCount;
-    absentCount += other.absentCount;
-    errorCount += other.errorCount;
+    totalMicros = addSaturating(totalMicros, other.totalMicros);
+    hitCount = addSaturating(hitCount, other.hitCount);
+    absentCount = addSaturating(absentCount, other.absentCount);
+    errorCount = addSaturating(errorCount, other.errorCount);
+  }
+
+  /** Returns whether one report can hold these counts, and their buckets the total latency. */
+  public boolean isPlausibleReport() {
+    double maxTotalSeconds = 0;
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      maxTotalSeconds +=
+          callCounts[bucket] * Math.min(getUpperBoundSeconds(bucket), MAX_REPORTED_LATENCY_SECONDS);
+    }
+    long callCount = getCallCount();
+    return callCount > 0
+        && callCount <= MAX_REPORTED_COUNT
+        && hitCount + absentCount + errorCount <= MAX_REPORTED_COUNT
+        && totalMicros / 1e6 <= maxTotalSeconds + 1;
   }
 
   /** Adds the counts to the entry of {@code key} in {@code totals}, which is created if absent. */
@@ -115,6 +139,17 @@ public final class LookupHistogram {
     return (int) (lowerNanos / 1000);
   }
 
+  /** Returns a compact copy, for {@link #fromBytes}. */
+  public byte[] toBytes() {
+    ByteBuf out = Unpooled.buffer();
+    writeCounts(out);
+    return ByteBufUtil.getBytes(out);
+  }
+
+  public static LookupHistogram fromBytes(byte[] bytes) {
+    return readCounts(Unpooled.wrappedBuffer(bytes));
+  }
+
   /** Writes the four totals, the number of non-empty buckets, and the index and count of each. */
   void writeCounts(ByteBuf out) {
     Fields.writeVarlong(out, totalMicros);
@@ -146,6 +181,10 @@ public final class LookupHistogram {
       histogram.callCounts[bucket] = Fields.readVarlong(in);
     }
     return histogram;
+  }
+
+  private static long addSaturating(long first, long second) {
+    return Math.min(first + second, MAX_SUM);
   }
 
   private static int searchBucket(long nanos) {

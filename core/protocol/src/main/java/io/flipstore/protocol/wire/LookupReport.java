@@ -11,11 +11,21 @@ import java.util.Map;
  * The payload of {@link FrameType#REPORT}: the zone, then table names with their histograms. The
  * counts are those since the sender's previous report.
  *
+ * <p>An entry with an empty table name holds {@code ageMillis}, followed by four zero bytes.
+ * Release 0.2.0 reads that as the histogram of an unknown table, which it ignores.
+ *
  * @param zone the zone of the callers, or the empty string for none
+ * @param ageMillis how long before the report was sent its last call ended
  */
-public record LookupReport(String zone, Map<String, LookupHistogram> tables) {
+public record LookupReport(String zone, Map<String, LookupHistogram> tables, long ageMillis) {
+  private static final String AGE_ENTRY_NAME = "";
+
   /** Leaves space for one more table, which takes less than 600 bytes. */
   private static final int FRAME_SPLIT_BYTES = Frames.MAX_REQUEST_BYTES - 1024;
+
+  public LookupReport(String zone, Map<String, LookupHistogram> tables) {
+    this(zone, tables, 0);
+  }
 
   /** Writes as many frames as {@link Frames#MAX_REQUEST_BYTES} requires. */
   public void writeFrames(ByteBuf out) {
@@ -25,11 +35,14 @@ public record LookupReport(String zone, Map<String, LookupHistogram> tables) {
           out,
           FrameType.REPORT,
           Frames.CONNECTION_REQUEST_ID,
-          () -> writePayload(out, entries, FRAME_SPLIT_BYTES));
+          () -> {
+            writePayload(out, entries, FRAME_SPLIT_BYTES);
+            writeAge(out);
+          });
     }
   }
 
-  /** Returns one payload with all tables. */
+  /** Returns one payload with all tables and without the age. */
   public byte[] toBytes() {
     ByteBuf out = Unpooled.buffer();
     writePayload(out, tables.entrySet().iterator(), Integer.MAX_VALUE);
@@ -46,7 +59,16 @@ public record LookupReport(String zone, Map<String, LookupHistogram> tables) {
     while (payload.isReadable()) {
       tables.put(Fields.readString(payload), LookupHistogram.readCounts(payload));
     }
-    return new LookupReport(zone, tables);
+    LookupHistogram age = tables.remove(AGE_ENTRY_NAME);
+    return new LookupReport(zone, tables, age == null ? 0 : age.getTotalMicros());
+  }
+
+  private void writeAge(ByteBuf out) {
+    if (ageMillis > 0) {
+      Fields.writeString(out, AGE_ENTRY_NAME);
+      Fields.writeVarlong(out, ageMillis);
+      out.writeZero(4);
+    }
   }
 
   private void writePayload(

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,59 @@ class LookupReportTest {
               .isEqualTo(histogram);
           assertThat(counts.getTotalMicros()).as("saturated").isEqualTo((1L << 49) - 1);
         });
+  }
+
+  @Test
+  void ageIsAnEntryThatTheSecondReleaseReadsAsAnEmptyHistogram() {
+    ByteBuf frame = Unpooled.buffer();
+    new LookupReport("a", Map.of("t", new LookupHistogram()), 61_000).writeFrames(frame);
+
+    LookupReport report = LookupReport.readPayload(Frames.slicePayload(frame, 0));
+    assertThat(report.ageMillis()).isEqualTo(61_000);
+    assertThat(report.tables()).containsOnlyKeys("t");
+
+    ByteBuf payload = Frames.slicePayload(frame, 0);
+    assertThat(Fields.readString(payload)).isEqualTo("a");
+    for (String expectedName : List.of("t", "")) {
+      assertThat(Fields.readString(payload)).isEqualTo(expectedName);
+      assertThat(LookupHistogram.readCounts(payload).getCallCount()).isZero();
+    }
+    assertThat(payload.isReadable()).isFalse();
+  }
+
+  @Test
+  void timelineKeepsAnHourOfCountsInTenSecondSlots() {
+    LookupHistogram failure = new LookupHistogram();
+    failure.recordCall(1_000, 0, 0, 1);
+    LookupTimeline timeline = new LookupTimeline();
+    for (long timeMillis = -1_800_000; timeMillis < 1_800_000; timeMillis += 500) {
+      timeline.addCounts(timeMillis, "t", failure);
+    }
+
+    List<LookupReport> reports = timeline.drainReports("a", 1_800_000);
+
+    assertThat(reports)
+        .hasSize(360)
+        .allMatch(report -> report.tables().get("t").getErrorCount() == 20);
+    assertThat(reports).extracting(LookupReport::ageMillis).startsWith(3_590_500L).endsWith(500L);
+    assertThat(timeline.drainReports("a", 1_800_000)).isEmpty();
+  }
+
+  @Test
+  void sumsSaturate() {
+    LookupHistogram histogram = new LookupHistogram();
+    for (long nanos = 1; nanos < 20_000_000_000L; nanos += 1 + nanos / 10) {
+      histogram.recordCall(nanos, 1, 1, 1);
+    }
+    assertThat(histogram.isPlausibleReport()).isTrue();
+    for (int doubling = 0; doubling < 100; doubling++) {
+      long previousCount = histogram.getCallCount();
+      histogram.addCounts(histogram);
+      assertThat(histogram.getCallCount()).isGreaterThanOrEqualTo(previousCount);
+      assertThat(histogram.getErrorCount()).isPositive();
+      assertThat(histogram.getTotalMicros()).isPositive();
+    }
+    assertThat(histogram.isPlausibleReport()).isFalse();
   }
 
   @Test

@@ -3,12 +3,15 @@ package io.flipstore.coordinator.api;
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.heartbeat.LookupReportBatch;
 import io.flipstore.coordinator.latency.HistoryReplica;
+import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 
 /** The routes that carry the clients' latency between nodes. They work without a leader. */
 record LatencyRoutes(RoleSource roles, HistoryReplica history) {
@@ -25,18 +28,22 @@ record LatencyRoutes(RoleSource roles, HistoryReplica history) {
 
   private void addReports(Exchange exchange) throws IOException {
     exchange.requireRight(Right.NODE);
-    for (LookupReport report :
-        exchange.readJson(LookupReportBatch.class).reports().stream()
-            .map(LatencyRoutes::decodeReport)
-            .toList()) {
-      history.getStore().addReport(report);
-      roles.findTerm().ifPresent(term -> term.swapLatency().addReport(report));
+    LookupReportBatch batch = exchange.readJson(LookupReportBatch.class);
+    List<LookupReport> reports = decodeReports(batch);
+    LatencyStore store = history.getStore();
+    if (batch.id() == null || store.recordBatchId(batch.id())) {
+      long sentAtMillis =
+          Objects.requireNonNullElse(batch.createdAtMillis(), store.getEpochMillis());
+      for (LookupReport report : reports) {
+        store.addReport(report, sentAtMillis);
+        roles.findTerm().ifPresent(term -> term.swapLatency().addReport(report));
+      }
     }
   }
 
-  private static LookupReport decodeReport(byte[] payload) {
+  private static List<LookupReport> decodeReports(LookupReportBatch batch) {
     try {
-      return LookupReport.fromBytes(payload);
+      return batch.decodeReports();
     } catch (ProtocolException e) {
       throw HttpException.createBadRequest("Invalid lookup report: " + e.getMessage());
     }

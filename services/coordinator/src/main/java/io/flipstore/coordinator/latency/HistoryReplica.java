@@ -86,6 +86,7 @@ public final class HistoryReplica implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(SAVE_INTERVAL);
+        mergePeerHistories();
         store.deleteIdleTables();
         saveHistory();
       }

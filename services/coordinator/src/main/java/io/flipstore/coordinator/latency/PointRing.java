@@ -11,7 +11,7 @@ final class PointRing {
   private static final int CAPACITY = 360;
 
   private final @Nullable LatencyPoint[] points = new LatencyPoint[CAPACITY];
-  private final long intervalMillis;
+  final long intervalMillis;
 
   PointRing(Duration retention) {
     intervalMillis = retention.toMillis() / CAPACITY;
@@ -30,15 +30,24 @@ final class PointRing {
 
   /** Returns the points within the retention, oldest first. */
   List<LatencyPoint> getPoints(long nowMillis) {
+    return getPoints(nowMillis - (CAPACITY - 1) * intervalMillis, nowMillis);
+  }
+
+  /** Returns the points from the interval of {@code firstMillis} to that of {@code lastMillis}. */
+  List<LatencyPoint> getPoints(long firstMillis, long lastMillis) {
     List<LatencyPoint> result = new ArrayList<>();
-    long newest = nowMillis / intervalMillis;
-    for (long interval = newest - CAPACITY + 1; interval <= newest; interval++) {
+    long lastInterval = lastMillis / intervalMillis;
+    for (long interval = firstMillis / intervalMillis; interval <= lastInterval; interval++) {
       LatencyPoint point = points[Math.floorMod(interval, CAPACITY)];
       if (point != null && getInterval(point) == interval) {
         result.add(point);
       }
     }
     return result;
+  }
+
+  long getIntervalStart(long timeMillis) {
+    return timeMillis - timeMillis % intervalMillis;
   }
 
   private long getInterval(LatencyPoint point) {

@@ -36,9 +36,10 @@ public final class SwapLatencyRecorder {
   }
 
   public void addReport(LookupReport report) {
+    long timeMillis = store.getEpochMillis() - report.ageMillis();
     observations.forEach((key, observation) -> {
       LookupHistogram histogram = report.tables().get(key.table());
-      if (histogram != null) {
+      if (histogram != null && observation.includesTime(timeMillis)) {
         observation.addCounts(report.zone(), histogram);
       }
     });

@@ -14,6 +14,7 @@ final class SwapObservation {
 
   private final Map<String, LookupHistogram> windowsByZone = new HashMap<>();
   private final @Nullable WorstLatency before;
+  private final long publishedAtMillis;
   private WorstWindows completed;
   private long windowStartMillis;
 
@@ -23,9 +24,14 @@ final class SwapObservation {
       long publishedAtMillis,
       @Nullable SwapLatency stored,
       long nowMillis) {
+    this.publishedAtMillis = publishedAtMillis;
     before = stored == null ? findBaseline(histories, publishedAtMillis) : stored.before();
     completed = new WorstWindows(stored == null ? null : stored.during());
     windowStartMillis = nowMillis;
+  }
+
+  boolean includesTime(long epochMillis) {
+    return epochMillis >= publishedAtMillis;
   }
 
   synchronized void addCounts(String zone, LookupHistogram histogram) {

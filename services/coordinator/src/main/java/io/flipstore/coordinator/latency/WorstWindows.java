@@ -9,7 +9,7 @@ final class WorstWindows {
    * A window with fewer calls has no meaningful p99, and counts only if all are that small. So one
    * lookup from a new process, in a zone without other traffic, does not decide the result.
    */
-  private static final int MIN_CALL_COUNT = 100;
+  static final int MIN_CALL_COUNT = 100;
 
   private @Nullable WorstLatency worst;
   private boolean hasEnoughCalls;

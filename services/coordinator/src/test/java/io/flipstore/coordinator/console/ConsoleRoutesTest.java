@@ -43,7 +43,9 @@ class ConsoleRoutesTest {
     LookupHistogram histogram = new LookupHistogram();
     histogram.recordCall(1, 1, 0, 0);
     LatencyStore latency = new LatencyStore(System::currentTimeMillis);
-    latency.addReport(new LookupReport("a", Map.of("visible", histogram, "hidden", histogram)));
+    latency.addReport(
+        new LookupReport("a", Map.of("visible", histogram, "hidden", histogram)),
+        latency.getEpochMillis());
     TokenSet tokens =
         TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("visible"));
     try (HttpService service =

@@ -69,7 +69,7 @@ class LatencyStoreTest {
   void swapKeepsItsWorstWindowAcrossALeaderChange() {
     addWindows(1, 200);
     addWindows(6, 3);
-    store.addReport(new LookupReport("a", Map.of("t", createHistogram(100, 8, 0))));
+    store.addReport(new LookupReport("a", Map.of("t", createHistogram(100, 8, 0))), nowMillis);
     nowMillis += 1_000;
     long publishedAtMillis = nowMillis;
     SwapObservation first =
@@ -89,11 +89,59 @@ class LatencyStoreTest {
                 new WorstLatency(2950, 2995, "a", 0), new WorstLatency(39_000, 39_900, "b", 1001)));
   }
 
+  @Test
+  void lateReportsCountInTheWindowsOfTheirCalls() {
+    addWindows(6, 1);
+    for (long ageMillis = 5_000; ageMillis < 60_000; ageMillis += 10_000) {
+      store.addReport(
+          new LookupReport("a", Map.of("t", createHistogram(5, 40, 1)), ageMillis), nowMillis);
+    }
+
+    ZoneHistory history = store.getHistory("t").getFirst();
+    assertThat(history.lastHour())
+        .hasSize(6)
+        .allMatch(point ->
+            point.errorCount() == 5 && point.p90Micros() <= 1000 && point.p99Micros() > 30_000);
+    assertThat(history.lastDay()).extracting(LatencyPoint::errorCount).containsExactly(30L);
+  }
+
+  @Test
+  void reportThatReachesAPausedCoordinatorLateIsPlottedOnce() {
+    LatencyStore paused = new LatencyStore(() -> nowMillis);
+    LookupReport report = new LookupReport("a", Map.of("t", createHistogram(5, 40, 1)));
+    long sentAtMillis = nowMillis;
+    store.addReport(report, sentAtMillis);
+    nowMillis += Duration.ofMinutes(10).toMillis();
+    paused.addReport(report, sentAtMillis);
+
+    paused.getHistory("t").forEach(store::mergeHistory);
+
+    ZoneHistory history = store.getHistory("t").getFirst();
+    assertThat(history.lastHour()).extracting(LatencyPoint::errorCount).containsExactly(5L);
+    assertThat(history.lastDay()).isEqualTo(history.lastHour());
+  }
+
+  @Test
+  void summaryPointsToAnIncidentForADay() {
+    long incidentMillis = nowMillis;
+    long ageMillis = Duration.ofHours(2).toMillis();
+    nowMillis += ageMillis;
+    store.addReport(
+        new LookupReport("a", Map.of("t", createHistogram(100, 40, 1)), ageMillis), nowMillis);
+    addWindows(360, 1);
+
+    LatencyStore.ZoneSummary summary = store.getSummaries().getFirst();
+    assertThat(summary.recentErrorCount()).isZero();
+    assertThat(summary.dayErrorCount()).isEqualTo(100);
+    assertThat(summary.lastFailure().startAtMillis()).isEqualTo(incidentMillis);
+    assertThat(summary.slowest()).isEqualTo(summary.lastFailure());
+  }
+
   private void addWindows(int windowCount, long latencyMillis) {
     LookupReport report =
         new LookupReport("a", Map.of("t", createHistogram(100, latencyMillis, 0)));
     for (int index = 0; index < windowCount; index++) {
-      store.addReport(report);
+      store.addReport(report, nowMillis);
       nowMillis += LatencyPoint.WINDOW_MILLIS;
     }
   }

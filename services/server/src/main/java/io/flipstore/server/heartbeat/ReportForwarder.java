@@ -4,7 +4,12 @@ import io.flipstore.adminapi.heartbeat.LookupReportBatch;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.lookup.routing.ClientReports;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
@@ -13,14 +18,16 @@ public final class ReportForwarder implements AutoCloseable {
   private static final long MIN_INTERVAL_MILLIS = 250;
   private static final long MAX_INTERVAL_MILLIS = 2_000;
   private static final long TARGET_BYTES_PER_SECOND = 16_000;
+  private static final int BATCH_SPLIT_BYTES = 128 << 10;
 
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(ReportForwarder.class));
   private final ClientReports reports;
   private final Predicate<LookupReportBatch> sender;
+  private final Queue<LookupReportBatch> unsentBatches = new ArrayDeque<>();
   private final Thread thread;
 
-  /** Starts the thread. If {@code sender} returns false, the counts join the next batch. */
+  /** Starts the thread. If {@code sender} returns false, the batch is sent again. */
   public ReportForwarder(ClientReports reports, Predicate<LookupReportBatch> sender) {
     this.reports = reports;
     this.sender = sender;
@@ -46,17 +53,40 @@ public final class ReportForwarder implements AutoCloseable {
     }
   }
 
-  /** Returns the size of the batch in bytes. */
+  /** Returns the number of bytes sent. */
   private long forwardReports() {
-    List<LookupReport> drained = reports.drainReports();
-    List<byte[]> payloads = drained.stream().map(LookupReport::toBytes).toList();
+    if (unsentBatches.isEmpty()) {
+      createBatches();
+    }
+    long sentBytes = 0;
     try {
-      if (!drained.isEmpty() && !sender.test(new LookupReportBatch(payloads))) {
-        drained.forEach(report -> reports.addReport(report, _ -> true));
+      while (!unsentBatches.isEmpty() && sender.test(unsentBatches.element())) {
+        sentBytes +=
+            unsentBatches.remove().reports().stream().mapToLong(payload -> payload.length).sum();
       }
     } catch (RuntimeException e) {
+      unsentBatches.remove();
       errorLog.warn("Cannot forward the clients' latency reports", e);
     }
-    return payloads.stream().mapToLong(payload -> payload.length).sum();
+    return sentBytes;
+  }
+
+  private void createBatches() {
+    Iterator<LookupReport> drained = reports.drainReports().iterator();
+    long createdAtMillis = System.currentTimeMillis();
+    while (drained.hasNext()) {
+      List<byte[]> payloads = new ArrayList<>();
+      List<Long> agesMillis = new ArrayList<>();
+      int sizeBytes = 0;
+      while (drained.hasNext() && sizeBytes < BATCH_SPLIT_BYTES) {
+        LookupReport report = drained.next();
+        payloads.add(report.toBytes());
+        agesMillis.add(report.ageMillis());
+        sizeBytes += payloads.getLast().length;
+      }
+      unsentBatches.add(
+          new LookupReportBatch(
+              payloads, agesMillis, createdAtMillis, ThreadLocalRandom.current().nextLong()));
+    }
   }
 }

@@ -2,13 +2,15 @@ package io.flipstore.server.lookup.routing;
 
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
-import io.flipstore.protocol.wire.LookupHistogram;
 import io.flipstore.protocol.wire.LookupReport;
+import io.flipstore.protocol.wire.LookupTimeline;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -21,16 +23,24 @@ public final class ClientReports {
   /** Stands for no zone, and for a zone without servers. It is not a valid zone name. */
   static final String OTHER_ZONE = "_other";
 
+  private static final long MAX_AGE_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private final Supplier<Routing> routingSource;
-  private Map<String, Map<String, LookupHistogram>> tablesByZone = new HashMap<>();
+  private final Map<String, LookupTimeline> timelinesByZone = new HashMap<>();
+  private final LongSupplier nanoClock;
   private Set<String> zones = Set.of();
   private long zonesRevision;
 
   public ClientReports(Supplier<Routing> routingSource) {
+    this(routingSource, System::nanoTime);
+  }
+
+  ClientReports(Supplier<Routing> routingSource, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.routingSource = routingSource;
   }
 
-  /** Adds the tables of {@code report} that {@code isReadable} accepts. */
+  /** Adds the tables of {@code report} that {@code isReadable} accepts and that are plausible. */
   public synchronized void addReport(LookupReport report, Predicate<String> isReadable) {
     Routing routing = routingSource.get();
     if (routing.revision() != zonesRevision) {
@@ -38,20 +48,31 @@ public final class ClientReports {
       zones = routing.servers().values().stream().map(ServerInfo::zone).collect(Collectors.toSet());
     }
     String zone = zones.contains(report.zone()) ? report.zone() : OTHER_ZONE;
+    long timeMillis = getNowMillis() - Math.min(report.ageMillis(), MAX_AGE_MILLIS);
     report
         .tables()
         .forEach((table, histogram) -> {
-          if (routing.tables().containsKey(table) && isReadable.test(table)) {
-            histogram.addTo(tablesByZone.computeIfAbsent(zone, _ -> new HashMap<>()), table);
+          if (routing.tables().containsKey(table)
+              && isReadable.test(table)
+              && histogram.isPlausibleReport()) {
+            timelinesByZone
+                .computeIfAbsent(zone, _ -> new LookupTimeline())
+                .addCounts(timeMillis, table, histogram);
           }
         });
   }
 
-  /** Returns one report per zone, with the counts since the previous call. */
+  /** Returns the counts since the previous call, by zone and age. */
   public synchronized List<LookupReport> drainReports() {
     List<LookupReport> reports = new ArrayList<>();
-    tablesByZone.forEach((zone, tables) -> reports.add(new LookupReport(zone, tables)));
-    tablesByZone = new HashMap<>();
+    long nowMillis = getNowMillis();
+    timelinesByZone.forEach(
+        (zone, timeline) -> reports.addAll(timeline.drainReports(zone, nowMillis)));
+    timelinesByZone.clear();
     return reports;
+  }
+
+  private long getNowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
   }
 }

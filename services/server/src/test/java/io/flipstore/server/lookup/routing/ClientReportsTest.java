@@ -24,19 +24,25 @@ class ClientReportsTest {
                 new TableRouting("readable", Map.of(), List.of()),
                 "forbidden",
                 new TableRouting("forbidden", Map.of(), List.of())));
-    ClientReports reports = new ClientReports(() -> routing);
+    ClientReports reports = new ClientReports(() -> routing, () -> 0);
     LookupHistogram call = new LookupHistogram();
     call.recordCall(1_000, 1, 0, 0);
     for (String zone : List.of("", "unknown")) {
       reports.addReport(
-          new LookupReport(zone, Map.of("readable", call, "forbidden", call, "unknown", call)),
+          new LookupReport(
+              zone, Map.of("readable", call, "forbidden", call, "unknown", call), 60_000),
           table -> !table.equals("forbidden"));
     }
+
+    LookupHistogram implausible = new LookupHistogram();
+    implausible.recordCall(Long.MAX_VALUE, 1, 0, 0);
+    reports.addReport(new LookupReport("", Map.of("readable", implausible)), _ -> true);
 
     assertThat(reports.drainReports())
         .singleElement()
         .satisfies(report -> {
           assertThat(report.zone()).isEqualTo(ClientReports.OTHER_ZONE);
+          assertThat(report.ageMillis()).isEqualTo(60_000);
           assertThat(report.tables()).containsOnlyKeys("readable");
           assertThat(report.tables().get("readable").getHitCount()).isEqualTo(2);
         });

@@ -222,6 +222,8 @@ class ConsoleClusterTest {
         .getFirst()
         .click();
     browser.waitForText("#events", "Finished the swap to version 1 of table cookies");
+    browser.waitForText(
+        "#events", findCoordinator(CoordinatorRole.LEADER).id() + " became the leader");
     waitForErrorsInPlot();
 
     CLUSTER.getLocalCluster().restartNode(leader.id());

@@ -10,7 +10,9 @@ import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.ServerStatus;
+import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.adminapi.status.SwapBlocker;
+import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
@@ -18,12 +20,15 @@ import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.adminapi.status.VersionTimings;
+import io.flipstore.adminapi.status.WorstLatency;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.adminapi.status.ZoneProgress;
 import io.flipstore.adminapi.status.ZoneStatus;
 import io.flipstore.coordinator.console.ConsoleRoutes;
 import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.wire.LookupHistogram;
+import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.runtime.auth.TokenStore;
@@ -38,14 +43,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 
 /** Drives the console in Chromium with the status of a cluster too large to start in a test. */
 class ConsoleTest {
   private static final String MARKUP = "<img id=injected src=x>";
+  private static final long NOW_MILLIS = 1_800_000_005_000L;
   private static final List<String> ZONES = List.of("a", "b", "c");
 
   private volatile boolean hasLeader = true;
+  private volatile int awaitedServerCount;
+  private final LatencyStore latency = new LatencyStore(() -> NOW_MILLIS);
 
   @Test
   void showsSwapOnThousandServersAndKeepsTextAsText() throws IOException {
@@ -81,6 +90,51 @@ class ConsoleTest {
     }
   }
 
+  @Test
+  void pastIncidentMarksItsTableAndCanBeReadFromThePlots() throws IOException {
+    LookupHistogram failures = new LookupHistogram();
+    for (int index = 0; index < 123; index++) {
+      failures.recordCall(1_000_000_000, 0, 0, 1);
+    }
+    for (String zone : List.of("b", "c")) {
+      latency.addReport(new LookupReport(zone, Map.of("cookies", failures), 600_000), NOW_MILLIS);
+    }
+    try (HttpService service = startConsole(false);
+        Browser browser = new Browser()) {
+      browser.openPage("http://127.0.0.1:" + service.getAddress().getPort());
+
+      browser.waitForText(
+          "#tables", "24 h: 246 failed", "24 h: p99 998", "staging, missing in zone c");
+      browser.waitForText("#plot-readout", "zone b no lookups reported");
+      // Zone a has no line, and the others keep their colours.
+      assertThat(browser.findElements(".line.zone-1[data-zone=b]").getFirst().getDomAttribute("d"))
+          .isNotEqualTo(
+              browser.findElements(".line.zone-2[data-zone=c]").getFirst().getDomAttribute("d"));
+      browser.findElements("#plots svg").getFirst().click();
+      browser.findElements("#plots").getFirst().sendKeys(Keys.ARROW_LEFT.toString().repeat(35));
+      browser.waitForText("#plot-readout", "zone c p99 998 ms", "123 of 123 lookups failed");
+      assertThat(browser.getText("#plot-readout strong")).containsPattern(":\\d\\d:00.*:\\d\\d:10");
+      assertThat(
+              browser.runScript(
+                  "return [...document.querySelectorAll('#tables, #versions')].every(box => box.scrollWidth <= box.clientWidth)"))
+          .isEqualTo(true);
+    }
+  }
+
+  @Test
+  void newLeaderShowsNoOutage() throws IOException {
+    awaitedServerCount = 333;
+    try (HttpService service = startConsole(false);
+        Browser browser = new Browser()) {
+      browser.openPage("http://127.0.0.1:" + service.getAddress().getPort());
+
+      browser.waitForText("#summary", "reconnecting");
+      assertThat(browser.getText("main"))
+          .contains("333/333 yet to report")
+          .doesNotContain("0 of 1000", "unreachable");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void asksForTokenWithTlsOrForeignHostName(boolean isTokenAlwaysRequired) throws IOException {
@@ -109,7 +163,7 @@ class ConsoleTest {
             this::createStatus,
             () -> List.of(leader),
             _ -> createTable(),
-            new LatencyStore(System::currentTimeMillis),
+            latency,
             isTokenAlwaysRequired)
         .addTo(service);
     service.start();
@@ -125,7 +179,15 @@ class ConsoleTest {
         1,
         false,
         ZONES.stream()
-            .map(zone -> new ZoneStatus(zone, true, zone.equals("a") ? 334 : 333, 333, 0, 0, 0))
+            .map(zone ->
+                new ZoneStatus(
+                    zone,
+                    awaitedServerCount == 0,
+                    zone.equals("a") ? 334 : 333,
+                    333 - awaitedServerCount,
+                    awaitedServerCount,
+                    0,
+                    0))
             .toList(),
         List.of(createTable()),
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
@@ -135,6 +197,7 @@ class ConsoleTest {
   }
 
   private static TableStatus createTable() {
+    WorstLatency slow = new WorstLatency(1_200_000, 1_250_000, "eu-central-1a", 12_345);
     VersionStatus pending =
         new VersionStatus(
             "cookies",
@@ -145,7 +208,7 @@ class ConsoleTest {
             VersionKind.PUBLISH,
             VersionState.ACTIVE,
             SwapOutcome.PENDING,
-            MARKUP,
+            MARKUP + " tables/cookies/builds/0000000000000002/partition".repeat(3),
             null,
             100,
             5000,
@@ -157,7 +220,7 @@ class ConsoleTest {
             ZONES.stream().map(zone -> new ZoneProgress(zone, zone.equals("a"), 1, 2, 8)).toList(),
             List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP)),
             null,
-            null);
+            new SwapLatency(slow, slow));
     return new TableStatus(
         "cookies",
         null,
@@ -168,7 +231,17 @@ class ConsoleTest {
         7_200_000L,
         List.of(new ZoneCoverage("c", 1, 8, 7, 0)),
         List.of(pending),
-        null,
+        new StagedBuildStatus(
+            "cookies",
+            new BuildId(3),
+            100,
+            5000,
+            0,
+            null,
+            true,
+            List.of("c"),
+            List.of(),
+            List.of()),
         null,
         List.of(),
         null);

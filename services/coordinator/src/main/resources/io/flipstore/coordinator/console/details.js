@@ -7,14 +7,22 @@ import {
   getInput,
   updateChildren,
 } from "./dom.js";
-import { formatBytes, formatCount, formatLatency, formatTime, UNKNOWN } from "./format.js";
-import { createPlot } from "./plot.js";
+import {
+  formatBytes,
+  formatCount,
+  formatLatency,
+  formatTime,
+  formatTimeRange,
+  UNKNOWN,
+} from "./format.js";
+import { createPlot, getIntervalStart, getTimeAt } from "./plot.js";
 import { createVersionBadge, P90_LIMIT_MICROS, P99_LIMIT_MICROS } from "./tables.js";
 
 const HOUR_MILLIS = 3_600_000;
 const MIN_SPAN_MILLIS = 120_000;
 const POINTS_PER_RANGE = 360;
 const ZONE_COLOR_COUNT = 6;
+const MIN_LATENCY_MICROS = 100;
 const VERSION_COLUMNS = [
   "Version",
   "Build",
@@ -33,26 +41,37 @@ const METRICS = [
     getValue: (point) => point.p99_micros,
     formatValue: formatPlotLatency,
     limit: P99_LIMIT_MICROS,
+    minValue: MIN_LATENCY_MICROS,
   },
   {
     title: "Client p90",
     getValue: (point) => point.p90_micros,
     formatValue: formatPlotLatency,
     limit: P90_LIMIT_MICROS,
+    minValue: MIN_LATENCY_MICROS,
   },
-  { title: "Failed lookups", getValue: (point) => point.error_count, formatValue: formatCount },
+  {
+    title: "Failed lookups",
+    getValue: (point) => point.error_count,
+    formatValue: formatCount,
+    minValue: 0.1, // Stands for 0, and is labelled so.
+  },
 ];
 
 /** @type {{ name?: string, table?: TableStatus, history?: TableHistory }} */
 let selection = {};
+/** @type {PlotData | undefined} */
+let plotData;
+/** @type {number | undefined} the time that the user selected in the plots */
+let cursorMillis;
 
 /**
  * Loads and renders the plots and the versions of table `name`. A document that fails to load keeps
  * its previous content, so the plots still advance without a leader.
  * @param {string | undefined} name
- * @param {TableStatus[]} tables
+ * @param {ClusterStatus | undefined} status
  */
-export async function refreshDetails(name, tables) {
+export async function refreshDetails(name, status) {
   selection = selection.name === name ? selection : { name };
   const requested = selection;
   getElement("#details").hidden = !name;
@@ -64,24 +83,84 @@ export async function refreshDetails(name, tables) {
     ]);
     const { table, history } = selection;
     const versions = table?.versions ?? [];
-    const otherVersions = tables.flatMap((other) =>
+    const otherVersions = (status?.tables ?? []).flatMap((other) =>
       other.name === selection.name ? [] : other.versions,
     );
     getElement("#details-title").textContent =
       `Table ${selection.name}${table?.dataset ? ` in dataset ${table.dataset}` : ""}`;
-    renderPlots(history && createPlotData(history, [...otherVersions, ...versions]));
+    const zoneNames = status?.zones.map((zone) => zone.name) ?? [];
+    plotData = history && createPlotData(history, [...otherVersions, ...versions], zoneNames);
+    renderPlots();
     updateChildren(getElement("#versions"), [
       createTable(VERSION_COLUMNS, versions.map(createVersionCells).reverse()),
     ]);
   }
 }
 
-/** @param {PlotData | undefined} data */
-function renderPlots(data) {
+/** @param {PointerEvent} event */
+export function moveCursorToPointer({ target, clientX }) {
+  const svg = target instanceof Element && target.closest("svg");
+  if (plotData && svg) {
+    cursorMillis = getTimeAt(plotData, svg, clientX);
+    renderPlots();
+  }
+}
+
+/** @param {KeyboardEvent} event */
+export function moveCursorByKey({ key }) {
+  const step = { ArrowLeft: -1, ArrowRight: 1 }[key];
+  if (plotData && (step || key === "Escape")) {
+    cursorMillis = step && getSelectedInterval(plotData) + step * plotData.intervalMillis;
+    renderPlots();
+  }
+}
+
+/**
+ * Returns the start of the interval at the cursor, by default the last complete one.
+ * @param {PlotData} data
+ */
+function getSelectedInterval(data) {
+  const millis = cursorMillis ?? data.endMillis - data.intervalMillis;
+  return getIntervalStart(data, Math.max(data.startMillis, Math.min(data.endMillis, millis)));
+}
+
+/** @param {PlotData} data */
+function createReadout(data) {
+  const startMillis = getSelectedInterval(data);
+  return [
+    createElement(
+      "p",
+      {},
+      createElement("strong", {}, formatTimeRange(startMillis, startMillis + data.intervalMillis)),
+      createElement("span", { class: "muted" }, " · point at a plot, or use the arrow keys"),
+    ),
+    ...data.lines.map(({ zone, className, points }) => {
+      const point = points.find(
+        ({ start_at_millis }) => getIntervalStart(data, start_at_millis) === startMillis,
+      );
+      return createElement(
+        "p",
+        {},
+        createLegendItem(className, `zone ${zone} `),
+        point ? describePoint(point) : "no lookups reported",
+      );
+    }),
+  ];
+}
+
+/** @param {LatencyPoint} point */
+function describePoint({ p99_micros, p90_micros, hit_count, absent_count, error_count }) {
+  const keyCount = hit_count + absent_count + error_count;
+  return `p99 ${formatPlotLatency(p99_micros)} · p90 ${formatPlotLatency(p90_micros)} · ${error_count.toLocaleString("en")} of ${keyCount.toLocaleString("en")} lookups failed`;
+}
+
+function renderPlots() {
+  const data = plotData;
   updateChildren(
     getElement("#plots"),
-    data ? METRICS.map((metric) => createPlot(metric, data)) : [],
+    data ? METRICS.map((metric) => createPlot(metric, data, getSelectedInterval(data))) : [],
   );
+  updateChildren(getElement("#plot-readout"), data ? createReadout(data) : []);
   updateChildren(getElement("#plot-legend"), [
     ...(data?.lines ?? []).map((line) => createLegendItem(line.className, `zone ${line.zone}`)),
     createLegendItem("swap active", "swap"),
@@ -95,17 +174,20 @@ function renderPlots(data) {
  * that far.
  * @param {TableHistory} history
  * @param {VersionStatus[]} versions
+ * @param {string[]} zoneNames the cluster's zones, which determine the colours
  * @returns {PlotData}
  */
-function createPlotData({ now_at_millis: endMillis, zones }, versions) {
+function createPlotData({ now_at_millis: endMillis, zones }, versions, zoneNames) {
   const showsDay =
     getInput("#plot-range").value === "day" &&
     zones.some((zone) =>
       zone.last_day.some((point) => point.start_at_millis < endMillis - HOUR_MILLIS),
     );
-  const lines = zones.map((zone, index) => ({
+  const lines = zones.map((zone) => ({
     zone: zone.zone,
-    className: `zone-${index % ZONE_COLOR_COUNT}`,
+    className: zoneNames.includes(zone.zone)
+      ? `zone-${zoneNames.indexOf(zone.zone) % ZONE_COLOR_COUNT}`
+      : "inactive",
     points: showsDay ? zone.last_day : zone.last_hour,
   }));
   const startMillis = Math.min(
@@ -170,5 +252,6 @@ function formatWorstLatency(worst) {
 
 /** @param {number} micros */
 function formatPlotLatency(micros) {
-  return `${Number((micros / 1000).toPrecision(3))} ms`;
+  const rounded = Number(micros.toPrecision(3));
+  return rounded < 1e6 ? `${rounded / 1000} ms` : `${rounded / 1e6} s`;
 }

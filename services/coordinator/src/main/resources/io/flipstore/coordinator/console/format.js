@@ -6,6 +6,7 @@ const TIME_FORMAT = new Intl.DateTimeFormat(undefined, {
   timeStyle: "medium",
   hourCycle: "h23",
 });
+const RANGE_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "long", hourCycle: "h23" });
 const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** @param {number | undefined} count */
@@ -47,6 +48,14 @@ export function formatLatency(micros) {
 /** @param {number | null} epochMillis */
 export function formatTime(epochMillis) {
   return epochMillis === null ? UNKNOWN : TIME_FORMAT.format(epochMillis);
+}
+
+/**
+ * @param {number} startMillis
+ * @param {number} endMillis
+ */
+export function formatTimeRange(startMillis, endMillis) {
+  return RANGE_FORMAT.formatRange(startMillis, endMillis);
 }
 
 /**

@@ -14,6 +14,9 @@ interface ZoneSummary {
   zone: string;
   window: LatencyPoint | null;
   recent_error_count: number;
+  day_error_count: number;
+  last_failure: LatencyPoint | null;
+  slowest: LatencyPoint | null;
 }
 
 interface TableHistory {
@@ -25,6 +28,7 @@ interface PlotMetric {
   title: string;
   getValue: (point: LatencyPoint) => number;
   formatValue: (value: number) => string;
+  minValue: number;
   limit?: number;
 }
 

@@ -1,5 +1,5 @@
 import { deleteToken, fetchDocument, getToken, ResponseError, storeToken } from "./api.js";
-import { refreshDetails } from "./details.js";
+import { moveCursorByKey, moveCursorToPointer, refreshDetails } from "./details.js";
 import { getElement, getInput } from "./dom.js";
 import { formatDuration } from "./format.js";
 import { renderCoordinators, renderEvents, renderSummary } from "./overview.js";
@@ -93,7 +93,7 @@ async function refreshCoordinators() {
 }
 
 function refreshSelectedTable() {
-  return refreshDetails(selectedTable, samples[0]?.status.tables ?? []);
+  return refreshDetails(selectedTable, samples[0]?.status);
 }
 
 /** @param {string | undefined} name */
@@ -142,6 +142,9 @@ getElement("#tables").addEventListener("click", async ({ target }) => {
     getElement("#details").scrollIntoView({ block: "start" });
   }
 });
+getElement("#plots").addEventListener("pointermove", moveCursorToPointer);
+getElement("#plots").addEventListener("pointerdown", moveCursorToPointer);
+getElement("#plots").addEventListener("keydown", moveCursorByKey);
 getElement("#plot-range").addEventListener("change", refreshSelectedTable);
 startPolling(refreshLatencies, POLL_INTERVAL_MILLIS);
 startPolling(refreshStatus, POLL_INTERVAL_MILLIS);

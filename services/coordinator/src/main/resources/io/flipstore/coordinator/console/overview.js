@@ -14,16 +14,19 @@ const MAX_HEARTBEAT_AGE_MILLIS = 1500;
  */
 export function renderSummary(sample, earlierSample, latencies, connection) {
   const { status } = sample;
-  /** @param {"server_count" | "live_server_count"} field */
+  /** @param {"server_count" | "live_server_count" | "awaited_server_count"} field */
   const countServers = (field) => status.zones.reduce((sum, zone) => sum + zone[field], 0);
   /** @param {string} text */
   const hideIfStale = (text) => (connection === "connected" ? text : UNKNOWN);
+  /** @param {string} text */
+  const hideIfIncomplete = (text) =>
+    countServers("awaited_server_count") > 0 ? UNKNOWN : hideIfStale(text);
   const serverFigures = {
-    "Lookups per second": hideIfStale(
+    "Lookups per second": hideIfIncomplete(
       formatCount(computeRate("lookup_count", sample, earlierSample)),
     ),
-    "Highest disk read p99": hideIfStale(formatHighestLatency(status.servers)),
-    "Downloaded per second": hideIfStale(
+    "Highest disk read p99": hideIfIncomplete(formatHighestLatency(status.servers)),
+    "Downloaded per second": hideIfIncomplete(
       formatBytes(computeRate("downloaded_bytes", sample, earlierSample)),
     ),
   };
@@ -33,7 +36,9 @@ export function renderSummary(sample, earlierSample, latencies, connection) {
     createDescriptions({
       "Highest client p99": formatWorstP99(latencies),
       "Live servers": hideIfStale(
-        `${countServers("live_server_count")} of ${countServers("server_count")}`,
+        countServers("awaited_server_count") > 0
+          ? "reconnecting"
+          : `${countServers("live_server_count")} of ${countServers("server_count")}`,
       ),
       ...(status.servers.length > 0 ? serverFigures : {}),
       "Shortest lease": formatShortestLease(sample, connection),
@@ -91,7 +96,10 @@ function formatShortestLease({ status, timeMillis }, connection) {
  * @param {Sample} earlierSample
  */
 function computeRate(counter, sample, earlierSample) {
-  if (sample === earlierSample) {
+  if (
+    sample === earlierSample ||
+    earlierSample.status.zones.some((zone) => zone.awaited_server_count > 0)
+  ) {
     return undefined;
   }
   const earlierServers = new Map(earlierSample.status.servers.map((server) => [server.id, server]));
@@ -119,5 +127,10 @@ function computeRate(counter, sample, earlierSample) {
 /** @param {ClusterEvent} event */
 function createEventItem(event) {
   const time = createElement("time", {}, formatTime(event.occurred_at_millis));
-  return createElement("li", { class: event.is_warning ? "warning" : "" }, time, event.message);
+  return createElement(
+    "li",
+    { class: event.is_warning ? "warning" : event.is_recovery ? "ok" : "" },
+    time,
+    event.message,
+  );
 }

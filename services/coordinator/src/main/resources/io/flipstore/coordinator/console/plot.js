@@ -7,43 +7,52 @@ const RIGHT = WIDTH - 6;
 const TOP = 16;
 const BOTTOM = HEIGHT - 20;
 const MIN_LABEL_DISTANCE = 26;
+/** Each zone's line is shifted by this much, so that lines with equal values stay visible. */
+const LINE_OFFSET = 2.2;
 const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "medium", hourCycle: "h23" });
 
 /**
- * Creates a line plot with one line per zone. A line has a gap where no lookup was reported.
+ * Creates a line plot with one line per zone. A line has a gap where no lookup was reported. The
+ * scale is logarithmic, so that a spike in one zone does not flatten the other lines.
  * @param {PlotMetric} metric
  * @param {PlotData} data
+ * @param {number} cursorMillis the start of the selected interval
  */
-export function createPlot(metric, data) {
+export function createPlot(metric, data, cursorMillis) {
   const values = data.lines.flatMap((line) => line.points.map(metric.getValue));
-  const maxValue = roundUpAxisLimit(Math.max(2, metric.limit ?? 0, ...values));
+  /** @param {number} value */
+  const getDecade = (value) => Math.log10(Math.max(1, value / metric.minValue));
+  const decadeCount = Math.max(2, Math.ceil(getDecade(Math.max(0, ...values))));
   const spanMillis = data.endMillis - data.startMillis;
   /** @param {number} millis */
   const getX = (millis) =>
     LEFT + ((RIGHT - LEFT) * Math.max(0, millis - data.startMillis)) / spanMillis;
   /** @param {number} value */
-  const getY = (value) => BOTTOM - ((BOTTOM - TOP) * value) / maxValue;
+  const getY = (value) => BOTTOM - ((BOTTOM - TOP) * getDecade(value)) / decadeCount;
+  /** @param {number} startMillis */
+  const getPointX = (startMillis) =>
+    getX(Math.min(getIntervalStart(data, startMillis) + data.intervalMillis / 2, data.endMillis));
   /** @type {(className: string, value: number) => Element} */
   const createRule = (className, value) =>
     createSvgElement("path", { class: className, d: `M${LEFT} ${getY(value)}H${RIGHT}` });
 
-  const axes = ["start", "middle", "end"].flatMap((anchor, index) => {
-    const value = (maxValue * index) / 2;
-    const millis = data.startMillis + (spanMillis * index) / 2;
+  const valueAxis = Array.from({ length: decadeCount + 1 }, (_, decade) => {
+    const value = metric.minValue * 10 ** decade;
     return [
       createRule("grid", value),
       createLabel(LEFT - 6, getY(value) + 4, "end", metric.formatValue(value)),
-      createLabel(getX(millis), HEIGHT - 4, anchor, TIME_FORMAT.format(millis)),
     ];
+  }).flat();
+  const timeAxis = ["start", "middle", "end"].map((anchor, index) => {
+    const millis = data.startMillis + (spanMillis * index) / 2;
+    return createLabel(getX(millis), HEIGHT - 2, anchor, TIME_FORMAT.format(millis));
   });
-  const lines = data.lines.map(({ zone, className, points }) => {
+  const lines = data.lines.map(({ zone, className, points }, lineIndex) => {
+    const offset = LINE_OFFSET * (lineIndex - (data.lines.length - 1) / 2);
     const segments = points.map((point, index) => {
-      const gapMillis = point.start_at_millis - (points[index - 1]?.start_at_millis ?? 0);
-      const middleMillis = Math.min(
-        point.start_at_millis + data.intervalMillis / 2,
-        data.endMillis,
-      );
-      const position = `${getX(middleMillis).toFixed(1)} ${getY(metric.getValue(point)).toFixed(1)}`;
+      const gapMillis =
+        point.start_at_millis - getIntervalStart(data, points[index - 1]?.start_at_millis ?? 0);
+      const position = `${getPointX(point.start_at_millis).toFixed(1)} ${(getY(metric.getValue(point)) + offset).toFixed(1)}`;
       // "h0" draws a dot for a point without neighbours.
       return gapMillis < 2 * data.intervalMillis ? `L${position}` : `M${position}h0`;
     });
@@ -74,7 +83,12 @@ export function createPlot(metric, data) {
         "aria-label": `${metric.title}: ${highest}`,
       },
       ...createSwapMarks(data.swaps, getX),
-      ...axes,
+      ...valueAxis,
+      ...timeAxis,
+      createSvgElement("path", {
+        class: "cursor",
+        d: `M${getPointX(cursorMillis)} ${TOP}V${BOTTOM}`,
+      }),
       metric.limit ? createRule("limit", metric.limit) : "",
       ...lines,
     ),
@@ -114,10 +128,21 @@ function createLabel(x, y, anchor, text) {
 }
 
 /**
- * Rounds up to an even multiple of a power of ten, so that half of it is a round number too.
- * @param {number} value
+ * Returns the time that `svg`, a plot of `data`, shows at the viewport coordinate `clientX`.
+ * @param {PlotData} data
+ * @param {Element} svg
+ * @param {number} clientX
  */
-function roundUpAxisLimit(value) {
-  const step = 2 * 10 ** Math.floor(Math.log10(value));
-  return step * Math.ceil(value / step);
+export function getTimeAt(data, svg, clientX) {
+  const { left, width } = svg.getBoundingClientRect();
+  const fraction = (((clientX - left) * WIDTH) / width - LEFT) / (RIGHT - LEFT);
+  return data.startMillis + fraction * (data.endMillis - data.startMillis);
+}
+
+/**
+ * @param {PlotData} data
+ * @param {number} millis
+ */
+export function getIntervalStart(data, millis) {
+  return data.intervalMillis * Math.floor(millis / data.intervalMillis);
 }

@@ -97,7 +97,10 @@ function getState(server, status) {
 function createZoneMap(zone, status, createButton) {
   const servers = status.servers.filter((server) => server.zone === zone.name);
   const groups = [...new Set(servers.map((server) => server.group))].sort((a, b) => a - b);
-  const liveCount = `${zone.live_server_count}/${zone.server_count} live`;
+  const liveCount =
+    zone.awaited_server_count > 0
+      ? `${zone.awaited_server_count}/${zone.server_count} yet to report to the new leader`
+      : `${zone.live_server_count}/${zone.server_count} live`;
   const facts = `${liveCount} · read p99 ${formatHighestLatency(servers)}`;
   return createElement(
     "div",

@@ -21,6 +21,7 @@ interface ClusterStatus {
 interface ClusterEvent {
   occurred_at_millis: number;
   is_warning: boolean;
+  is_recovery: boolean;
   message: string;
 }
 
@@ -35,6 +36,7 @@ interface ZoneStatus {
   is_reachable: boolean;
   server_count: number;
   live_server_count: number;
+  awaited_server_count: number;
   missing_copy_count: number;
   transfer_group: number | null;
 }
@@ -97,6 +99,7 @@ interface StagedBuildStatus {
   table: string;
   build_id: string;
   is_ready: boolean;
+  incomplete_zones: string[];
   zones: ZoneProgress[];
   blockers: SwapBlocker[];
 }

@@ -24,7 +24,7 @@ export function renderSwaps(status, ageMillis) {
       ),
     ),
     ...status.tables.flatMap(({ staged_build: build }) =>
-      build && !build.is_ready
+      build && (!build.is_ready || build.incomplete_zones.length > 0)
         ? createPanel(`Staging of ${build.table}`, "", createBuildProgress(build), build.blockers)
         : [],
     ),

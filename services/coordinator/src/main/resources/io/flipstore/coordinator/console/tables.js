@@ -1,5 +1,12 @@
 import { createBadge, createElement, createTable, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatLatency, UNKNOWN } from "./format.js";
+import {
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatLatency,
+  formatTime,
+  UNKNOWN,
+} from "./format.js";
 
 export const P90_LIMIT_MICROS = 2000;
 export const P99_LIMIT_MICROS = 5000;
@@ -66,7 +73,7 @@ function createTableCells(table, latencies, isSelected) {
   const isRolledBack = table.versions.at(-1)?.kind === "rollback";
   const activeClass = table.swap_failure || isRolledBack ? "warning" : "ok";
   const isSlow = (findWorstZone(latencies)?.window?.p99_micros ?? 0) > P99_LIMIT_MICROS;
-  const staged = table.staged_build;
+
   return [
     [
       createElement(
@@ -81,6 +88,7 @@ function createTableCells(table, latencies, isSelected) {
       table.swap_failure
         ? createBadge("error", table.last_rejection ? "publish rejected" : "swap failed")
         : "",
+      ...createIncidentBadges(latencies),
     ],
     Object.entries(table.active_versions).map(([zone, version]) =>
       createBadge(version === lowestActive ? activeClass : "active", `${zone}: v${version}`),
@@ -94,10 +102,46 @@ function createTableCells(table, latencies, isSelected) {
     [formatBytes(served?.size_bytes)],
     [
       ...table.versions.map(createVersionBadge),
-      staged
-        ? createBadge("active", `${staged.is_ready ? "staged" : "staging"} ${staged.build_id}`)
-        : "",
+      table.staged_build ? createStagedBadge(table.staged_build) : "",
     ],
+  ];
+}
+
+/** @param {StagedBuildStatus} build */
+function createStagedBadge({ build_id, is_ready, incomplete_zones }) {
+  return is_ready && incomplete_zones.length > 0
+    ? createBadge("warning", `staging, missing in zone ${incomplete_zones.join(", ")}`, build_id)
+    : createBadge("active", `${is_ready ? "staged" : "staging"} ${build_id}`);
+}
+
+/**
+ * Marks a table whose lookups failed or were slow at any time that its plots still show.
+ * @param {ZoneSummary[]} latencies
+ */
+function createIncidentBadges(latencies) {
+  const errorCount = latencies.reduce((sum, summary) => sum + summary.day_error_count, 0);
+  const lastFailureMillis = Math.max(
+    0,
+    ...latencies.map((summary) => summary.last_failure?.start_at_millis ?? 0),
+  );
+  const [slowest] = latencies
+    .flatMap((summary) => summary.slowest ?? [])
+    .sort((a, b) => b.p99_micros - a.p99_micros);
+  return [
+    errorCount > 0
+      ? createBadge(
+          "error",
+          `24 h: ${formatCount(errorCount)} failed`,
+          `The last lookup failed at ${formatTime(lastFailureMillis)}`,
+        )
+      : "",
+    slowest && slowest.p99_micros > P99_LIMIT_MICROS
+      ? createBadge(
+          "warning",
+          `24 h: p99 ${formatLatency(slowest.p99_micros)}`,
+          `The highest p99 was at ${formatTime(slowest.start_at_millis)}`,
+        )
+      : "",
   ];
 }
 

@@ -34,8 +34,11 @@ export function renderWarnings(status, latencies) {
  * @param {ZoneStatus} zone
  * @param {ClusterStatus} status
  */
-function listZoneWarnings({ name, is_reachable, missing_copy_count }, status) {
-  if (!is_reachable) {
+function listZoneWarnings(
+  { name, is_reachable, awaited_server_count, missing_copy_count },
+  status,
+) {
+  if (!is_reachable && awaited_server_count === 0) {
     return [`Zone ${name} is unreachable.`];
   }
   const downServers = status.servers.filter((server) => server.zone === name && !isLive(server));

@@ -1,4 +1,4 @@
-# Required: the image built from ../Dockerfile.
+# Required: the image built from ../Dockerfile. The image of a role, if set, overrides it.
 image: ""
 # Required: values of the node label topology.kubernetes.io/zone. Each is a Flipstore zone.
 zones: []
@@ -9,6 +9,10 @@ clusterDomain: cluster.local
 serviceAccountName: default
 
 coordinator:
+  image: ""
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
   storageClassName: ""
   storage: 10Gi
   javaOptions: -Xmx2g
@@ -16,6 +20,10 @@ coordinator:
     requests: { cpu: 1, memory: 3Gi }
 
 server:
+  image: ""
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
   replicasPerZone: 2
   # Choose a class of local SSDs.
   storageClassName: ""
@@ -29,10 +37,23 @@ server:
 application:
   containers: []
   replicasPerZone: 1
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
 
 sidecar:
+  image: ""
   # The Secret made from cluster/clients/NAME/.
   secret: flipstore-client
   javaOptions: -Xmx512m
   resources:
     requests: { cpu: 500m, memory: 1Gi }
+
+# Makes the Prometheus Operator scrape the coordinators and servers.
+serviceMonitor:
+  enabled: false
+  # A Secret with the keys ca.pem and prometheus.token.
+  secret: flipstore-metrics
+  interval: 15s
+  # Labels that the serviceMonitorSelector of your Prometheus matches.
+  labels: {}

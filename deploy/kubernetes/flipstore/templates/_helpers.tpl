@@ -7,7 +7,7 @@ app.kubernetes.io/component: {{ index . 1 }}
 
 {{/* The fields that all Flipstore containers share. Arguments: root context, the role's values. */}}
 {{- define "flipstore.container" -}}
-image: {{ required "image is required" (index . 0).Values.image | quote }}
+image: {{ required "image is required" ((index . 1).image | default (index . 0).Values.image) | quote }}
 env:
   - name: POD_NAME
     valueFrom: { fieldRef: { fieldPath: metadata.name } }
@@ -59,6 +59,14 @@ volumes:
     storageClassName: {{ . | quote }}
     {{- end }}
     resources: { requests: { storage: {{ .storage | quote }} } }
+{{- end }}
+
+{{/* A pod's scheduling constraints. Arguments: the role's values, and the zone or "" for any. */}}
+{{- define "flipstore.scheduling" -}}
+{{- $selector := dict }}
+{{- with index . 1 }}{{ $_ := set $selector "topology.kubernetes.io/zone" (toString .) }}{{ end -}}
+nodeSelector: {{ merge $selector ((index . 0).nodeSelector | default dict) | toJson }}
+tolerations: {{ (index . 0).tolerations | default list | toJson }}
 {{- end }}
 
 {{- define "flipstore.domain" -}}

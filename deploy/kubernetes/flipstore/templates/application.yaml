@@ -15,9 +15,9 @@ spec:
     metadata:
       labels: {{- $labels | nindent 8 }}
         flipstore.io/zone: {{ $zone | quote }}
+      annotations: {{ $.Values.application.podAnnotations | default dict | toJson }}
     spec:
-      nodeSelector:
-        topology.kubernetes.io/zone: {{ $zone | quote }}
+      {{- include "flipstore.scheduling" (list $.Values.application $zone) | nindent 6 }}
       securityContext: { fsGroup: 7400 }
       volumes:
         - name: flipstore-config

@@ -12,7 +12,9 @@ spec:
   template:
     metadata:
       labels: {{- $labels | nindent 8 }}
+      annotations: {{ $.Values.coordinator.podAnnotations | default dict | toJson }}
     spec:
+      {{- include "flipstore.scheduling" (list $.Values.coordinator "") | nindent 6 }}
       {{- include "flipstore.nodePod" . | nindent 6 }}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone

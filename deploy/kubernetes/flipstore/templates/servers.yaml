@@ -19,10 +19,10 @@ spec:
     metadata:
       labels: {{- $labels | nindent 8 }}
         flipstore.io/zone: {{ $zone | quote }}
+      annotations: {{ $.Values.server.podAnnotations | default dict | toJson }}
     spec:
+      {{- include "flipstore.scheduling" (list $.Values.server $zone) | nindent 6 }}
       {{- include "flipstore.nodePod" $ | nindent 6 }}
-      nodeSelector:
-        topology.kubernetes.io/zone: {{ $zone | quote }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -39,7 +39,8 @@ spec:
             - --data-dir=/var/lib/flipstore/server
             - --id=$(POD_NAME)
             - --zone={{ $zone }}
-            - --listen=$(POD_IP):7410
+            # IPv6 addresses need the brackets, and IPv4 addresses allow them.
+            - --listen=[$(POD_IP)]:7410
             - --advertise=$(POD_NAME).{{ include "flipstore.domain" $ }}
           ports:
             - { name: lookup, containerPort: 7410 }

@@ -12,6 +12,9 @@ import io.flipstore.integration.support.TestPaths;
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.PortReservation;
 import io.flipstore.runtime.TlsSettings;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -53,10 +56,12 @@ class HelmChartTest {
 
   @Test
   void servesThroughRenewalAndRescheduling() throws Exception {
-    renderChart();
+    renderChart("{}");
     initializeCluster();
     for (int index = 0; index < COORDINATORS.size(); index++) {
-      startPod(COORDINATORS.get(index), "127.0.1." + (index + 1));
+      startPod(
+          COORDINATORS.get(index),
+          index == 2 ? selectIpv6Or("127.0.1.3") : "127.0.1." + (index + 1));
     }
     startPod(SERVER, "127.0.2.1");
     startPod(SIDECAR, "127.0.0.1");
@@ -73,12 +78,65 @@ class HelmChartTest {
 
     processes.get(SERVER).close();
     processes.get(SERVER).waitForResult();
-    startPod(SERVER, "127.0.2.2");
+    startPod(SERVER, selectIpv6Or("127.0.2.2"));
     waitForProbes();
     pushAndRead("second");
   }
 
-  private void renderChart() throws Exception {
+  @Test
+  void rendersSchedulingImagesAndServiceMonitor() throws Exception {
+    String podValues =
+        "nodeSelector: {pool: ssd}, tolerations: [{key: ssd, operator: Exists}], podAnnotations: {sidecar.istio.io/inject: 'false'}";
+    renderChart(
+        "{coordinator: {%1$s}, server: {%1$s, image: next}, application: {%1$s}, serviceMonitor: {enabled: true}}"
+            .formatted(podValues));
+
+    for (String name : List.of("fs-coordinator", "fs-server-a", "fs-application-a")) {
+      JsonNode pod = getResource("StatefulSet|Deployment", name).at("/spec/template");
+      assertThat(pod.at("/metadata/annotations").path("sidecar.istio.io/inject").textValue())
+          .isEqualTo("false");
+      assertThat(pod.at("/spec/tolerations/0/key").asText()).isEqualTo("ssd");
+      assertThat(pod.at("/spec/nodeSelector/pool").asText()).isEqualTo("ssd");
+      assertThat(pod.at("/spec/nodeSelector").path("topology.kubernetes.io/zone").asText())
+          .isEqualTo(name.endsWith("-a") ? "a" : "");
+      assertThat(pod.findValuesAsText("image"))
+          .containsExactly(name.equals("fs-server-a") ? "next" : "flipstore");
+    }
+    JsonNode monitor = getResource("ServiceMonitor", "fs").required("spec");
+    assertThat(monitor.at("/endpoints/0/tlsConfig/serverName").asText())
+        .isEqualTo("metrics" + DOMAIN);
+    for (String role : List.of("fs-coordinator", "fs-server")) {
+      JsonNode service = getResource("Service", role + "-metrics");
+      JsonNode pod = getResource("StatefulSet", role + ".*").at("/spec/template");
+      assertThat(service.at("/metadata/labels")).isEqualTo(monitor.at("/selector/matchLabels"));
+      assertThat(service.at("/metadata/labels").path(monitor.path("jobLabel").asText()).asText())
+          .isEqualTo("flipstore");
+      assertThat(pod.at("/metadata/labels").properties())
+          .containsAll(service.at("/spec/selector").properties());
+      assertThat(pod.at("/spec/containers/0/ports"))
+          .anyMatch(port ->
+              port.get("name").equals(monitor.at("/endpoints/0/port"))
+                  && port.get("containerPort").equals(service.at("/spec/ports/0/port")));
+    }
+  }
+
+  private JsonNode getResource(String kindRegex, String nameRegex) {
+    return resources.stream()
+        .filter(resource ->
+            resource.path("kind").asText().matches(kindRegex)
+                && resource.at("/metadata/name").asText().matches(nameRegex))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the IPv6 loopback address, or {@code ipv4Address} on a machine without IPv6. */
+  private static String selectIpv6Or(String ipv4Address) throws SocketException {
+    return NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) == null
+        ? ipv4Address
+        : "::1";
+  }
+
+  private void renderChart(String valuesYaml) throws Exception {
     TestPaths.requireProgram("curl");
     String yaml =
         Commands.runProgram(
@@ -87,6 +145,8 @@ class HelmChartTest {
                 "fs",
                 TestPaths.PROJECT_DIRECTORY.resolve("deploy/kubernetes/flipstore"),
                 "--namespace=data",
+                "--values",
+                Files.writeString(directory.resolve("values.yaml"), valuesYaml),
                 "--set=image=flipstore,zones={a},application.containers[0].name=pixel")
             .assertSuccess()
             .stdout();
@@ -137,12 +197,7 @@ class HelmChartTest {
 
   private void startPod(String name, String ip) throws Exception {
     JsonNode spec =
-        resources.stream()
-            .filter(resource ->
-                name.matches(resource.at("/metadata/name").asText() + "-\\d")
-                    && resource.path("spec").has("template"))
-            .findFirst()
-            .orElseThrow()
+        getResource("StatefulSet|Deployment", name.replaceFirst("-\\d$", ""))
             .at("/spec/template/spec");
     boolean isSidecar = name.equals(SIDECAR);
     String port = Integer.toString(getPort(name));

@@ -4,6 +4,9 @@ tests:
   - name: every alert is inactive on a healthy cluster and fires after a fault at minute 90
     interval: 1m
     input_series:
+      - {series: 'up{job="flipstore", instance="s"}', values: 1x90 0x90}
+      - {series: 'up{job="other", instance="o"}', values: 0x180}
+      - {series: 'flipstore_coordinator_missing_copies{zone="a"}', values: 0x90 1x90}
       - {series: 'flipstore_server_lease_remaining_seconds{instance="s"}', values: 1790x90 500x90}
       - {series: 'flipstore_server_heartbeat_age_seconds{instance="s"}', values: 1x90 1300x90}
       - {series: 'flipstore_server_disk_free_bytes{instance="s"}', values: 500x90 50x90}
@@ -38,4 +41,30 @@ tests:
       - {expr: ALERTS, eval_time: 89m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 170m
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 19}]
+  - name: the latency alerts fire with a scrape interval of 15s, and end when the series do
+    interval: 15s
+    input_series:
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.001"}', values: 0+300x40 12000x40 stale}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.04"}', values: 0+300x81 stale}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="+Inf"}', values: 0+300x81 stale}
+    promql_expr_test: &latency_alerts
+      - {expr: 'ALERTS{table="t"}', eval_time: 10m, exp_samples: []}
+      - expr: count(ALERTS{table="t", alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: "{}", value: 2}]
+      - {expr: 'ALERTS{table="t"}', eval_time: 30m, exp_samples: []}
+  - name: the latency alerts fire with a scrape interval of 61s, and end when the series do
+    interval: 61s
+    input_series:
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.001"}', values: 0+1200x10 12000x10 stale}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.04"}', values: 0+1200x21 stale}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="+Inf"}', values: 0+1200x21 stale}
+    promql_expr_test: *latency_alerts
+  - name: the latency alerts fire with a scrape interval of 120s, and end when the series do
+    interval: 120s
+    input_series:
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.001"}', values: 0+2400x5 12000x5 stale}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="0.04"}', values: 0+2400x11 stale}
+      - {series: 'flipstore_client_lookup_seconds_bucket{table="t", zone="b", le="+Inf"}', values: 0+2400x11 stale}
+    promql_expr_test: *latency_alerts

@@ -1,7 +1,20 @@
 # Alert rules for one cluster with three coordinators and the default swap deadline of 30 minutes.
+# They need Prometheus 2.42 or later, and a scrape interval of at most 2 minutes.
 groups:
   - name: flipstore
     rules:
+      # A rate needs two samples, which one minute holds only if the scrape interval is short.
+      - record: table_zone:flipstore_client_lookup_seconds_bucket:rate1m
+        expr: sum by (table, zone, le) (
+            rate(flipstore_client_lookup_seconds_bucket[1m])
+            or (irate(flipstore_client_lookup_seconds_bucket[5m]) and flipstore_client_lookup_seconds_bucket))
+      - alert: FlipstoreProcessDown
+        expr: up{job=~".*flipstore.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or refuses the scrape"
+          runbook: docs/reference/runbook.md#flipstoreprocessdown
       - alert: FlipstoreLeaseExpiring
         expr: flipstore_server_lease_remaining_seconds < 600 and flipstore_server_heartbeat_age_seconds > 60
         labels: {severity: critical}
@@ -86,8 +99,8 @@ groups:
           summary: "{{ $labels.instance }} found damaged partition files"
           runbook: docs/reference/runbook.md#flipstoredamagedfiles
       - alert: FlipstoreClientP99High
-        expr: histogram_quantile(0.99, sum by (table, zone, le) (rate(flipstore_client_lookup_seconds_bucket[1m]))) > 0.005
-          and sum by (table, zone) (rate(flipstore_client_lookup_seconds_count[1m])) >= 10
+        expr: histogram_quantile(0.99, table_zone:flipstore_client_lookup_seconds_bucket:rate1m) > 0.005
+          and on (table, zone) table_zone:flipstore_client_lookup_seconds_bucket:rate1m{le="+Inf"} >= 10
         for: 1m
         keep_firing_for: 5m
         labels: {severity: critical}
@@ -95,8 +108,8 @@ groups:
           summary: "The p99 of {{ $labels.table }} in zone {{ $labels.zone }} is {{ $value | humanizeDuration }}"
           runbook: docs/reference/runbook.md#flipstoreclientp99high
       - alert: FlipstoreClientP90High
-        expr: histogram_quantile(0.9, sum by (table, zone, le) (rate(flipstore_client_lookup_seconds_bucket[1m]))) > 0.002
-          and sum by (table, zone) (rate(flipstore_client_lookup_seconds_count[1m])) >= 10
+        expr: histogram_quantile(0.9, table_zone:flipstore_client_lookup_seconds_bucket:rate1m) > 0.002
+          and on (table, zone) table_zone:flipstore_client_lookup_seconds_bucket:rate1m{le="+Inf"} >= 10
         for: 1m
         keep_firing_for: 5m
         labels: {severity: warning}

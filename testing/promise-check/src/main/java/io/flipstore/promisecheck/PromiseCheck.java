@@ -150,6 +150,10 @@ public final class PromiseCheck implements Callable<Integer> {
       long remainingSeconds = startWithinSeconds - getElapsedSeconds(startNanos);
       if (scenario.getOptions().isUpgrade() && oldInstallationDirectory == null) {
         System.out.println("SKIP " + scenario.getName() + ": needs --old-installation");
+      } else if (scenario.getOptions().upgradesInAnyOrder()
+          && new Installation(requireNonNull(oldInstallationDirectory)).isFirstRelease()) {
+        System.out.println(
+            "SKIP " + scenario.getName() + ": needs an --old-installation of 0.2.0 or later");
       } else if (scenario.getOptions().isLong() && startWithinSeconds != Long.MAX_VALUE) {
         System.out.println("SKIP " + scenario.getName() + ": too long for --start-within");
       } else if (remainingSeconds <= 0

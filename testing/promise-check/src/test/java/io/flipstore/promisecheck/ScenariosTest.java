@@ -32,7 +32,7 @@ class ScenariosTest {
   }
 
   @Test
-  void opensStateOfFirstRelease() throws Exception {
+  void opensStateOfEachRelease() throws Exception {
     runPromiseCheck(0, "upgrade-from-fixture");
   }
 

@@ -7,7 +7,9 @@ import io.flipstore.promisecheck.history.History;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,7 +32,12 @@ public final class Cluster {
   private final Installation testedInstallation;
   private final Network network = new Network();
   private final List<Node> nodes = new ArrayList<>();
+  private final Installation initialInstallation;
+  private final Set<Node> upgradedNodes = new HashSet<>();
+
+  /** The installation of commands. */
   private Installation installation;
+
   private Configuration configuration;
 
   /**
@@ -44,6 +51,7 @@ public final class Cluster {
     this.shape = shape;
     this.directory = directory;
     this.testedInstallation = testedInstallation;
+    this.initialInstallation = initialInstallation;
     installation = initialInstallation;
     configuration = new Configuration(directory.resolve("config"), shape.hasTls());
     addNode("blob-service", Role.BLOB_SERVICE, "none");
@@ -168,15 +176,26 @@ public final class Cluster {
 
   /** Makes later starts and commands use the installation under test. */
   public void upgradeInstallation() {
+    upgradeCommands();
+    upgradedNodes.addAll(nodes);
+  }
+
+  public void upgradeCommands() {
     installation = testedInstallation;
+  }
+
+  public void downgradeCommands() {
+    installation = initialInstallation;
+  }
+
+  public boolean isUpgraded(String id) {
+    return upgradedNodes.contains(getNode(id));
   }
 
   /** Restarts the nodes on the installation under test. Commands keep their installation. */
   public void upgradeNodes(String... selectors) {
-    Installation commandInstallation = installation;
-    installation = testedInstallation;
+    upgradedNodes.addAll(getNodes(selectors));
     restartNodes(selectors);
-    installation = commandInstallation;
   }
 
   /** Makes later starts and commands use the configuration of a new cluster on the same hosts. */
@@ -187,7 +206,13 @@ public final class Cluster {
 
   /** Starts the nodes and waits until they are live, which does not imply ready. */
   public void launchNodes(String... selectors) {
-    applyStep("start", selectors, node -> node.launchProcess(installation, configuration));
+    applyStep(
+        "start",
+        selectors,
+        node ->
+            node.launchProcess(
+                upgradedNodes.contains(node) ? testedInstallation : initialInstallation,
+                configuration));
     waitForHealth("/health/live", selectors);
   }
 

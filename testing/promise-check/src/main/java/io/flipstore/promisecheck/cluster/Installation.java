@@ -27,6 +27,11 @@ public record Installation(Path directory) {
     return commandLine;
   }
 
+  /** Release 0.2.0 also prints the version 0.1.0, but has the {@code dataset} command. */
+  public boolean isFirstRelease() {
+    return !runCommand("--help").contains("dataset");
+  }
+
   /** Runs a command that must succeed, and returns its standard output. */
   public String runCommand(String... arguments) {
     return Command.runProgram(createCommandLine(List.of(arguments)).toArray(String[]::new));

@@ -46,13 +46,17 @@ public final class Operator {
   }
 
   private Command startCommand(List<String> arguments) {
+    return startTextCommand(appendOptions(arguments, "--json"));
+  }
+
+  /** Like {@link #startCommand}, without {@code --json}. */
+  public Command startTextCommand(List<String> arguments) {
     History.logStep("flipstore " + String.join(" ", arguments));
     return new Command(
         cluster
             .getInstallation()
             .createCommandLine(
-                appendOptions(
-                    arguments, "--json", "--config=" + cluster.getConfiguration().getAdminFile())));
+                appendOptions(arguments, "--config=" + cluster.getConfiguration().getAdminFile())));
   }
 
   /** Runs a command that must succeed, and returns its result. */

@@ -23,7 +23,7 @@ import java.nio.file.Path;
  * The state that the old installation writes, and what the tested one must be able to do with it.
  */
 record OldState(Cluster cluster, Operator operator, Load load) {
-  private static final String FIXTURE = "state-1a36fec.tar.xz";
+
   private static final Content LIVE = SECOND.withChangedPercent(8);
   private static final Content DROPPED = OTHER.withRowCount(9);
   private static final Content UNPUBLISHED = FOURTH;
@@ -33,14 +33,14 @@ record OldState(Cluster cluster, Operator operator, Load load) {
   /** Makes the partitions large enough for patches. */
   private static final String PARTITIONS_OPTION = "--partitions=2";
 
-  /** Writes {@link #FIXTURE} to the scenario's output directory. It runs only by name. */
+  /** Writes {@code state.tar.xz} to the scenario's output directory. It runs only by name. */
   @Scenario(
       coordinatorCount = 3,
       isUpgrade = true,
       settings = "coordinator.unpublished_build_retention=36500d")
   void writeUpgradeFixture() {
     writeState();
-    cluster.writeArchive(cluster.getDirectory().resolve(FIXTURE));
+    cluster.writeArchive(cluster.getDirectory().resolve("state.tar.xz"));
   }
 
   /** Ends with every node stopped. */
@@ -57,9 +57,10 @@ record OldState(Cluster cluster, Operator operator, Load load) {
   }
 
   /** Has the effect of {@link #writeState} without the old installation. */
-  void extractFixture() throws IOException {
-    Path archive = cluster.getDirectory().resolve(FIXTURE);
-    try (InputStream input = requireNonNull(OldState.class.getResourceAsStream("/" + FIXTURE))) {
+  void extractFixture(String commit) throws IOException {
+    String name = "state-" + commit + ".tar.xz";
+    Path archive = cluster.getDirectory().resolve(name);
+    try (InputStream input = requireNonNull(OldState.class.getResourceAsStream("/" + name))) {
       Files.copy(input, archive);
     }
     cluster.extractArchive(archive);

@@ -32,7 +32,8 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           PurgeScenarios.class,
           OutageScenarios.class,
           SecurityScenarios.class,
-          UpgradeScenarios.class);
+          UpgradeScenarios.class,
+          UpgradeOrderScenarios.class);
 
   /**
    * Returns the long scenarios, the essential ones, those that wait for a deadline, then the

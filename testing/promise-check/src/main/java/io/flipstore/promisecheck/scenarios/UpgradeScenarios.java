@@ -30,7 +30,14 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(coordinatorCount = 3, startsStopped = true)
   void upgradeFromFixture() throws IOException {
     OldState state = new OldState(cluster, operator, load);
-    state.extractFixture();
+    state.extractFixture("1a36fec");
+    state.upgradeAndCheckState();
+  }
+
+  @Scenario(coordinatorCount = 3, startsStopped = true)
+  void upgradeFromFixtureOfSecondRelease() throws IOException {
+    OldState state = new OldState(cluster, operator, load);
+    state.extractFixture("8320343");
     state.upgradeAndCheckState();
   }
 

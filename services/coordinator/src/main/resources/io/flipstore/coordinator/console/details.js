@@ -247,7 +247,7 @@ function formatWorstLatency(worst) {
     return UNKNOWN;
   }
   const errors = worst.error_count > 0 ? `, ${formatCount(worst.error_count)} failed` : "";
-  return `${formatLatency(worst.p90_micros)} / ${formatLatency(worst.p99_micros)} (${worst.zone})${errors}`;
+  return `${formatLatency(worst.p90_micros).replace(" ms", "")} / ${formatLatency(worst.p99_micros)} (${worst.zone})${errors}`;
 }
 
 /** @param {number} micros */

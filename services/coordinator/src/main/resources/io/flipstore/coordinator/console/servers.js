@@ -14,6 +14,7 @@ const STATE_CLASSES = {
   faulty: "warning",
   draining: "inactive",
   unavailable: "error",
+  reconnecting: "inactive",
 };
 
 /** @param {ServerStatus} server */
@@ -76,6 +77,9 @@ function getState(server, status) {
   if (!isLive(server)) {
     return "unavailable";
   }
+  if (server.heartbeat_age_millis === null) {
+    return "reconnecting";
+  }
   if (server.is_straggler || server.problems.length > 0) {
     return "faulty";
   }
@@ -99,7 +103,7 @@ function createZoneMap(zone, status, createButton) {
   const groups = [...new Set(servers.map((server) => server.group))].sort((a, b) => a - b);
   const liveCount =
     zone.awaited_server_count > 0
-      ? `${zone.awaited_server_count}/${zone.server_count} yet to report to the new leader`
+      ? `${zone.awaited_server_count}/${zone.server_count} yet to report`
       : `${zone.live_server_count}/${zone.server_count} live`;
   const facts = `${liveCount} · read p99 ${formatHighestLatency(servers)}`;
   return createElement(

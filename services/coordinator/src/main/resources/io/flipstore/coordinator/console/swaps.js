@@ -19,13 +19,18 @@ export function renderSwaps(status, ageMillis) {
       createPanel(
         title,
         versions[0] ? describeSwap(versions[0], ageMillis) : "",
-        versions.flatMap(createBuildProgress),
+        versions.flatMap((version) => createBuildProgress(version, status)),
         versions[0]?.blockers ?? [],
       ),
     ),
     ...status.tables.flatMap(({ staged_build: build }) =>
       build && (!build.is_ready || build.incomplete_zones.length > 0)
-        ? createPanel(`Staging of ${build.table}`, "", createBuildProgress(build), build.blockers)
+        ? createPanel(
+            `Staging of ${build.table}`,
+            "",
+            createBuildProgress(build, status),
+            build.blockers,
+          )
         : [],
     ),
     ...status.waiting_publishes.map(({ table, reason }) =>
@@ -92,8 +97,11 @@ function createPanel(title, description, progress, blockers) {
   );
 }
 
-/** @param {VersionStatus | StagedBuildStatus} build */
-function createBuildProgress(build) {
+/**
+ * @param {VersionStatus | StagedBuildStatus} build
+ * @param {ClusterStatus} status
+ */
+function createBuildProgress(build, status) {
   const total = "partition_count" in build ? `/${build.partition_count}` : "";
   const zones = build.zones.map((progress) =>
     createElement(
@@ -108,8 +116,9 @@ function createBuildProgress(build) {
       createElement(
         "p",
         { class: "muted" },
-        `${formatBytes(progress.downloaded_bytes)} of ${formatBytes(progress.total_bytes)} · `,
-        `${progress.covered_partition_count}${total} partitions ready`,
+        status.zones.some((zone) => zone.name === progress.zone && zone.awaited_server_count > 0)
+          ? "Unknown until its servers report to the new leader"
+          : `${formatBytes(progress.downloaded_bytes)} of ${formatBytes(progress.total_bytes)} · ${progress.covered_partition_count}${total} partitions ready`,
       ),
     ),
   );

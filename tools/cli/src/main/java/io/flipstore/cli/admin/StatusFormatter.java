@@ -16,7 +16,6 @@ import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.build.BuildSummary;
 import io.flipstore.runtime.ByteSize;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +28,7 @@ import java.util.stream.Stream;
 /** The text output of {@code status}. It stays short on a large, healthy cluster. */
 final class StatusFormatter {
   private static final int MAX_SERVER_COUNT = 20;
-  private static final int MAX_EVENT_COUNT = 5;
+  private static final int MAX_EVENT_COUNT = 10;
 
   private StatusFormatter() {}
 
@@ -229,10 +228,9 @@ final class StatusFormatter {
   /** Lists the last warnings and, so that a past fault does not read as current, recoveries. */
   private static String formatEvents(List<ClusterEvent> events) {
     List<String> lines =
-        Stream.concat(
-                events.reversed().stream().filter(ClusterEvent::isWarning).limit(MAX_EVENT_COUNT),
-                events.reversed().stream().filter(ClusterEvent::isRecovery).limit(MAX_EVENT_COUNT))
-            .sorted(Comparator.comparingLong(ClusterEvent::sequence))
+        events.reversed().stream()
+            .filter(event -> event.isWarning() || event.isRecovery())
+            .limit(MAX_EVENT_COUNT)
             .map(event -> Formats.formatTime(event.occurredAtMillis()) + "  " + event.message())
             .toList();
     return lines.isEmpty() ? "" : "RECENT WARNINGS AND RECOVERIES\n" + String.join("\n", lines);

@@ -2,6 +2,7 @@ package io.flipstore.adminapi.status;
 
 import io.flipstore.adminapi.heartbeat.ServerResources;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,4 +30,8 @@ public record ServerStatus(
     @Nullable ServerResources resources,
     List<String> problems,
     List<String> fallbacks,
-    ProcessStatus process) {}
+    ProcessStatus process) {
+  public ServerStatus {
+    process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN); // Absent in 0.1.0.
+  }
+}

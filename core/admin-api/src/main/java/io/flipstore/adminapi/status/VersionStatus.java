@@ -3,6 +3,7 @@ package io.flipstore.adminapi.status;
 import io.flipstore.protocol.BuildId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,4 +42,8 @@ public record VersionStatus(
     List<ZoneProgress> zones,
     List<SwapBlocker> blockers,
     @Nullable SwapStall stall,
-    @Nullable SwapLatency latency) {}
+    @Nullable SwapLatency latency) {
+  public VersionStatus {
+    datasetBuilds = Objects.requireNonNullElse(datasetBuilds, Map.of()); // Absent in 0.1.0.
+  }
+}

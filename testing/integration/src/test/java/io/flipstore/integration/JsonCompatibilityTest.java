@@ -1,0 +1,67 @@
+package io.flipstore.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.linesOf;
+
+import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.IdempotencyKey;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.PurgeResult;
+import io.flipstore.adminapi.admin.RestoreRequest;
+import io.flipstore.adminapi.admin.RestoreResult;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
+import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
+import io.flipstore.adminapi.heartbeat.LookupReportBatch;
+import io.flipstore.adminapi.status.ClusterStatus;
+import io.flipstore.adminapi.status.DatasetStatus;
+import io.flipstore.adminapi.witness.ServerWitness;
+import io.flipstore.coordinator.ensemble.DiskImage;
+import io.flipstore.coordinator.ensemble.StateHeader;
+import io.flipstore.coordinator.gate.MemberReport;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.TableSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * During an upgrade, processes of release 0.2.0 read what this release writes. They ignore a new
+ * property, but fail on a new enum value and misread a property that was removed or changed.
+ */
+class JsonCompatibilityTest {
+  private static final List<Class<?>> EXCHANGED_RECORDS =
+      List.of(
+          ClusterState.class,
+          TableSettings.class,
+          StateHeader.class,
+          ClusterStatus.class,
+          DatasetStatus.class,
+          CoordinatorStatus.class,
+          HeartbeatDelta.class,
+          HeartbeatResponse.class,
+          LookupReportBatch.class,
+          ServerWitness.class,
+          MemberReport.class,
+          DiskImage.class,
+          PublishRequest.class,
+          DatasetPublishRequest.class,
+          DatasetDefinition.class,
+          StageRequest.class,
+          RollbackRequest.class,
+          IdempotencyKey.class,
+          PurgeResult.class,
+          RestoreRequest.class,
+          RestoreResult.class);
+
+  @Test
+  void keepsEveryPropertyAndEnumOfThePreviousRelease() {
+    List<String> previous = linesOf(getClass().getResource("/json-schema-0.2.0.txt"));
+
+    assertThat(previous).isNotEmpty();
+    assertThat(EXCHANGED_RECORDS.stream().flatMap(type -> JsonSchema.describeRecord(type).stream()))
+        .containsAll(previous);
+  }
+}

@@ -51,3 +51,28 @@ in that overloaded JVM, and its cause is unknown.
   stalled swap names one of three actions, and `StatusScenarioTest` checks each predicted time against what then happens.
 - The straggler detector looked sufficient for "stalled", but it measures each group only in its own turn, so a bucket outage would take
   over 20 s to show. The status uses the time since any server of the zone last gained a byte.
+
+## The time of a report
+
+**Problem.** A report counted in the window in which it arrived. A client without servers keeps its counts, so a 60 s outage was one spike at its end.
+A paused coordinator read its queued batches late, and the merge of two histories then held one incident in two windows.
+
+| Option | Outcome |
+|---|---|
+| The client's wall clock | Not built: any one of 2,000 application hosts could then shift the plots |
+| Only ages, on every hop | Not built: an age does not grow in a paused coordinator's socket buffer, so coordinators would still disagree |
+| An age from the client, and the server's wall clock on each batch | Chosen. All coordinators compute the same window |
+| A new frame type for the age | Not built: it needs a capability in the handshake. An entry with an empty table name needs none, because 0.2.0 ignores unknown tables |
+
+Percentiles cannot be added, so a coordinator keeps the encoded histogram of each window of the last hour. A batch has an id, because a server sends it again after a timeout
+and the paused coordinator reads every copy.
+
+With 200 lookups/s per zone and all servers paused for 60 s, one zone's windows had 27, 2,093, 2,031, 1,991, 2,005, 2,003 and 1,846 failures. After a 4 s outage while one
+coordinator was paused, and the restart of another, all three had the same single window with 828 failures.
+
+**Implausible reports.** Sums saturate, and a report with over 2³² calls or keys, or a total latency that its buckets cannot hold, is discarded. A client with a read token
+can still distort the figures of its own tables with smaller false counts.
+
+**Alerts.** `rate(...[1m])` has one sample at the default scrape interval. A longer range would work, but then one stall of a few seconds stays in the range for longer than the
+rule's `for`, and pages. The rule keeps the minute and falls back to the last two samples. The old rule test passed because its samples fell exactly on both ends of the range;
+the new one also uses an interval of 61 s.

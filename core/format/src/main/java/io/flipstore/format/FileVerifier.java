@@ -1,5 +1,6 @@
 package io.flipstore.format;
 
+import io.flipstore.protocol.Digests;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.zip.CRC32C;
@@ -13,7 +14,7 @@ import java.util.zip.CRC32C;
  */
 public final class FileVerifier {
   private final PartitionInfo expected;
-  private final MessageDigest sha256 = Sha256.createDigest();
+  private final MessageDigest sha256 = Digests.createSha256();
   private final CRC32C crc32c = new CRC32C();
   private long sizeBytes;
 

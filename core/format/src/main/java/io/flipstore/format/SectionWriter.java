@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.flipstore.protocol.Digests;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,7 +32,7 @@ final class SectionWriter implements Closeable {
   private final FileOutput output;
   private final BlockWriter blocks;
   private final CRC32C crc32c = new CRC32C();
-  private final MessageDigest sha256 = Sha256.createDigest();
+  private final MessageDigest sha256 = Digests.createSha256();
   private @Nullable ExtentWriter extents;
 
   SectionWriter(Path path, ChannelOpener opener, PartitionSpec spec, Encoding encoding)

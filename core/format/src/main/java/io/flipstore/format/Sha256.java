@@ -1,5 +1,6 @@
 package io.flipstore.format;
 
+import io.flipstore.protocol.Digests;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -7,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** A SHA-256 digest, as four big-endian words. The text form is 64 hexadecimal digits. */
@@ -15,14 +15,6 @@ public record Sha256(long word0, long word1, long word2, long word3) implements 
   public static final int BYTES = 32;
 
   private static final int READ_BYTES = 64 * 1024;
-
-  public static MessageDigest createDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("Every JVM provides SHA-256", e);
-    }
-  }
 
   /** Completes and resets {@code digest}. */
   public static Sha256 fromDigest(MessageDigest digest) {
@@ -44,7 +36,7 @@ public record Sha256(long word0, long word1, long word2, long word3) implements 
   }
 
   public static Sha256 hashBytes(byte[] content) {
-    return fromBytes(createDigest().digest(content));
+    return fromBytes(Digests.createSha256().digest(content));
   }
 
   public static Sha256 hashFile(Path file) throws IOException {
@@ -55,7 +47,7 @@ public record Sha256(long word0, long word1, long word2, long word3) implements 
 
   /** Reads {@code input} to its end, without closing it. */
   public static Sha256 hashStream(InputStream input) throws IOException {
-    MessageDigest digest = createDigest();
+    MessageDigest digest = Digests.createSha256();
     byte[] buffer = new byte[READ_BYTES];
     for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
       digest.update(buffer, 0, length);

@@ -9,6 +9,7 @@ import io.flipstore.format.ManifestCodec;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.format.Sha256;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Digests;
 import io.flipstore.protocol.Limits;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -90,7 +91,7 @@ public final class BuildRepository {
    */
   public boolean bindBuildId(Manifest manifest) throws IOException {
     // Only fields that every later release reads the same way may enter the digest.
-    MessageDigest digest = Sha256.createDigest();
+    MessageDigest digest = Digests.createSha256();
     digest.update((manifest.table() + " " + manifest.createdAt()).getBytes(UTF_8));
     for (PartitionInfo partition : manifest.partitions()) {
       if (partition.sha256() != null) {

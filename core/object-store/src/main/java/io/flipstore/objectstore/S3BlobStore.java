@@ -3,6 +3,7 @@ package io.flipstore.objectstore;
 import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.S3Location.PutOption;
+import io.flipstore.protocol.Digests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ final class S3BlobStore implements BlobStore {
     }
     try (BlobUpload upload = startUpload(key)) {
       // The store verifies only each part, so the digest of the whole file is compared here.
-      MessageDigest digest = Sha256.createDigest();
+      MessageDigest digest = Digests.createSha256();
       Files.copy(file, new DigestOutputStream(upload, digest));
       Sha256 actual = Sha256.fromDigest(digest);
       if (!actual.equals(sha256)) {

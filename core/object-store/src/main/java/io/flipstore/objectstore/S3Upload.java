@@ -1,6 +1,7 @@
 package io.flipstore.objectstore;
 
 import io.flipstore.format.Sha256;
+import io.flipstore.protocol.Digests;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -159,7 +160,7 @@ final class S3Upload extends BlobUpload {
   }
 
   private Sha256 hashBuffer() {
-    MessageDigest digest = Sha256.createDigest();
+    MessageDigest digest = Digests.createSha256();
     digest.update(buffer, 0, bufferedBytes);
     return Sha256.fromDigest(digest);
   }

@@ -2,8 +2,6 @@ package io.flipstore.protocol;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -30,12 +28,8 @@ public record BuildId(long value) implements Comparable<BuildId> {
    * result equals that of another table; it is too slow to call for each lookup.
    */
   public long getQualifiedId(String table) {
-    try {
-      byte[] name = (table + "/" + this).getBytes(StandardCharsets.UTF_8);
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(name)).getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every Java runtime must provide SHA-256", e);
-    }
+    byte[] name = (table + "/" + this).getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.wrap(Digests.createSha256().digest(name)).getLong();
   }
 
   @Override

@@ -20,8 +20,7 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class HostCertificate implements AutoCloseable {
-  /** How long before its expiry a certificate is reported. */
-  public static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
   private static final Logger LOG = LoggerFactory.getLogger(HostCertificate.class);
 
@@ -41,6 +40,11 @@ public final class HostCertificate implements AutoCloseable {
     context = settings.createSslContext();
     expiry = settings.readEarliestExpiry();
     polling = files.startPolling(this::reloadFiles);
+  }
+
+  /** Returns whether {@code expiry} has passed or is near enough to be reported. */
+  public static boolean isExpiryWarningDue(Instant expiry) {
+    return expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD));
   }
 
   public TlsSettings getSettings() {

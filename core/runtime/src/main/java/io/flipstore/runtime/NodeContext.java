@@ -92,6 +92,13 @@ public final class NodeContext implements AutoCloseable {
     return findCertificateExpiry().filter(Instant.now()::isAfter).isPresent();
   }
 
+  /** Returns why a process of any role is not ready, or empty. */
+  public Optional<String> findReadinessFailure() {
+    return isCertificateExpired()
+        ? Optional.of("The process's certificate has expired")
+        : Optional.empty();
+  }
+
   /** Lookups need a token with TLS. Without TLS the port is on loopback or explicitly insecure. */
   public boolean isLookupTokenRequired() {
     return configuration.findTls().isPresent();
@@ -123,7 +130,7 @@ public final class NodeContext implements AutoCloseable {
     HttpService service = new HttpService(address, findCertificate().orElse(null), tokenStore);
     new MonitoringRoutes(
             metricsRegistry,
-            () -> isReady.getAsBoolean() && !isCertificateExpired(),
+            () -> isReady.getAsBoolean() && findReadinessFailure().isEmpty(),
             isLookupTokenRequired())
         .addTo(service);
     return service;

@@ -92,10 +92,7 @@ public final class Gateway implements AutoCloseable {
     MonitoringEndpoints monitoring =
         new MonitoringEndpoints(
             context.getMetricsRegistry(),
-            () ->
-                context.isCertificateExpired()
-                    ? "The gateway's certificate has expired"
-                    : client.findReadinessFailure());
+            () -> context.findReadinessFailure().orElseGet(client::findReadinessFailure));
     BrowserGuard guard =
         new BrowserGuard(sslContext == null && httpAddress.getAddress().isLoopbackAddress());
     Protocols protocols = new Protocols(backend, guard, monitoring);

@@ -2,7 +2,6 @@ package io.flipstore.adminapi.status;
 
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.NodeContext;
-import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public record ProcessStatus(
             ProcessStatus.class.getPackage().getImplementationVersion(), UNKNOWN.softwareVersion),
         isExpired,
         node.findCertificateExpiry()
-            .filter(Instant.now().plus(HostCertificate.EXPIRY_WARNING_PERIOD)::isAfter)
+            .filter(HostCertificate::isExpiryWarningDue)
             .map(expiry -> "certificate " + (isExpired ? "expired" : "expires") + " at " + expiry)
             .orElse(null));
   }

@@ -1,12 +1,11 @@
 package io.flipstore.runtime.auth;
 
+import io.flipstore.protocol.Digests;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.ConfigurationException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -86,12 +85,7 @@ public final class TokenSet {
   }
 
   private static String hashToken(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("The JDK does not provide SHA-256", e);
-    }
+    return HexFormat.of()
+        .formatHex(Digests.createSha256().digest(token.getBytes(StandardCharsets.UTF_8)));
   }
 }

@@ -18,6 +18,7 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.Digests;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -69,8 +70,8 @@ public final class PatchCodecBenchmark {
   private void compareCodecs(String shape) throws Exception {
     byte[] patch = encodePatch();
     List<byte[]> frames = compressSegments();
-    MessageDigest patched = Sha256.createDigest();
-    MessageDigest decompressed = Sha256.createDigest();
+    MessageDigest patched = Digests.createSha256();
+    MessageDigest decompressed = Digests.createSha256();
     applyPatch(patch, patched::update);
     decompressSegments(frames, decompressed::update);
     Sha256 expected = Sha256.hashBytes(target);

@@ -53,7 +53,7 @@ final class CredentialChecks {
       checkPrivate(tls.requireKeyFile(), findings);
       checkChain(tls.certificateFile(), tls.caFile());
     }
-    if (expiry.isBefore(Instant.now().plus(HostCertificate.EXPIRY_WARNING_PERIOD))) {
+    if (HostCertificate.isExpiryWarningDue(expiry)) {
       findings.addWarning("A certificate expires at " + expiry);
     } else {
       findings.addOk("Valid until " + expiry);

@@ -20,12 +20,7 @@ final class AddClientCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NAME", description = "Name of its new token.")
   private String name;
 
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory of 'init'.")
-  private Path directory;
+  @Mixin private InitDirectoryOption directory;
 
   @Option(
       names = "--tables",
@@ -42,7 +37,7 @@ final class AddClientCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFiles files = new ClusterFiles(directory);
+    ClusterFiles files = directory.getClusterFiles();
     Path bundle;
     try {
       bundle = files.writeScopedBundle(name, tables, isPublisher);

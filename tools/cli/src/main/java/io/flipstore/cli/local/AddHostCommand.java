@@ -27,12 +27,7 @@ final class AddHostCommand implements Callable<Integer> {
           "DNS name or IP address that others connect to. *.NAME covers every host of a service.")
   private List<String> hosts;
 
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory of 'init'.")
-  private Path directory;
+  @Mixin private InitDirectoryOption directory;
 
   @Option(
       names = "--gateway",
@@ -51,7 +46,7 @@ final class AddHostCommand implements Callable<Integer> {
     ConfigProfile profile = isGateway ? ConfigProfile.GATEWAY : ConfigProfile.NODE;
     List<Path> bundles = new ArrayList<>();
     for (String host : hosts) {
-      bundles.add(new ClusterFiles(directory).writeHostBundle(profile, host));
+      bundles.add(directory.getClusterFiles().writeHostBundle(profile, host));
     }
     output.printResult(
         Map.of("bundles", bundles),

@@ -123,7 +123,10 @@
                 <filter>
                   <artifact>io.flipstore:flipstore-input</artifact>
                   <includes>
+                    <include>io/flipstore/input/CsvEscape.class</include>
+                    <include>io/flipstore/input/CsvSettings.class</include>
                     <include>io/flipstore/input/InputException.class</include>
+                    <include>io/flipstore/input/InputFormat.class</include>
                     <include>io/flipstore/input/RecordSink.class</include>
                     <include>io/flipstore/input/directory/**</include>
                     <include>io/flipstore/input/row/**</include>

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param formatVersion the format of the manifest and of every partition file
  * @param partitions one entry per partition, in partition order
- * @param valueStatistics one entry per value column, or none if the builder collected none
  * @param baseBuildId the build of the same table that the patches apply to; null without patches
  */
 public record Manifest(
@@ -24,7 +23,7 @@ public record Manifest(
     String keyColumn,
     List<String> valueColumns,
     List<PartitionInfo> partitions,
-    List<ColumnStatistics> valueStatistics,
+    InputStatistics statistics,
     @Nullable BuildId baseBuildId) {
   /** The format version that this release writes and reads. */
   public static final int FORMAT_VERSION = 1;
@@ -34,7 +33,6 @@ public record Manifest(
     PartitionCounts.checkCount(partitions.size());
     valueColumns = List.copyOf(valueColumns);
     partitions = List.copyOf(partitions);
-    valueStatistics = List.copyOf(valueStatistics);
   }
 
   /** A manifest with neither statistics nor patches. */
@@ -56,11 +54,11 @@ public record Manifest(
         keyColumn,
         valueColumns,
         partitions,
-        List.of(),
+        InputStatistics.NONE,
         null);
   }
 
-  public Manifest withValueStatistics(List<ColumnStatistics> statistics) {
+  public Manifest withStatistics(InputStatistics statistics) {
     return new Manifest(
         formatVersion,
         table,
@@ -84,7 +82,7 @@ public record Manifest(
         keyColumn,
         valueColumns,
         partitions,
-        valueStatistics,
+        statistics,
         id);
   }
 

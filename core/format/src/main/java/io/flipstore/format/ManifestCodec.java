@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,13 +52,9 @@ public final class ManifestCodec {
             .put("created_at", manifest.createdAt().toString())
             .put("key_column", manifest.keyColumn());
     manifest.valueColumns().forEach(root.putArray("value_columns")::add);
-    for (ColumnStatistics column : manifest.valueStatistics()) {
-      root.withArrayProperty("value_statistics")
-          .addObject()
-          .put("name", column.name())
-          .put("type", column.type())
-          .put("null_count", column.nullCount())
-          .put("row_count", column.rowCount());
+    encodeCounts(manifest.statistics().keyFormCounts(), root, "key_form_counts");
+    for (ColumnStatistics column : manifest.statistics().values()) {
+      encodeStatistics(column, root.withArrayProperty("value_statistics").addObject());
     }
     if (manifest.baseBuildId() != null) {
       root.put("base_build_id", manifest.baseBuildId().toString());
@@ -89,9 +87,11 @@ public final class ManifestCodec {
           getText(root, "key_column"),
           getList(root, "value_columns", column -> requireText(column, "value_columns")),
           getList(root, "partitions", ManifestCodec::decodePartition),
-          root.has("value_statistics")
-              ? getList(root, "value_statistics", ManifestCodec::decodeStatistics)
-              : List.of(),
+          new InputStatistics(
+              getCounts(root, "key_form_counts"),
+              root.has("value_statistics")
+                  ? getList(root, "value_statistics", ManifestCodec::decodeStatistics)
+                  : List.of()),
           root.has("base_build_id") ? BuildId.parse(getText(root, "base_build_id")) : null);
     } catch (JacksonException | IllegalArgumentException | DateTimeException e) {
       throw new CorruptFileException(fileName, String.valueOf(e.getMessage()));
@@ -143,12 +143,34 @@ public final class ManifestCodec {
     }
   }
 
+  private static void encodeStatistics(ColumnStatistics column, ObjectNode node) {
+    node.put("name", column.name())
+        .put("type", column.type())
+        .put("null_count", column.nullCount())
+        .put("row_count", column.rowCount());
+    encodeCounts(column.formCounts(), node, "form_counts");
+  }
+
+  private static void encodeCounts(Map<String, Long> counts, ObjectNode parent, String field) {
+    new TreeMap<>(counts)
+        .forEach((name, count) -> parent.withObjectProperty(field).put(name, count));
+  }
+
+  /** Returns no counts if {@code field} is absent. */
+  private static Map<String, Long> getCounts(JsonNode parent, String field) {
+    JsonNode node = parent.path(field);
+    Map<String, Long> counts = new TreeMap<>();
+    node.fieldNames().forEachRemaining(name -> counts.put(name, getCount(node, name)));
+    return counts;
+  }
+
   private static ColumnStatistics decodeStatistics(JsonNode node) {
     return new ColumnStatistics(
         getText(node, "name"),
         getText(node, "type"),
         getCount(node, "null_count"),
-        getCount(node, "row_count"));
+        getCount(node, "row_count"),
+        getCounts(node, "form_counts"));
   }
 
   private static PartitionInfo decodePartition(JsonNode node) {

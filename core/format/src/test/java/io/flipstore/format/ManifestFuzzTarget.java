@@ -4,6 +4,7 @@ import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 
 /** Patches a valid manifest and repairs its checksum, as {@link PartitionFuzzTarget} does. */
 public final class ManifestFuzzTarget {
@@ -20,7 +21,11 @@ public final class ManifestFuzzTarget {
               new PartitionInfo(
                   5L << 30, 3_000_000_000L, 4L << 30, -1, new Sha256(1, -2, 3, -4), -5L, 600),
               new PartitionInfo(8192, 0, 0, 10)),
-          List.of(new ColumnStatistics("score", "int64", 3, 7)),
+          new InputStatistics(
+              Map.of("text", 7L),
+              List.of(
+                  new ColumnStatistics(
+                      "score", "int64", 3, 7, Map.of("integer", 4L, "missing", 3L)))),
           new BuildId(-9));
 
   private ManifestFuzzTarget() {}

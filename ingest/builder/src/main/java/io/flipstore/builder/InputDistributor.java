@@ -1,6 +1,6 @@
 package io.flipstore.builder;
 
-import io.flipstore.format.ColumnStatistics;
+import io.flipstore.format.InputStatistics;
 import io.flipstore.format.RecordLimits;
 import io.flipstore.format.RecordSample;
 import io.flipstore.input.RecordSink;
@@ -13,8 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The first phase of a build: each thread distributes input records to the buckets by hash. */
 final class InputDistributor implements RecordSink {
   /** What the first phase has learned of the records. */
-  record Summary(
-      List<RecordSample> samples, int maxRecordBytes, List<ColumnStatistics> valueStatistics) {}
+  record Summary(List<RecordSample> samples, int maxRecordBytes, InputStatistics statistics) {}
 
   // Larger buffers cost more in page faults and garbage collection than they save in writes.
   private static final long USEFUL_TOTAL_BUFFER_BYTES = 512 << 20;
@@ -46,7 +45,7 @@ final class InputDistributor implements RecordSink {
                       .readSplits(reader, context.settings(), nextWorkerIndex.getAndIncrement()),
               reader::getProgress);
       reader.checkComplete();
-      return new Summary(samples, maxRecordBytes.get(), reader.getValueStatistics());
+      return new Summary(samples, maxRecordBytes.get(), reader.getStatistics());
     }
   }
 

@@ -75,7 +75,7 @@ public final class TableBuilder {
               source.getKeyColumn(),
               source.getValueColumns(),
               producer.getPartitions())
-          .withValueStatistics(input.valueStatistics());
+          .withStatistics(input.statistics());
     }
   }
 }

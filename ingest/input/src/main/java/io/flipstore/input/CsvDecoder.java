@@ -6,6 +6,7 @@ import io.flipstore.input.row.Header;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads CSV and TSV. Every field is text. */
 final class CsvDecoder extends TextDecoder {
@@ -14,6 +15,7 @@ final class CsvDecoder extends TextDecoder {
   private final boolean hasHeaderRow;
   private final Header header;
   private boolean hasTrailingDelimiter;
+  private @Nullable RepeatedHeader repeatedHeader;
   private volatile ColumnType columnType = ColumnType.UNKNOWN;
 
   CsvDecoder(FileContent content, InputSettings settings, CsvSyntax syntax, BufferPool buffers)
@@ -52,6 +54,7 @@ final class CsvDecoder extends TextDecoder {
     CsvTokenizer tokenizer = new CsvTokenizer(syntax, split);
 
     int columnCount = header.getColumnNames().size();
+    int keyIndex = output.encoder().getMapping().keyIndex();
     CsvRowParser parser =
         new CsvRowParser(settings.csv(), syntax, tokenizer, output.encoder(), columnCount);
     while (tokenizer.readRecord()) {
@@ -61,7 +64,10 @@ final class CsvDecoder extends TextDecoder {
       if (!hasHeaderRow && tokenizer.getLine() == settings.skippedLineCount() + 1L) {
         CsvHeaderChecks.checkNotHeader(header, tokenizer.getFieldStrings());
       }
-      String problem = parser.parseRow();
+      String problem =
+          repeatedHeader != null && repeatedHeader.matchesRow(tokenizer, keyIndex)
+              ? RepeatedHeader.PROBLEM
+              : parser.parseRow();
       if (problem == null) {
         output.emitRow(tokenizer.getLine());
       } else {
@@ -87,6 +93,7 @@ final class CsvDecoder extends TextDecoder {
         hasTrailingDelimiter = tokenizer.getFieldCount() > 2 && tokenizer.removeEmptyLastField();
         List<String> names = tokenizer.getFieldStrings();
         CsvHeaderChecks.checkDialect(new Header(getFileName(), names, ""), settings.csv(), syntax);
+        repeatedHeader = new RepeatedHeader(tokenizer);
         pushBackSplit(tokenizer.getRemainder());
         return new Header(
             getFileName(), names.stream().map(String::strip).toList(), CsvHeaderChecks.HINT);

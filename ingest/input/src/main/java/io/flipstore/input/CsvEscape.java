@@ -7,5 +7,7 @@ public enum CsvEscape {
   /** Spark's default: a backslash precedes each quote and backslash inside a quoted field. */
   BACKSLASH,
   /** The text format of PostgreSQL's COPY: C escape sequences, and no quoted fields. */
-  POSTGRES
+  POSTGRES,
+  /** Backslashes are ordinary characters, with or without quoted fields. */
+  NONE
 }

@@ -30,26 +30,38 @@ final class CsvEscapes {
   /**
    * Decodes the sequences that COPY writes, and returns the new end, or -1 for another sequence.
    */
-  static int unescapePostgres(byte[] text, int start, int end) {
+  static int unescapePostgres(byte delimiter, byte[] text, int start, int end) {
     int target = start;
     int source = start;
     while (source < end) {
       byte value = text[source++];
       if (value == BACKSLASH) {
-        if (source == end) {
+        if (source == end || !isPostgresEscape(delimiter, text[source])) {
           return -1;
         }
         value = text[source++];
         int controlIndex = CONTROL_LETTERS.indexOf(value);
         if (controlIndex >= 0) {
           value = (byte) CONTROL_CHARACTERS.charAt(controlIndex);
-        } else if (value != BACKSLASH) {
-          return -1;
         }
       }
       text[target++] = value;
     }
     return target;
+  }
+
+  /** Returns whether COPY could have written an unquoted field for another value. */
+  static boolean hasOnlyPostgresEscapes(byte delimiter, byte[] text, int start, int end) {
+    int firstIndex = ByteSearch.findByte(BACKSLASH, text, start, end);
+    int index = firstIndex;
+    while (index + 1 < end && isPostgresEscape(delimiter, text[index + 1])) {
+      index = ByteSearch.findByte(BACKSLASH, text, index + 2, end);
+    }
+    return firstIndex < end && index == end;
+  }
+
+  private static boolean isPostgresEscape(byte delimiter, byte value) {
+    return value == BACKSLASH || value == delimiter || CONTROL_LETTERS.indexOf(value) >= 0;
   }
 
   /**

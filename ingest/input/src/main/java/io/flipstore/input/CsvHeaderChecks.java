@@ -49,7 +49,8 @@ final class CsvHeaderChecks {
 
   /** Checks the first row of a file whose columns the user named. */
   static void checkNotHeader(Header header, List<String> firstRow) throws InputException {
-    if (String.join("\n", firstRow).equalsIgnoreCase(String.join("\n", header.getColumnNames()))) {
+    if (firstRow.stream().filter(header::hasColumn).distinct().count()
+        == header.getColumnNames().size()) {
       throw header.createError(
           "the first row repeats the names given with --columns, so it is a header. Omit --columns");
     }

@@ -16,6 +16,7 @@ final class CsvRowParser {
   private final int keyIndex;
   private final boolean areNullsSpecified;
   private final byte[][] nullTexts;
+  private final boolean mayBePostgresText;
 
   CsvRowParser(
       CsvSettings settings,
@@ -35,6 +36,9 @@ final class CsvRowParser {
             : settings.nullTexts().stream()
                 .map(text -> text.getBytes(UTF_8))
                 .toArray(byte[][]::new);
+    mayBePostgresText =
+        syntax.escape() == null
+            && CsvSettings.mayBePostgresText((char) syntax.delimiter(), settings.nullTexts());
     encoder.countEmptyAsNull();
   }
 
@@ -44,7 +48,12 @@ final class CsvRowParser {
   @Nullable String parseRow() {
     String problem = tokenizer.getProblem();
     if (problem == null && tokenizer.getFieldCount() != columnCount) {
-      problem = describeFieldCount(columnCount, tokenizer.getFieldCount());
+      problem =
+          syntax.escape() == null
+                  && tokenizer.getFieldCount() > columnCount
+                  && tokenizer.hasBackslashDelimiter()
+              ? "the row has too many fields, and a backslash precedes a delimiter; for PostgreSQL's COPY, pass --escape postgres"
+              : describeFieldCount(columnCount, tokenizer.getFieldCount());
     }
     if (problem != null && syntax.escape() == null && tokenizer.hasBackslashQuote()) {
       return "the row is invalid, and a backslash precedes a quote in it; for Spark's escaping, pass --escape backslash";
@@ -78,12 +87,15 @@ final class CsvRowParser {
         encoder.getField(column).setNull();
         return areNullsSpecified || syntax.escape() == CsvEscape.POSTGRES
             ? null
-            : "a field is \\N; pass --null '\\N' if that means null, or --no-null if it is text";
+            : "a field is \\N; pass --escape postgres for PostgreSQL's COPY, --null '\\N' if it means null in another format, or --no-null if it is text";
       }
     }
     if (syntax.escape() == null
         && tokenizer.getFieldForm(column) == CsvTokenizer.FieldForm.DOUBLED_BACKSLASHES) {
       return "a quoted field has doubled backslashes; pass --escape backslash for Spark's escaping, or --escape quote to keep them";
+    }
+    if (mayBePostgresText && tokenizer.hasOnlyPostgresEscapes(column)) {
+      return "a field has backslash sequences; pass --escape postgres to decode those of PostgreSQL's COPY, or --escape none to keep them";
     }
     if (syntax.escape() == CsvEscape.POSTGRES && !tokenizer.unescapePostgresField(column)) {
       return "a field has a backslash sequence that --escape postgres does not define";

@@ -47,4 +47,10 @@ public record CsvSettings(
       throw new IllegalArgumentException("--trim cannot be combined with a space as --delimiter");
     }
   }
+
+  /** Returns whether a delimiter or null text suggests the text format of PostgreSQL's COPY. */
+  public static boolean mayBePostgresText(char delimiter, @Nullable List<String> nullTexts) {
+    return (delimiter != ',' && delimiter != ';')
+        || (nullTexts != null && nullTexts.contains("\\N"));
+  }
 }

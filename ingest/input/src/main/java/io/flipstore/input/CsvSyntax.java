@@ -68,6 +68,20 @@ record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming, @Nullab
     return end;
   }
 
+  /**
+   * Returns the index of the delimiter or line break that ends an unquoted field, or {@code end}.
+   */
+  int findFieldEnd(byte[] text, int start, int end) {
+    int index = ByteSearch.findLineBreakOr(delimiter, text, start, end);
+    while (escape == CsvEscape.POSTGRES
+        && index < end
+        && text[index] == delimiter
+        && isEscaped(text, start, index)) {
+      index = ByteSearch.findLineBreakOr(delimiter, text, index + 1, end);
+    }
+    return index;
+  }
+
   /** Returns whether an odd number of backslashes precedes {@code index}. */
   private static boolean isEscaped(byte[] text, int start, int index) {
     int runStart = index;

@@ -113,9 +113,38 @@ final class CsvTokenizer {
   boolean unescapePostgresField(int index) {
     int fieldEnd =
         CsvEscapes.unescapePostgres(
-            text, fieldStarts[index], fieldStarts[index] + fieldLengths[index]);
+            syntax.delimiter(), text, fieldStarts[index], fieldStarts[index] + fieldLengths[index]);
     fieldLengths[index] = Math.max(0, fieldEnd - fieldStarts[index]);
     return fieldEnd >= 0;
+  }
+
+  boolean hasOnlyPostgresEscapes(int index) {
+    return fieldForms[index] == FieldForm.UNQUOTED
+        && CsvEscapes.hasOnlyPostgresEscapes(
+            syntax.delimiter(), text, fieldStarts[index], fieldStarts[index] + fieldLengths[index]);
+  }
+
+  /** Returns whether a backslash precedes a delimiter of the record. */
+  boolean hasBackslashDelimiter() {
+    return IntStream.range(0, fieldCount - 1)
+        .anyMatch(index ->
+            fieldForms[index] == FieldForm.UNQUOTED
+                && !isFieldEmpty(index)
+                && text[fieldStarts[index] + fieldLengths[index] - 1] == BACKSLASH);
+  }
+
+  /** Compares a field with {@code name}, and ignores the case of ASCII letters. */
+  boolean isName(int index, byte[] name) {
+    if (fieldLengths[index] != name.length) {
+      return false;
+    }
+    int offset = 0;
+    while (offset < name.length
+        && Character.toLowerCase(text[fieldStarts[index] + offset])
+            == Character.toLowerCase(name[offset])) {
+      offset++;
+    }
+    return offset == name.length;
   }
 
   boolean isFieldEmpty(int index) {
@@ -151,7 +180,7 @@ final class CsvTokenizer {
       readQuotedField(start + 1);
       return;
     }
-    position = ByteSearch.findLineBreakOr(syntax.delimiter(), text, start, end);
+    position = syntax.findFieldEnd(text, start, end);
     for (int index = start; isBlank && index < position; index++) {
       isBlank = text[index] == ' ' || text[index] == '\t';
     }

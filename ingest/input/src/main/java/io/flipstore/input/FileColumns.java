@@ -5,6 +5,7 @@ import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.RowEncoder;
+import io.flipstore.input.row.RowStatistics;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 final class FileColumns {
   private final FileDecoder decoder;
   private final ColumnMapping mapping;
+  private final RowStatistics statistics;
   private final Map<Integer, PartitionColumns.Constant> constantsByColumn = new HashMap<>();
 
   /**
@@ -34,9 +36,14 @@ final class FileColumns {
       header = header.withColumns(selection.valueColumns());
     }
     mapping = selection.mapColumns(header);
+    statistics = new RowStatistics(mapping.valueIndexes().size());
     for (PartitionColumns.Constant constant :
         partitionColumns.getConstants(file, decoder.getHeader())) {
-      constantsByColumn.put(header.getColumnIndex(constant.name()), constant);
+      int column = header.getColumnIndex(constant.name());
+      if (mapping.getSelectedIndexes().contains(column)) {
+        partitionColumns.checkUnambiguous(file, constant);
+      }
+      constantsByColumn.put(column, constant);
     }
     decoder.selectColumns(mapping);
   }
@@ -46,6 +53,15 @@ final class FileColumns {
     RowEncoder encoder = new RowEncoder(mapping);
     constantsByColumn.forEach((column, constant) -> encoder.setConstant(column, constant.value()));
     return encoder;
+  }
+
+  synchronized void addSplitStatistics(RowStatistics splitStatistics) {
+    statistics.addStatistics(splitStatistics);
+  }
+
+  /** Returns the statistics of the file. Call it after the last split. */
+  synchronized RowStatistics getStatistics() {
+    return statistics;
   }
 
   /** Returns the types known so far of the key and then the values; empty for an absent column. */

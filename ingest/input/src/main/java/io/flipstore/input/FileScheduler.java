@@ -29,18 +29,13 @@ final class FileScheduler implements Closeable {
 
     /** Opens the decoder if needed, and returns its columns, or null for an empty file. */
     synchronized @Nullable FileColumns prepareDecoder(
-        DecoderFactory decoders,
-        ColumnSelection selection,
-        PartitionColumns partitionColumns,
-        StatisticsCollector statistics)
+        DecoderFactory decoders, ColumnSelection selection, PartitionColumns partitionColumns)
         throws IOException {
       if (decoder == null) {
         FileDecoder opened = decoders.openDecoder(file);
         decoder = opened;
         if (!opened.getHeader().getColumnNames().isEmpty()) {
-          FileColumns selected = new FileColumns(file, opened, selection, partitionColumns);
-          statistics.addTypes(file.name(), selected.getTypes());
-          columns = selected;
+          columns = new FileColumns(file, opened, selection, partitionColumns);
         }
       }
       return columns;

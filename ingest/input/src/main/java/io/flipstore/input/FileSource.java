@@ -2,7 +2,7 @@ package io.flipstore.input;
 
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
-import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
@@ -22,7 +22,8 @@ public final class FileSource implements RecordSource {
   private final ColumnSelection selection;
   private int maxOpenFileCount = Integer.MAX_VALUE;
 
-  FileSource(InputLister lister, InputSettings settings, KeyColumnLookup liveKey, int splitBytes)
+  FileSource(
+      InputLister lister, InputSettings settings, LiveManifestLookup liveManifest, int splitBytes)
       throws IOException {
     this.lister = lister;
     this.settings = settings;
@@ -30,14 +31,15 @@ public final class FileSource implements RecordSource {
     Map<InputFile, String> relativePaths = lister.listFiles();
     files = List.copyOf(relativePaths.keySet());
     partitionColumns = new PartitionColumns(relativePaths, settings);
-    selection = selectColumns(liveKey);
+    selection = selectColumns(liveManifest);
+    partitionColumns.resolveTypes(selection, liveManifest);
   }
 
   /** Opens the input of a table that has no live version. */
   public static FileSource open(
       List<String> inputs, InputSettings settings, BlobStoreSettings storeSettings)
       throws IOException {
-    return open(inputs, settings, storeSettings, KeyColumnLookup.NONE);
+    return open(inputs, settings, storeSettings, LiveManifestLookup.NONE);
   }
 
   /**
@@ -49,12 +51,12 @@ public final class FileSource implements RecordSource {
       List<String> inputs,
       InputSettings settings,
       BlobStoreSettings storeSettings,
-      KeyColumnLookup liveKey)
+      LiveManifestLookup liveManifest)
       throws IOException {
     InputLister lister =
         new InputLister(inputs, bucket -> BlobStore.open(storeSettings.withBucketRoot(bucket)));
     try {
-      return new FileSource(lister, settings, liveKey, SPLIT_BYTES);
+      return new FileSource(lister, settings, liveManifest, SPLIT_BYTES);
     } catch (IOException | RuntimeException e) {
       lister.close();
       throw e;
@@ -87,7 +89,7 @@ public final class FileSource implements RecordSource {
   }
 
   /** Selects by the first header, and reads further headers until each value column is found. */
-  private ColumnSelection selectColumns(KeyColumnLookup liveKey) throws IOException {
+  private ColumnSelection selectColumns(LiveManifestLookup liveManifest) throws IOException {
     ColumnSelection selected = null;
     Header allColumns = null;
     try (DecoderFactory decoders = new DecoderFactory(settings, splitBytes)) {
@@ -109,7 +111,7 @@ public final class FileSource implements RecordSource {
         if (selected == null) {
           selected =
               ColumnSelection.selectColumns(
-                  header, settings.keyColumn(), settings.valueColumns(), liveKey);
+                  header, settings.keyColumn(), settings.valueColumns(), liveManifest);
         }
         allColumns = allColumns == null ? header : allColumns.withColumns(header.getColumnNames());
         if (!isHeaderComplete || selected.valueColumns().stream().allMatch(allColumns::hasColumn)) {

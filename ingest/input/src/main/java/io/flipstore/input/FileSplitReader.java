@@ -2,12 +2,11 @@ package io.flipstore.input;
 
 import static java.util.Objects.requireNonNull;
 
-import io.flipstore.format.ColumnStatistics;
+import io.flipstore.format.InputStatistics;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -75,15 +74,16 @@ final class FileSplitReader implements SplitReader {
     }
     FileColumns columns = openFile.columns;
     if (isFileFinished && columns != null) {
-      // A format without a schema has its types only after the last row.
-      statistics.addTypes(openFile.file.name(), columns.getTypes());
+      if (openFile.decoder instanceof JsonLinesDecoder) {
+        columns.getStatistics().checkRowOriented(openFile.file.name(), 1);
+      }
+      statistics.addFile(openFile.file.name(), columns);
     }
     return hasReadSplit;
   }
 
   private boolean readSplit(FileScheduler.OpenFile openFile, RecordSink sink) throws IOException {
-    FileColumns columns =
-        openFile.prepareDecoder(decoders, selection, partitionColumns, statistics);
+    FileColumns columns = openFile.prepareDecoder(decoders, selection, partitionColumns);
     if (columns == null) {
       return false;
     }
@@ -95,7 +95,7 @@ final class FileSplitReader implements SplitReader {
     if (!decoder.readNextSplit(new RowOutput(encoder, sink, malformedRows, locationPrefix))) {
       return false;
     }
-    statistics.addCounts(encoder.getNullCounts());
+    columns.addSplitStatistics(encoder.getStatistics());
     if (!malformedRows.isEmpty()
         && bytesAfterMalformedRow.addAndGet(decoders.getSplitBytes())
             > MAX_BYTES_AFTER_MALFORMED_ROW) {
@@ -143,8 +143,8 @@ final class FileSplitReader implements SplitReader {
   }
 
   @Override
-  public List<ColumnStatistics> getValueStatistics() {
-    return statistics.getValueStatistics();
+  public InputStatistics getStatistics() {
+    return statistics.getStatistics();
   }
 
   @Override

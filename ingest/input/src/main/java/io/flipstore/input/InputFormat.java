@@ -22,11 +22,16 @@ public enum InputFormat {
         Pattern.compile("(?i)\\.(" + extensions + ")(" + Decompression.EXTENSIONS + ")?$");
   }
 
+  /** Returns whether {@code fileName} has an extension of this format. */
+  public boolean matchesFileName(String fileName) {
+    return fileNamePattern.matcher(fileName).find();
+  }
+
   /** Selects the format by the file's extension, else by its first bytes, else CSV. */
   static InputFormat selectFormat(String fileName, byte[] firstBytes) {
     String start = new String(firstBytes, ISO_8859_1);
     return Stream.concat(
-            Stream.of(values()).filter(format -> format.fileNamePattern.matcher(fileName).find()),
+            Stream.of(values()).filter(format -> format.matchesFileName(fileName)),
             Stream.of(values())
                 .filter(
                     format -> !format.signature.isEmpty() && start.startsWith(format.signature)))

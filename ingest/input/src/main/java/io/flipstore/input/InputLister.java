@@ -1,7 +1,10 @@
 package io.flipstore.input;
 
+import static java.util.Objects.requireNonNull;
+
 import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
+import io.flipstore.input.directory.ExportMetadata;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.PrintableText;
@@ -28,6 +31,9 @@ import java.util.stream.Stream;
 /** Expands files, directories and s3:// prefixes to the data files in them. */
 final class InputLister implements AutoCloseable {
   private static final Pattern S3_URL = Pattern.compile("s3a?://([^/]+)/?(.*)");
+  // The prefix ends before or inside a part number.
+  private static final Pattern PART_SUFFIX =
+      Pattern.compile("[-_]?((part|data)[-_]?)?\\d|[-_.]?manifest$|(?<=\\d)[-_]|(?<=\\d[-_])");
 
   /** Opens the root of a bucket. */
   @FunctionalInterface
@@ -57,6 +63,16 @@ final class InputLister implements AutoCloseable {
       Matcher url = S3_URL.matcher(input);
       Map<String, InputFile> files =
           url.matches() ? listObjects(input, url.group(1), url.group(2)) : listLocalFiles(input);
+      files
+          .keySet()
+          .retainAll(
+              ExportMetadata.selectDataFiles(
+                  input,
+                  files.keySet(),
+                  path -> {
+                    InputFile file = requireNonNull(files.get(path));
+                    return file.openRange(0, file.sizeBytes());
+                  }));
       if (files.isEmpty()) {
         throw new InputException(input + ": no input files found");
       }
@@ -89,18 +105,27 @@ final class InputLister implements AutoCloseable {
   private Map<String, InputFile> listObjects(String input, String bucket, String key)
       throws IOException {
     BlobStore store = getStore(bucket);
-    ancestorChecksByBucket
-        .computeIfAbsent(bucket, unused -> createAncestorChecks(store, bucket))
-        .checkAncestors(input, "/" + key);
+    AncestorChecks ancestorChecks =
+        ancestorChecksByBucket.computeIfAbsent(
+            bucket, unused -> createAncestorChecks(store, bucket));
+    ancestorChecks.checkAncestors(input, "/" + key);
     boolean isDirectory = key.isEmpty() || key.endsWith("/");
     Optional<BlobInfo> exactMatch = isDirectory ? Optional.empty() : store.head(key);
     if (exactMatch.isPresent() && exactMatch.get().sizeBytes() > 0) {
       return Map.of("", createRemoteFile(store, bucket, exactMatch.get()));
     }
     String prefix = isDirectory ? key : key + "/";
+    List<BlobInfo> objects = store.list(prefix);
+    if (objects.isEmpty() && !isDirectory && exactMatch.isEmpty()) {
+      prefix = key.substring(0, key.lastIndexOf('/') + 1);
+      objects = listPartFiles(input, store, key);
+      for (BlobInfo object : objects) {
+        ancestorChecks.checkAncestors(input, "/" + object.key());
+      }
+    }
     Map<String, InputFile> files = new TreeMap<>();
     DirectoryChecks checks = new DirectoryChecks(input);
-    for (BlobInfo object : store.list(prefix)) {
+    for (BlobInfo object : objects) {
       String relativePath = object.key().substring(prefix.length()).replace("_$folder$", "/");
       if (checks.addEntry(relativePath, object.lastModified())
           && !relativePath.isEmpty()
@@ -110,6 +135,34 @@ final class InputLister implements AutoCloseable {
     }
     checks.checkEntries();
     return files;
+  }
+
+  /**
+   * Lists the files whose names extend {@code keyPrefix}, as Redshift and Snowflake write them.
+   * Other matches, such as {@code export-old/} or {@code export.bak}, must not replace a missing
+   * input.
+   */
+  private static List<BlobInfo> listPartFiles(String input, BlobStore store, String keyPrefix)
+      throws IOException {
+    List<BlobInfo> objects =
+        store.list(keyPrefix).stream()
+            .filter(object -> object.key().indexOf('/', keyPrefix.length()) < 0)
+            .toList();
+    for (BlobInfo object : objects) {
+      Matcher suffix =
+          PART_SUFFIX
+              .matcher(object.key())
+              .useTransparentBounds(true)
+              .region(keyPrefix.length(), object.key().length());
+      if (!suffix.lookingAt()) {
+        throw new InputException(
+            input
+                + ": no object or directory has this name, and as a prefix it matches "
+                + object.key()
+                + ". Give the whole name, or the prefix up to the part number");
+      }
+    }
+    return objects;
   }
 
   private BlobStore getStore(String bucket) throws IOException {

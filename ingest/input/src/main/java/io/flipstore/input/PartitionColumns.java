@@ -1,53 +1,98 @@
 package io.flipstore.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.flipstore.input.directory.PartitionPath.DUCKDB_NULL_TEXT;
+import static io.flipstore.input.directory.PartitionPath.NULL_TEXT;
 
+import io.flipstore.input.directory.PartitionPath;
+import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
-import java.net.URLDecoder;
+import io.flipstore.input.row.LiveManifestLookup;
+import java.io.IOException;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The columns that Hive-style {@code name=value} directories define. As in Spark, these are the
  * directories below an input. One in the input's own path is a column only if the user names it.
- * Immutable.
+ * Thread-safe after {@link #resolveTypes}.
  */
 final class PartitionColumns {
-  private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
-  private static final Pattern DIRECTORY = Pattern.compile("(?<![^/])([^/=]+)=([^/]*)/");
-  private static final Pattern PERCENT_ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})+");
+
+  private static final ColumnType STRING = ColumnType.ofInferred(ColumnType.Kind.STRING);
+  private static final ColumnType INTEGER = ColumnType.ofInferred(ColumnType.Kind.INTEGER);
   private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
+  // A month, day or hour. A longer number with leading zeros is a code, such as a postal code.
+  private static final Pattern PADDED_DIGIT = Pattern.compile("0\\d");
 
   /** One column's value in all rows of a file: a string, a long or null. */
   record Constant(String name, ColumnType type, @Nullable Object value) {}
 
   private final Map<InputFile, Map<String, String>> textsByFile = new HashMap<>();
   private final Set<String> stringColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final @Nullable List<String> nullTexts;
 
   PartitionColumns(Map<InputFile, String> relativePaths, InputSettings settings) {
+    nullTexts = settings.csv().nullTexts();
     relativePaths.forEach((file, relativePath) -> {
-      Map<String, String> texts = parsePath(file.name());
+      Map<String, String> texts = PartitionPath.parsePath(file.name());
       texts
           .keySet()
           .removeIf(name ->
               !name.equalsIgnoreCase(settings.keyColumn())
                   && settings.valueColumns().stream().noneMatch(name::equalsIgnoreCase));
-      texts.putAll(parsePath(relativePath));
+      texts.putAll(PartitionPath.parsePath(relativePath));
+      if (nullTexts != null && nullTexts.contains(DUCKDB_NULL_TEXT)) {
+        texts.replaceAll((name, text) -> text.equals(DUCKDB_NULL_TEXT) ? NULL_TEXT : text);
+      }
       textsByFile.put(file, texts);
+    });
+  }
+
+  /**
+   * Decides which columns are integers. Digits fit both types, so a value column keeps the type
+   * that it has in the live version: {@code month=10} follows {@code month=09}.
+   */
+  void resolveTypes(ColumnSelection selection, LiveManifestLookup liveManifest) throws IOException {
+    Map<String, String> liveTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    if (!textsByFile.values().stream().allMatch(Map::isEmpty)) {
+      liveManifest.findManifest().stream()
+          .flatMap(manifest -> manifest.statistics().values().stream())
+          .forEach(column -> liveTypes.put(column.name(), column.type()));
+      liveTypes.remove(selection.keyColumn());
+    }
+    for (Map<String, String> texts : textsByFile.values()) {
       texts.forEach((name, text) -> {
-        if (!text.equals(NULL_VALUE) && !CANONICAL_INTEGER.matcher(text).matches()) {
+        if (!text.equals(NULL_TEXT) && !isInteger(text, liveTypes.get(name))) {
           stringColumns.add(name);
         }
       });
-    });
+    }
+  }
+
+  private static boolean isInteger(String text, @Nullable String liveType) {
+    return PADDED_DIGIT.matcher(text).matches()
+        ? INTEGER.toString().equals(liveType)
+        : CANONICAL_INTEGER.matcher(text).matches() && !STRING.toString().equals(liveType);
+  }
+
+  /** Fails if {@code constant}, a selected column of {@code file}, may be null or text. */
+  void checkUnambiguous(InputFile file, Constant constant) throws InputException {
+    if (constant.value() instanceof String text
+        && PartitionPath.isAmbiguousNull(file.name(), text)
+        && (nullTexts == null || !nullTexts.isEmpty())) {
+      throw new InputException(
+          file.name()
+              + ": the directory of column "
+              + Header.quoteName(constant.name())
+              + " is NULL; pass --null NULL if that means null, as from DuckDB, or --no-null if it is text");
+    }
   }
 
   /**
@@ -62,31 +107,15 @@ final class PartitionColumns {
 
   /** Appends the columns of {@link #getConstants} to {@code header}. */
   Header extendHeader(InputFile file, Header header) {
-    return header.withColumns(getConstants(file, header).stream().map(Constant::name).toList());
+    return header.withColumns(List.copyOf(textsByFile.getOrDefault(file, Map.of()).keySet()));
   }
 
   private Constant createConstant(String name, String text) {
-    if (text.equals(NULL_VALUE)) {
+    if (text.equals(NULL_TEXT)) {
       return new Constant(name, ColumnType.UNKNOWN, null);
     }
     return stringColumns.contains(name)
-        ? new Constant(name, ColumnType.ofInferred(ColumnType.Kind.STRING), text)
-        : new Constant(name, ColumnType.ofInferred(ColumnType.Kind.INTEGER), Long.valueOf(text));
-  }
-
-  private static Map<String, String> parsePath(String path) {
-    Map<String, String> texts = new LinkedHashMap<>();
-    DIRECTORY
-        .matcher(path)
-        .results()
-        .forEach(match -> texts.put(decodeEscapes(match.group(1)), decodeEscapes(match.group(2))));
-    return texts;
-  }
-
-  /** Unlike in a URL, a plus sign and a percent sign without two digits are literal. */
-  private static String decodeEscapes(String text) {
-    return PERCENT_ESCAPES
-        .matcher(text)
-        .replaceAll(match -> Matcher.quoteReplacement(URLDecoder.decode(match.group(), UTF_8)));
+        ? new Constant(name, STRING, text)
+        : new Constant(name, INTEGER, Long.valueOf(text));
   }
 }

@@ -1,9 +1,8 @@
 package io.flipstore.input;
 
-import io.flipstore.format.ColumnStatistics;
+import io.flipstore.format.InputStatistics;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * One pass over a {@link RecordSource}, divided into splits. Thread-safe: any number of threads,
@@ -28,12 +27,9 @@ public interface SplitReader extends Closeable {
    */
   default void checkComplete() throws IOException {}
 
-  /**
-   * Returns the type and null count of each value column after the pass, or none if they are
-   * unknown.
-   */
-  default List<ColumnStatistics> getValueStatistics() {
-    return List.of();
+  /** Returns the statistics of the columns after the pass. */
+  default InputStatistics getStatistics() {
+    return InputStatistics.NONE;
   }
 
   @Override

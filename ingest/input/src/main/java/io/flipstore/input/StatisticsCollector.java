@@ -1,17 +1,17 @@
 package io.flipstore.input;
 
-import io.flipstore.format.ColumnStatistics;
+import io.flipstore.format.InputStatistics;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
-import io.flipstore.input.row.NullCounts;
+import io.flipstore.input.row.RowStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the column types and null counts of all files of one pass. Thread-safe. */
+/** Merges the column types and statistics of all files of one pass. Thread-safe. */
 final class StatisticsCollector {
   /** One selected column, with the first file in which it has each of its types. */
   private static final class Column {
@@ -51,34 +51,34 @@ final class StatisticsCollector {
 
   private final Column key;
   private final List<Column> values;
-  private final NullCounts nullCounts;
+  private final RowStatistics totals;
   private @Nullable String lastFileName;
 
   StatisticsCollector(ColumnSelection selection) {
     key = new Column(selection.keyColumn());
     values = selection.valueColumns().stream().map(Column::new).toList();
-    nullCounts = new NullCounts(values.size());
+    totals = new RowStatistics(values.size());
   }
 
-  /**
-   * Adds the result of {@link FileColumns#getTypes}, and fails if it conflicts with another file's.
-   */
-  synchronized void addTypes(String fileName, List<Optional<ColumnType>> types)
-      throws InputException {
+  /** Adds a file after its last row, and fails if its types conflict with another file's. */
+  synchronized void addFile(String fileName, FileColumns columns) throws InputException {
     lastFileName = fileName;
+    List<Optional<ColumnType>> types = columns.getTypes();
+    RowStatistics statistics = columns.getStatistics();
+    totals.addStatistics(statistics);
     // A key from a text file is stored as written, whether or not it is in quotes.
     key.addType(
-        types.get(0).filter(type -> !type.isInferred()).orElse(ColumnType.UNKNOWN), fileName);
+        types
+            .get(0)
+            .filter(type -> statistics.hasRows() && !type.isInferred())
+            .orElse(ColumnType.UNKNOWN),
+        fileName);
     for (int index = 0; index < values.size(); index++) {
       Optional<ColumnType> type = types.get(index + 1);
       if (type.isPresent()) {
-        values.get(index).addType(type.get(), fileName);
+        values.get(index).addType(statistics.getEffectiveType(index, type.get()), fileName);
       }
     }
-  }
-
-  synchronized void addCounts(NullCounts counts) {
-    nullCounts.addCounts(counts);
   }
 
   synchronized void checkColumnsPresent() throws InputException {
@@ -93,8 +93,8 @@ final class StatisticsCollector {
     }
   }
 
-  synchronized List<ColumnStatistics> getValueStatistics() {
-    return nullCounts.createStatistics(
+  synchronized InputStatistics getStatistics() {
+    return totals.createSummary(
         values.stream().map(column -> column.name).toList(),
         values.stream().map(column -> column.mergedType).toList());
   }

@@ -4,14 +4,20 @@ import static io.flipstore.input.Inputs.assertRefused;
 import static io.flipstore.input.Inputs.readPairs;
 import static io.flipstore.input.Inputs.readRows;
 import static io.flipstore.input.Inputs.selectColumns;
+import static io.flipstore.input.Inputs.selectDialect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.format.Manifest;
+import io.flipstore.format.PartitionInfo;
+import io.flipstore.input.row.LiveManifestLookup;
+import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -123,12 +129,12 @@ class CsvDecoderTest {
     assertThat(
             readRows(
                 new FileSource(
-                    lister, InputSettings.DEFAULTS, () -> Optional.of("id"), Inputs.SPLIT_BYTES)))
+                    lister, InputSettings.DEFAULTS, createLiveLookup("id"), Inputs.SPLIT_BYTES)))
         .extracting(Inputs.Row::key)
         .containsExactly("a");
     assertThatThrownBy(() ->
             new FileSource(
-                lister, InputSettings.DEFAULTS, () -> Optional.of("user"), Inputs.SPLIT_BYTES))
+                lister, InputSettings.DEFAULTS, createLiveLookup("user"), Inputs.SPLIT_BYTES))
         .hasMessageContainingAll("'user' (the live version's key)", "--key");
   }
 
@@ -199,6 +205,61 @@ class CsvDecoderTest {
         ":2: a field has a backslash sequence");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,age,income",
+        "key,income,age",
+        "AGE,Key,income",
+        "\ufeffkey,income,age",
+        "key,salary,age"
+      })
+  void refusesHeaderOfConcatenatedFile(String secondHeader) throws Exception {
+    assertRefused(
+        writeCsv("key,age,income\n" + "a,30,500\n".repeat(200) + secondHeader + "\nb,720,41\n"),
+        ":202: the row repeats the header",
+        "--columns");
+  }
+
+  @Test
+  void readsDataThatResemblesHeader() throws Exception {
+    assertThat(readPairs(writeCsv("key,value\nkey,1\nvalue,value\n\"key\",\"value\"\n")))
+        .containsExactly("key=1", "value=value", "key=value");
+    assertThat(readPairs(writeCsv("key\nkey\n"))).containsExactly("key=");
+    CsvSettings namedColumns = new CsvSettings(null, true, false, List.of("key", "value"));
+    assertThat(
+            readPairs(
+                writeCsv("key,value\na,1\nvalue,key\n"),
+                new InputSettings(null, List.of(), null, UTF_8, 1, namedColumns)))
+        .containsExactly("a=1", "value=key");
+  }
+
+  @Test
+  void postgresEscapesNeedTheirOptionWhateverTheNullText() throws Exception {
+    Path file =
+        Files.writeString(directory.resolve("copy.tsv"), "key\tvalue\na\tCORP\\\\ann\nb\tx\\ny\n");
+    assertRefused(file, "2 malformed rows", "--escape postgres", "--escape none");
+    assertRefused(file, selectDialect(null, List.of("\\N")), "--escape postgres");
+    assertRefused(file, selectDialect(null, List.of()), "--escape postgres");
+    assertRefused(
+        writeCsv("key,value\nb,x\\ny\n"), selectDialect(null, List.of("\\N")), "--escape postgres");
+    assertThat(readPairs(file, selectDialect(CsvEscape.POSTGRES, null)))
+        .containsExactly("a=CORP\\ann", "b=x\ny");
+    assertThat(readPairs(file, selectDialect(CsvEscape.NONE, null)))
+        .containsExactly("a=CORP\\\\ann", "b=x\\ny");
+    assertThat(readPairs(Files.writeString(file, "key\tvalue\na\tC:\\temp\\dir\n")))
+        .containsExactly("a=C:\\temp\\dir");
+    assertThat(readPairs(writeCsv("key,value\na,C:\\temp\n"))).containsExactly("a=C:\\temp");
+  }
+
+  @Test
+  void readsDelimiterThatPostgresEscaped() throws Exception {
+    Path file = writeCsv("key,value\na,x\\,y\nb\\\\,\\\\\\,\n");
+    assertRefused(file, ":2: ", "--escape postgres");
+    assertThat(readPairs(file, selectDialect(CsvEscape.POSTGRES, null)))
+        .containsExactly("a=x,y", "b\\=\\,");
+  }
+
   @Test
   void quoteInTsvFieldCannotHideRows() throws Exception {
     Path file =
@@ -210,14 +271,18 @@ class CsvDecoderTest {
         .containsExactly("a=x\ny");
   }
 
-  private static InputSettings selectDialect(CsvEscape escape, List<String> nullTexts) {
-    return new InputSettings(
-        null,
-        List.of(),
-        null,
-        UTF_8,
-        0,
-        new CsvSettings(null, true, false, List.of(), escape, nullTexts));
+  private static LiveManifestLookup createLiveLookup(String keyColumn) {
+    return () ->
+        Optional.of(
+            new Manifest(
+                Manifest.FORMAT_VERSION,
+                "table",
+                new BuildId(1),
+                0,
+                Instant.EPOCH,
+                keyColumn,
+                List.of(),
+                List.of(new PartitionInfo(8192, 0, 0, 0))));
   }
 
   private void assertOptionRequired(

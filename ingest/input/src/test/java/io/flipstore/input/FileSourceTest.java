@@ -5,6 +5,7 @@ import static io.flipstore.input.Inputs.openSource;
 import static io.flipstore.input.Inputs.readPairs;
 import static io.flipstore.input.Inputs.readRows;
 import static io.flipstore.input.Inputs.selectColumns;
+import static io.flipstore.input.Inputs.selectDialect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.flipstore.format.ColumnStatistics;
 import io.flipstore.input.Inputs.Row;
-import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobDownload;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.InMemoryBlobStore;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,12 +78,75 @@ class FileSourceTest {
         SplitReader reader = source.openReader()) {
       while (reader.readNextSplit(
           (key, keyOffset, keyLength, value, valueOffset, valueLength, line) -> {})) {}
-      assertThat(reader.getValueStatistics())
+      assertThat(reader.getStatistics().values())
           .containsExactly(
-              new ColumnStatistics("x", "string", 1, 3),
-              new ColumnStatistics("z", "integer", 2, 3));
+              new ColumnStatistics("x", "string", 1, 3, Map.of("integer", 2L, "missing", 1L)),
+              new ColumnStatistics("z", "integer", 2, 3, Map.of("integer", 1L, "missing", 2L)));
     }
     assertRefused(directory.resolve("a.csv"), settings, "column 'z' is missing. The columns are");
+  }
+
+  @Test
+  void nullDirectoryNamesItsOptionAndReadsWithIt() throws Exception {
+    writeFile("duckdb/tier=1/data_0.csv", "key,x\na,p\n");
+    writeFile("duckdb/tier=NULL/data_0.csv", "key,x\nb,q\n");
+    writeFile("spark/tier=NULL/part-00000.csv", "key\nc\n");
+    Path input = directory.resolve("duckdb");
+    assertRefused(input, "column 'tier'", "--null NULL", "--no-null");
+    assertRefused(input, selectDialect(null, List.of("")), "--null NULL");
+    assertThat(readPairs(input, selectDialect(null, List.of("NULL"))))
+        .containsExactly("a={\"x\":\"p\",\"tier\":1}", "b={\"x\":\"q\",\"tier\":null}");
+    assertThat(readPairs(input, selectDialect(null, List.of())))
+        .endsWith("b={\"x\":\"q\",\"tier\":\"NULL\"}");
+    assertThat(readPairs(input, selectColumns("key", "x"))).containsExactly("a=p", "b=q");
+    assertThat(readPairs(directory.resolve("spark"))).containsExactly("c=NULL");
+  }
+
+  @Test
+  void columnWithOnlyNullsHasNoTypeInThatFile() throws Exception {
+    writeFile("a.csv", "key,x,y\na,\\N,p\n");
+    writeFile("b.json", "{\"key\":\"b\",\"x\":1,\"y\":\"q\"}\n");
+    assertThat(readPairs(directory, selectDialect(null, List.of("\\N"))))
+        .containsExactly("a={\"x\":null,\"y\":\"p\"}", "b={\"x\":1,\"y\":\"q\"}");
+  }
+
+  @Test
+  void refusesColumnOrientedJsonButReadsCompositeKeys() throws Exception {
+    for (String column : List.of("{\"0\":1,\"1\":2}", "[1,2]", "[" + "1,".repeat(3_000) + "2]")) {
+      assertRefused(
+          writeFile("a.json", "{\"key\":" + column + ",\"x\":" + column + "}"), "orient='records'");
+    }
+    assertThat(readPairs(writeFile("a.json", "{\"key\":[1,2]}\n{\"key\":[1,3]}\n")))
+        .containsExactly("[1,2]=", "[1,3]=");
+  }
+
+  @Test
+  void readsExactlyTheFilesOfRedshiftManifest() throws Exception {
+    writeFile(
+        "manifest",
+        "{\"entries\":[{\"url\":\"s3://b/x/day=1/0000_part_00\"},\n{\"url\":\"s3://b/x/day=2/0000_part_00\"}]}");
+    writeFile("day=1/0000_part_00", "key\na\n");
+    assertRefused(directory, "day=2/0000_part_00, which is missing");
+    writeFile("day=2/0000_part_00", "key\nb\n");
+    assertThat(readPairs(directory)).containsExactly("a=1", "b=2");
+    writeFile("day=2/0001_part_00", "key\nstale\n");
+    assertRefused(directory, "does not list day=2/0001_part_00");
+  }
+
+  @Test
+  void readsPrefixThatEndsInsideFileName() throws Exception {
+    BlobStore store = new InMemoryBlobStore();
+    for (String name :
+        List.of("venue_0000_part_00", "venue_0001_part_00", "venue_old/0", "users_old.csv")) {
+      store.put("unload/" + name, ("key\n" + name).getBytes(UTF_8));
+    }
+    for (String prefix : List.of("venue", "venue_", "venue_00")) {
+      assertThat(readRows(openPrefix(store, "s3://bucket/unload/" + prefix)))
+          .extracting(Row::key)
+          .containsExactly("venue_0000_part_00", "venue_0001_part_00");
+    }
+    assertThatThrownBy(() -> openPrefix(store, "s3://bucket/unload/users"))
+        .hasMessageContainingAll("unload/users_old.csv", "whole name");
   }
 
   @Test
@@ -225,7 +290,7 @@ class FileSourceTest {
     return new FileSource(
         new InputLister(List.of(url), bucket -> store),
         InputSettings.DEFAULTS,
-        KeyColumnLookup.NONE,
+        LiveManifestLookup.NONE,
         Inputs.SPLIT_BYTES);
   }
 

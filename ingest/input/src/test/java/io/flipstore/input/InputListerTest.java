@@ -79,6 +79,27 @@ class InputListerTest {
   }
 
   @Test
+  void directoryIsNoMarkerFile() throws IOException {
+    createFiles("snapshot/snapshot-20270108/part-0.csv", "other/a.csv");
+    assertFileCount("", 2);
+    assertFileCount("other/a.csv", 1);
+    assertFileCount("snapshot/snapshot-20270108", 1);
+  }
+
+  @Test
+  void skipsAthenaMetadataButNoDataWithSimilarName() throws IOException {
+    String queryId = "0a1b2c3d-0000-4000-8000-0123456789ab";
+    createFiles(
+        "a/q.csv",
+        "a/q.csv.metadata",
+        "a/" + queryId + ".metadata",
+        "a/" + queryId + "-manifest.csv");
+    createFiles("b/manifest", "b/cargo-manifest.csv", "b/metadata.csv");
+    assertFileCount("a", 1);
+    assertFileCount("b", 3);
+  }
+
+  @Test
   void acceptsOnlyOneCommittedDatabricksTransaction() throws IOException {
     createFiles("_started_1", "part-0-tid-1-a.parquet");
     assertListingFails("", "failed or is still running");

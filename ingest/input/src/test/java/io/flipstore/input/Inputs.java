@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class Inputs {
     return new FileSource(
         new InputLister(List.of(input.toString()), bucket -> null),
         settings,
-        KeyColumnLookup.NONE,
+        LiveManifestLookup.NONE,
         splitBytes);
   }
 
@@ -48,6 +48,16 @@ final class Inputs {
 
   static InputSettings selectColumns(String key, String... values) {
     return new InputSettings(key, List.of(values), null, UTF_8, 0, CsvSettings.DEFAULTS);
+  }
+
+  static InputSettings selectDialect(CsvEscape escape, List<String> nullTexts) {
+    return new InputSettings(
+        null,
+        List.of(),
+        null,
+        UTF_8,
+        0,
+        new CsvSettings(null, true, false, List.of(), escape, nullTexts));
   }
 
   static void assertRefused(Path input, InputSettings settings, String... expectedTexts) {

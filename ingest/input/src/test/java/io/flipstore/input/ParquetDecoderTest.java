@@ -7,7 +7,7 @@ import static io.flipstore.input.Inputs.selectColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.input.Inputs.Row;
-import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import java.nio.file.Files;
@@ -86,7 +86,10 @@ class ParquetDecoderTest {
     assertThat(
             readRows(
                 new FileSource(
-                    lister, selectColumns("key", "fx"), KeyColumnLookup.NONE, Inputs.SPLIT_BYTES)))
+                    lister,
+                    selectColumns("key", "fx"),
+                    LiveManifestLookup.NONE,
+                    Inputs.SPLIT_BYTES)))
         .extracting(Row::value)
         .containsExactly("", "ab");
   }

@@ -86,6 +86,12 @@ class PublicSamplesTest {
     }
   }
 
+  @Test
+  void readsPandasChunkWhoseEmptyColumnIsFloatingPoint() throws Exception {
+    assertThat(readPairs(SAMPLES.resolve("more-exports/chunk-nan"), selectColumns("id")))
+        .containsExactly("a=x", "b=");
+  }
+
   // The expected values of the following files are those that pyarrow reads.
   @Test
   void readsParquetTypes() throws Exception {

@@ -1,11 +1,12 @@
 package io.flipstore.spark;
 
-import io.flipstore.format.ColumnStatistics;
+import io.flipstore.format.InputStatistics;
+import io.flipstore.input.InputFormat;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.MalformedRows;
-import io.flipstore.input.row.NullCounts;
+import io.flipstore.input.row.RowStatistics;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.io.Serializable;
@@ -26,20 +27,22 @@ record EncodedRows(
     SparkSession session,
     JavaRDD<InternalRow> rows,
     RowConverter converter,
-    List<ColumnType> valueTypes) {
+    List<ColumnType> valueTypes,
+    long jsonFileCount) {
   /** What the first evaluation has learned of the rows. */
-  record Summary(RecordTotals totals, List<ColumnStatistics> valueStatistics) {}
+  record Summary(RecordTotals totals, InputStatistics statistics) {}
 
-  private record Validation(RecordTotals totals, MalformedRows malformedRows, NullCounts nullCounts)
+  private record Validation(
+      RecordTotals totals, MalformedRows malformedRows, RowStatistics statistics)
       implements Serializable {
-    Validation(NullCounts nullCounts) {
-      this(new RecordTotals(), new MalformedRows(), nullCounts);
+    Validation(RowStatistics statistics) {
+      this(new RecordTotals(), new MalformedRows(), statistics);
     }
 
     void addValidation(Validation other) {
       totals.addTotals(other.totals);
       malformedRows.addRows(other.malformedRows);
-      nullCounts.addCounts(other.nullCounts);
+      statistics.addStatistics(other.statistics);
     }
   }
 
@@ -60,7 +63,8 @@ record EncodedRows(
         converter,
         mapping.valueIndexes().stream()
             .map(index -> SparkTypes.getType(dataset.schema().fields()[index].dataType()))
-            .toList());
+            .toList(),
+        Arrays.stream(dataset.inputFiles()).filter(InputFormat.JSONL::matchesFileName).count());
   }
 
   /** Evaluates all rows, and fails if any is malformed. */
@@ -69,19 +73,20 @@ record EncodedRows(
     JavaRDD<Validation> results =
         rows.mapPartitions(
             partition -> List.of(validatePartition(partition, rowConverter, hashSeed)).iterator());
-    Validation validation = new Validation(new NullCounts(valueTypes.size()));
+    Validation validation = new Validation(new RowStatistics(valueTypes.size()));
     TaskResults.collectResults(results, Validation.class).forEach(validation::addValidation);
     validation.malformedRows().checkEmpty();
+    validation.statistics().checkRowOriented("DataFrame", jsonFileCount);
     return new Summary(
         validation.totals(),
         validation
-            .nullCounts()
-            .createStatistics(converter.getEncoder().getMapping().valueNames(), valueTypes));
+            .statistics()
+            .createSummary(converter.getEncoder().getMapping().valueNames(), valueTypes));
   }
 
   private static Validation validatePartition(
       Iterator<InternalRow> partition, RowConverter converter, long hashSeed) throws IOException {
-    Validation validation = new Validation(converter.getEncoder().getNullCounts());
+    Validation validation = new Validation(converter.getEncoder().getStatistics());
     KeyHasher hasher = new KeyHasher(hashSeed);
     RecordSink sink =
         (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->

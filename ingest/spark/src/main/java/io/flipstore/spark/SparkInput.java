@@ -5,13 +5,20 @@ import static java.util.Map.entry;
 import io.flipstore.input.InputException;
 import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
+import io.flipstore.input.directory.ExportMetadata;
+import io.flipstore.input.directory.PartitionPath;
+import io.flipstore.input.row.Header;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -24,6 +31,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the input paths of {@link SparkBuildMain}, with the checks of {@code flipstore build}. */
 final class SparkInput {
@@ -51,97 +59,132 @@ final class SparkInput {
           "xml",
           Map.of("mode", "FAILFAST"));
   private static final String STREAMING_LOG = "_spark_metadata";
+  private static final Pattern GLOB_CHARACTER = Pattern.compile("[{}\\[\\]*?\\\\]");
 
-  private SparkInput() {}
+  private final DataFrameReader reader;
+  private final boolean isSingleInput;
+  private final Set<String> nullDirectoryColumns = new HashSet<>();
+
+  private SparkInput(DataFrameReader reader, boolean isSingleInput) {
+    this.reader = reader;
+    this.isSingleInput = isSingleInput;
+  }
 
   static Dataset<Row> loadRows(
-      SparkSession session, String format, Map<String, String> options, String... inputs)
+      SparkSession session, String format, Map<String, String> userOptions, String... inputs)
       throws IOException {
     Map<String, String> defaultOptions = FILE_FORMAT_OPTIONS.get(format.toLowerCase(Locale.ROOT));
     DataFrameReader reader = session.read().format(format);
-    if (defaultOptions != null) {
-      Configuration configuration = new Configuration(session.sparkContext().hadoopConfiguration());
-      options.forEach(configuration::set);
-      checkDirectories(configuration, inputs);
-      reader.options(defaultOptions);
+    if (defaultOptions == null) {
+      return reader.options(userOptions).load(inputs);
     }
-    Dataset<Row> rows = reader.options(options).load(inputs);
-    if (format.equalsIgnoreCase("csv")) {
-      checkCsvOption(
-          rows,
-          options,
-          "escape",
-          "\\\\[\\\\\"]",
-          "a backslash precedes a quote or a backslash; pass --option 'escape=\\' for Spark's escaping, or --option 'escape=\"' for RFC 4180");
-      checkCsvOption(
-          rows,
-          options,
-          "nullValue",
-          "\\A\\\\N\\z",
-          "a field is \\N; pass --option 'nullValue=\\N' if that means null, or --option nullValue= if it is text");
-    }
-    return rows;
-  }
-
-  /** Fails if a field matches {@code ambiguousRegex} and the user has not set {@code option}. */
-  private static void checkCsvOption(
-      Dataset<Row> rows,
-      Map<String, String> options,
-      String option,
-      String ambiguousRegex,
-      String problem)
-      throws InputException {
-    if (options.keySet().stream().anyMatch(option::equalsIgnoreCase)) {
-      return;
-    }
-    // Positional names avoid quoting.
-    String[] names =
-        IntStream.range(0, rows.columns().length)
-            .mapToObj(index -> "column" + index)
-            .toArray(String[]::new);
-    Column[] matches =
-        Stream.of(names)
-            .map(name -> functions.col(name).rlike(ambiguousRegex))
-            .toArray(Column[]::new);
-    if (!rows.toDF(names)
-        .filter(functions.array_contains(functions.array(matches), true))
-        .isEmpty()) {
-      throw new InputException("The CSV input is ambiguous: " + problem);
-    }
-  }
-
-  private static void checkDirectories(Configuration configuration, String[] inputs)
-      throws IOException {
+    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    options.putAll(userOptions);
+    Configuration configuration = new Configuration(session.sparkContext().hadoopConfiguration());
+    options.forEach(configuration::set);
+    SparkInput listing = new SparkInput(reader, inputs.length == 1);
+    List<String> paths = new ArrayList<>();
     for (String input : inputs) {
-      Path pattern = new Path(input);
-      FileSystem fileSystem = pattern.getFileSystem(configuration);
-      AncestorChecks ancestorChecks =
-          new AncestorChecks("", (directory, includesFiles) -> listNames(fileSystem, directory));
-      // Spark reports a path that does not exist.
-      for (FileStatus match :
-          Objects.requireNonNullElse(fileSystem.globStatus(pattern), new FileStatus[0])) {
-        Path path = match.getPath();
-        ancestorChecks.checkAncestors(input, path.toUri().getPath());
-        // Spark follows the log of a streaming query only if its directory is the whole input.
-        if (match.isDirectory()
-            && !(inputs.length == 1 && fileSystem.exists(new Path(pattern, STREAMING_LOG)))) {
-          DirectoryChecks checks = new DirectoryChecks(path.toString());
-          addEntries(fileSystem, path, "", checks);
-          checks.checkEntries();
-        }
+      paths.addAll(listing.checkInput(configuration, input));
+    }
+    Dataset<Row> rows =
+        reader.options(defaultOptions).options(options).load(paths.toArray(String[]::new));
+    if (format.equalsIgnoreCase("csv")) {
+      SparkCsvChecks.checkRows(rows, options);
+    }
+    return listing.convertNullDirectories(rows, options.get("nullValue"));
+  }
+
+  private Dataset<Row> convertNullDirectories(Dataset<Row> rows, @Nullable String nullText)
+      throws InputException {
+    Dataset<Row> converted = rows;
+    for (String name : rows.columns()) {
+      if (!nullDirectoryColumns.contains(name)) {
+        continue;
+      }
+      if (nullText == null) {
+        throw new InputException(
+            "A directory of column "
+                + Header.quoteName(name)
+                + " is NULL; pass --option nullValue=NULL if that means null, as from DuckDB, or --option nullValue= if it is text");
+      }
+      if (nullText.equals(PartitionPath.DUCKDB_NULL_TEXT)) {
+        Column column = functions.col("`" + name.replace("`", "``") + "`");
+        converted =
+            converted.withColumn(
+                name, functions.when(column.cast("string").notEqual(nullText), column));
       }
     }
+    return converted;
+  }
+
+  /** Checks the directories of {@code input}, and returns the paths that Spark should load. */
+  private List<String> checkInput(Configuration configuration, String input) throws IOException {
+    Path pattern = new Path(input);
+    FileSystem fileSystem = pattern.getFileSystem(configuration);
+    AncestorChecks ancestorChecks =
+        new AncestorChecks("", (directory, includesFiles) -> listNames(fileSystem, directory));
+    // Spark reports a path that does not exist.
+    FileStatus[] matches =
+        Objects.requireNonNullElse(fileSystem.globStatus(pattern), new FileStatus[0]);
+    for (FileStatus match : matches) {
+      Path path = match.getPath();
+      ancestorChecks.checkAncestors(input, path.toUri().getPath());
+      // Spark follows the log of a streaming query only if its directory is the whole input.
+      if (!match.isDirectory()
+          || (isSingleInput && fileSystem.exists(new Path(pattern, STREAMING_LOG)))) {
+        continue;
+      }
+      DirectoryChecks checks = new DirectoryChecks(path.toString());
+      Map<String, Path> files = new TreeMap<>();
+      addEntries(fileSystem, path, "", checks, files);
+      checks.checkEntries();
+      files.keySet().forEach(this::addNullDirectories);
+      boolean hasMetadata =
+          files
+              .keySet()
+              .retainAll(
+                  ExportMetadata.selectDataFiles(
+                      input, files.keySet(), file -> fileSystem.open(files.get(file))));
+      if (hasMetadata) {
+        if (!isSingleInput || matches.length > 1) {
+          throw new InputException(
+              path
+                  + ": Spark would read this export's manifest or metadata file as data. Make the directory the only input, or select its data files with a glob");
+        }
+        // Spark cannot exclude a file. The base path keeps the columns of name=value directories.
+        reader.option("basePath", path.toString());
+        return files.values().stream()
+            .map(file -> GLOB_CHARACTER.matcher(file.toString()).replaceAll("\\\\$0"))
+            .toList();
+      }
+    }
+    return List.of(input);
+  }
+
+  private void addNullDirectories(String relativePath) {
+    PartitionPath.parsePath(relativePath)
+        .forEach((name, text) -> {
+          if (PartitionPath.isAmbiguousNull(relativePath, text)) {
+            nullDirectoryColumns.add(name);
+          }
+        });
   }
 
   private static void addEntries(
-      FileSystem fileSystem, Path directory, String prefix, DirectoryChecks checks)
+      FileSystem fileSystem,
+      Path directory,
+      String prefix,
+      DirectoryChecks checks,
+      Map<String, Path> files)
       throws IOException {
     for (FileStatus child : fileSystem.listStatus(directory)) {
       String name = child.getPath().getName();
       if (child.isDirectory() && !DirectoryChecks.isHidden(name)) {
-        addEntries(fileSystem, child.getPath(), prefix + name + "/", checks);
-      } else {
-        checks.addEntry(prefix + name, Instant.ofEpochMilli(child.getModificationTime()));
+        addEntries(fileSystem, child.getPath(), prefix + name + "/", checks, files);
+      } else if (checks.addEntry(
+          prefix + name, Instant.ofEpochMilli(child.getModificationTime()))) {
+        files.put(prefix + name, child.getPath());
       }
     }
   }
@@ -149,7 +192,10 @@ final class SparkInput {
   private static List<String> listNames(FileSystem fileSystem, String directory)
       throws IOException {
     try {
-      return Stream.of(fileSystem.listStatus(new Path(directory)))
+      Path path = new Path(directory);
+      // The listing of a file is that file.
+      return Stream.of(fileSystem.listStatus(path))
+          .filter(child -> child.getPath().depth() > path.depth())
           .map(child -> child.getPath().getName())
           .toList();
     } catch (AccessControlException e) {

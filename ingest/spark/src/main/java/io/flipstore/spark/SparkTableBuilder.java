@@ -92,7 +92,7 @@ public final class SparkTableBuilder {
     Header header = new Header("DataFrame", List.of(rows.columns()), "");
     ColumnSelection selection =
         ColumnSelection.selectColumns(
-            header, keyColumn, valueColumns, () -> findLiveKeyColumn(table));
+            header, keyColumn, valueColumns, () -> findLiveManifest(table));
     EncodedRows encodedRows = EncodedRows.selectRows(rows, selection.mapColumns(header));
     BuildId id = Objects.requireNonNullElseGet(buildId, BuildId::createRandom);
     try (BlobStore store = connector.openStore()) {
@@ -107,9 +107,9 @@ public final class SparkTableBuilder {
     return id.toString();
   }
 
-  private Optional<String> findLiveKeyColumn(String table) throws IOException {
+  private Optional<Manifest> findLiveManifest(String table) throws IOException {
     try (BlobStore store = connector.openStore()) {
-      return new BuildRepository(store).readPublishedManifest(table).map(Manifest::keyColumn);
+      return new BuildRepository(store).readPublishedManifest(table);
     }
   }
 
@@ -152,6 +152,6 @@ public final class SparkTableBuilder {
             selection.keyColumn(),
             selection.valueColumns(),
             results.stream().map(PartitionTask.Result::partition).toList())
-        .withValueStatistics(summary.valueStatistics());
+        .withStatistics(summary.statistics());
   }
 }

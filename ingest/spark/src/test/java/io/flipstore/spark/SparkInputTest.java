@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.flipstore.input.FileSource;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.File;
 import java.io.IOException;
@@ -99,6 +100,61 @@ class SparkInputTest {
             SparkInput.loadRows(SESSION, "csv", Map.of("escape", "\\", "nullValue", "\\N"), output)
                 .collectAsList())
         .containsExactly(RowFactory.create("C:\\dir, x", null));
+  }
+
+  @Test
+  void refusesRepeatedHeaderAndPostgresEscapes() throws IOException {
+    String concatenated = writeFile("a.csv", "id,age,income\na,30,500\nid,income,age\nb,720,41\n");
+    assertThatThrownBy(() -> loadRows("csv", concatenated))
+        .hasMessageContaining("repeats the header");
+    assertThat(
+            SparkInput.loadRows(SESSION, "csv", Map.of("enforceSchema", "false"), concatenated)
+                .count())
+        .isEqualTo(3);
+    String copy = writeFile("a.tsv", "id\tv\na\tx\\ny\nb\t\\N\n");
+    assertThatThrownBy(() ->
+            SparkInput.loadRows(SESSION, "csv", Map.of("sep", "\t", "nullValue", "\\N"), copy))
+        .hasMessageContaining("--escape postgres");
+  }
+
+  @Test
+  void refusesColumnOrientedJson() throws IOException {
+    Dataset<Row> rows =
+        loadRows("json", writeFile("a.json", "{\"id\":{\"0\":\"a\"},\"v\":{\"0\":5}}"));
+    ColumnMapping mapping =
+        new ColumnMapping(List.of("id", "v"), 0, List.of(1), List.of("v"), true);
+    assertThatThrownBy(() -> EncodedRows.selectRows(rows, mapping).validateRows(0))
+        .hasMessageContaining("orient='records'");
+  }
+
+  @Test
+  void skipsMetadataFilesAndKeepsDirectoryColumns() throws IOException {
+    writeFile("snapshot/snapshot-20270108/part-0.csv", "id\nother\n");
+    writeFile("export/day=1/q[1].json", "{\"id\":\"a\"}");
+    writeFile("export/day=1/q[1].csv.metadata", "binary\ncontent\n");
+    writeFile("export/manifest", "{\"entries\":[{\"url\":\"s3://b/day=1/q[1].json\"}]}");
+    assertThat(loadRows("json", directory + "/export").collectAsList())
+        .containsExactly(RowFactory.create("a", 1));
+    writeFile("snapshot/snapshot-1", "{}");
+    assertThatThrownBy(() -> loadRows("json", directory + "/export"))
+        .hasMessageContaining("Paimon");
+  }
+
+  @Test
+  void nullDirectoryNamesItsOptionAndReadsWithIt() throws IOException {
+    writeFile("tier=NULL/data_0.json", "{\"id\":\"a\"}");
+    writeFile("tier=gold/data_0.json", "{\"id\":\"b\"}");
+    assertThatThrownBy(() -> loadRows("json", directory.toString()))
+        .hasMessageContaining("nullValue=NULL");
+    assertThat(
+            SparkInput.loadRows(SESSION, "json", Map.of("nullValue", "NULL"), directory.toString())
+                .collectAsList())
+        .containsExactlyInAnyOrder(RowFactory.create("a", null), RowFactory.create("b", "gold"));
+  }
+
+  private String writeFile(String name, String text) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    return Files.writeString(directory.resolve(name), text).toString();
   }
 
   private static Dataset<Row> loadRows(String format, String input) throws IOException {

@@ -26,6 +26,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
@@ -198,24 +200,30 @@ class StandaloneClusterTest {
               .build(manifest.table(), source);
       assertThat(manifest)
           .usingRecursiveComparison()
-          .ignoringFields("createdAt", "valueStatistics")
+          .ignoringFields("createdAt", "statistics")
           .isEqualTo(expected);
       long copyCount = manifest.table().equals("repeated") ? 2 : 1;
-      assertThat(manifest.valueStatistics())
+      assertThat(manifest.statistics().keyFormCounts())
+          .isNotEmpty()
+          .isEqualTo(multiplyCounts(expected.statistics().keyFormCounts(), copyCount));
+      assertThat(manifest.statistics().values())
           .contains(
               new ColumnStatistics(
                   "optional",
                   "integer",
                   copyCount * ScenarioJob.ROW_COUNT / 2,
-                  copyCount * ScenarioJob.ROW_COUNT))
+                  copyCount * ScenarioJob.ROW_COUNT,
+                  multiplyCounts(
+                      Map.of("integer", 1L, "missing", 1L), copyCount * ScenarioJob.ROW_COUNT / 2)))
           .isEqualTo(
-              expected.valueStatistics().stream()
+              expected.statistics().values().stream()
                   .map(column ->
                       new ColumnStatistics(
                           column.name(),
                           column.type(),
                           copyCount * column.nullCount(),
-                          copyCount * column.rowCount()))
+                          copyCount * column.rowCount(),
+                          multiplyCounts(column.formCounts(), copyCount)))
                   .toList());
     }
     assertThat(manifest.getRecordCount()).isEqualTo(ScenarioJob.ROW_COUNT);
@@ -235,5 +243,11 @@ class StandaloneClusterTest {
 
   private static String readResult(String table) throws IOException {
     return Files.readString(directory.resolve(table + ".result"));
+  }
+
+  private static Map<String, Long> multiplyCounts(Map<String, Long> counts, long factor) {
+    Map<String, Long> products = new TreeMap<>(counts);
+    products.replaceAll((form, count) -> count * factor);
+    return products;
   }
 }

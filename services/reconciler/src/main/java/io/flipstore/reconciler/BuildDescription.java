@@ -4,6 +4,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.ColumnSummary;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public record BuildDescription(
     List<String> valueColumns,
     List<Long> partitionBytes,
     @Nullable Long contentDigest,
+    Map<String, Long> keyFormCounts,
     List<ColumnSummary> valueStatistics,
     long savedBytes) {
   public BuildDescription {
@@ -49,6 +51,7 @@ public record BuildDescription(
         valueColumns,
         partitionBytes,
         null,
+        Map.of(),
         List.of(),
         0);
   }
@@ -65,6 +68,7 @@ public record BuildDescription(
         keyColumn,
         valueColumns,
         contentDigest,
+        keyFormCounts,
         valueStatistics,
         savedBytes);
   }

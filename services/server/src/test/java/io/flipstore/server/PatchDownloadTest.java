@@ -2,6 +2,7 @@ package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.format.InputStatistics;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
 import io.flipstore.format.PartitionInfo;
@@ -89,7 +90,7 @@ class PatchDownloadTest extends ServerFixture {
             full.keyColumn(),
             full.valueColumns(),
             List.of(info),
-            List.of(),
+            InputStatistics.NONE,
             base.buildId());
     repository.writeManifest(patched);
     return patched;

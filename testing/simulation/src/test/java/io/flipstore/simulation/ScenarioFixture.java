@@ -15,6 +15,7 @@ import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.state.ColumnSummary;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A simulated cluster with default settings, for tests of one scripted behavior each. */
@@ -106,7 +107,8 @@ abstract class ScenarioFixture {
             List.of("value"),
             List.of(100L, 100L),
             contentDigest,
-            List.of(new ColumnSummary("value", type, nullCount, 1_000)),
+            Map.of(),
+            List.of(new ColumnSummary("value", type, nullCount, 1_000, Map.of())),
             0));
   }
 }

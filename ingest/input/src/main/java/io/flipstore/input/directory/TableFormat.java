@@ -16,7 +16,7 @@ enum TableFormat {
   DUCKLAKE("a DuckLake table", "ducklake-[-\\p{XDigit}]{36}(-delete)?\\.parquet", null),
   SPARK_STREAMING("the output of a Spark streaming query", "_spark_metadata", null);
 
-  /** Lists the names in a subdirectory. */
+  /** Lists the names in a subdirectory. A file has none. */
   @FunctionalInterface
   interface ChildLister {
     Collection<String> listNames(String subdirectory) throws IOException;
@@ -27,12 +27,26 @@ enum TableFormat {
   private final @Nullable Pattern childPattern;
 
   /**
-   * A marker whose name is an ordinary word must contain a name that matches {@code childRegex}.
+   * A marker whose name is an ordinary word must contain a file that matches {@code childRegex}.
    */
   TableFormat(String description, String markerRegex, @Nullable String childRegex) {
     this.description = description;
     markerPattern = Pattern.compile(markerRegex);
     childPattern = childRegex == null ? null : Pattern.compile(childRegex);
+  }
+
+  private boolean hasMarkerFile(String marker, ChildLister children) throws IOException {
+    if (childPattern == null) {
+      return true;
+    }
+    for (String child : children.listNames(marker)) {
+      if (childPattern.matcher(child).matches()
+          && !child.contains("/")
+          && children.listNames(marker + "/" + child).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Fails if one of the {@code names} in {@code directory} marks a table format. */
@@ -41,10 +55,7 @@ enum TableFormat {
       throws IOException {
     for (TableFormat format : values()) {
       for (String name : names) {
-        if (format.markerPattern.matcher(name).matches()
-            && (format.childPattern == null
-                || children.listNames(name).stream()
-                    .anyMatch(format.childPattern.asMatchPredicate()))) {
+        if (format.markerPattern.matcher(name).matches() && format.hasMarkerFile(name, children)) {
           throw new InputException(
               input
                   + ": "

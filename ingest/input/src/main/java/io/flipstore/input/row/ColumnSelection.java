@@ -1,5 +1,6 @@
 package io.flipstore.input.row;
 
+import io.flipstore.format.Manifest;
 import io.flipstore.input.InputException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,9 +41,9 @@ public record ColumnSelection(String keyColumn, List<String> valueColumns, Value
       Header header,
       @Nullable String requestedKey,
       List<String> requestedValues,
-      KeyColumnLookup liveKey)
+      LiveManifestLookup liveManifest)
       throws IOException {
-    String key = requestedKey != null ? requestedKey : selectDefaultKey(header, liveKey);
+    String key = requestedKey != null ? requestedKey : selectDefaultKey(header, liveManifest);
     int keyIndex = header.getColumnIndex(key);
     if (!requestedValues.isEmpty()) {
       return new ColumnSelection(
@@ -57,12 +58,12 @@ public record ColumnSelection(String keyColumn, List<String> valueColumns, Value
         ValueRule.ALL_OTHERS);
   }
 
-  private static String selectDefaultKey(Header header, KeyColumnLookup liveKey)
+  private static String selectDefaultKey(Header header, LiveManifestLookup liveManifest)
       throws IOException {
     if (header.hasColumn(DEFAULT_KEY)) {
       return DEFAULT_KEY;
     }
-    Optional<String> key = liveKey.findKeyColumn();
+    Optional<String> key = liveManifest.findManifest().map(Manifest::keyColumn);
     return key.filter(header::hasColumn)
         .orElseThrow(() ->
             header.createColumnError(

@@ -18,7 +18,7 @@ public final class RowEncoder {
   private final byte[][] memberPrefixes;
   private final Field storedValue;
   private final ByteBuilder jsonObject = new ByteBuilder();
-  private final NullCounts nullCounts;
+  private final RowStatistics statistics;
   private boolean isEmptyCountedAsNull;
 
   public RowEncoder(ColumnMapping mapping) {
@@ -28,7 +28,7 @@ public final class RowEncoder {
     key = getField(mapping.keyIndex());
     values = mapping.valueIndexes().stream().map(this::getField).toArray(Field[]::new);
     storedValue = values.length == 1 ? values[0] : new Field();
-    nullCounts = new NullCounts(values.length);
+    statistics = new RowStatistics(values.length);
     memberPrefixes = new byte[values.length][];
     Arrays.setAll(
         memberPrefixes, index -> createMemberPrefix(index, mapping.valueNames().get(index)));
@@ -39,8 +39,8 @@ public final class RowEncoder {
   }
 
   /** Returns the counts for the rows that were emitted. */
-  public NullCounts getNullCounts() {
-    return nullCounts;
+  public RowStatistics getStatistics() {
+    return statistics;
   }
 
   /** Includes empty values in the null counts, for a format that writes null as an empty field. */
@@ -78,7 +78,13 @@ public final class RowEncoder {
       return "the key is a floating-point number, which has no exact text; convert it to an integer or a string";
     }
     if (key.length > Limits.MAX_KEY_BYTES) {
-      return "the key has " + key.length + " bytes; the limit is " + Limits.MAX_KEY_BYTES;
+      return "the key has "
+          + key.length
+          + " bytes; the limit is "
+          + Limits.MAX_KEY_BYTES
+          + (ValueForm.classifyField(key) == ValueForm.NESTED
+              ? "; " + RowStatistics.COLUMN_ORIENTED_HINT
+              : "");
     }
     if (values.length > 1) {
       encodeJsonObject();
@@ -89,7 +95,7 @@ public final class RowEncoder {
           + " bytes; the limit is "
           + Limits.MAX_VALUE_BYTES;
     }
-    nullCounts.addRow(values, isEmptyCountedAsNull);
+    statistics.addRow(key, values, isEmptyCountedAsNull);
     sink.acceptRecord(
         key.array,
         key.offset,

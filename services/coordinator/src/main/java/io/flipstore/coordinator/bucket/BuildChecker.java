@@ -84,10 +84,15 @@ final class BuildChecker {
         manifest.valueColumns(),
         manifest.partitions().stream().map(PartitionInfo::sizeBytes).toList(),
         manifest.getContentDigest().stream().boxed().findAny().orElse(null),
-        manifest.valueStatistics().stream()
+        manifest.statistics().keyFormCounts(),
+        manifest.statistics().values().stream()
             .map(column ->
                 new ColumnSummary(
-                    column.name(), column.type(), column.nullCount(), column.rowCount()))
+                    column.name(),
+                    column.type(),
+                    column.nullCount(),
+                    column.rowCount(),
+                    column.formCounts()))
             .toList(),
         manifest.getSavedBytes());
   }

@@ -15,6 +15,9 @@ final class BuildComparison {
 
   private static final double MIN_NON_NULL_FRACTION = 0.1;
 
+  /** A rarer form of key is not compared. About 10% of fixed-width numbers start with a zero. */
+  private static final double MIN_KEY_FORM_FRACTION = 0.05;
+
   private BuildComparison() {}
 
   /**
@@ -39,7 +42,11 @@ final class BuildComparison {
     }
     List<ColumnSummary> before = sortColumns(previous.valueStatistics());
     List<ColumnSummary> after = sortColumns(build.valueStatistics());
-    String difference = null;
+    String difference =
+        findKeyDifference(
+            reference,
+            new FormCounts(previous.keyFormCounts()),
+            new FormCounts(build.keyFormCounts()));
     // The manifest of an older release has no statistics.
     if (before.size() == after.size() && build.recordCount() > 0) {
       for (int index = 0; difference == null && index < after.size(); index++) {
@@ -49,29 +56,72 @@ final class BuildComparison {
     return difference;
   }
 
+  /** Compares the keys' text, not their declared type, because readers look up the text. */
+  private static @Nullable String findKeyDifference(
+      Version reference, FormCounts before, FormCounts after) {
+    for (String form : before.countsByForm().keySet()) {
+      double fraction = before.getFraction(form);
+      boolean isCommon =
+          fraction > 0.5
+              || (fraction >= MIN_KEY_FORM_FRACTION && before.getCount(form) >= MIN_VALUE_COUNT);
+      if (isCommon
+          && after.isKnown()
+          && after.getFraction(form)
+              < fraction * reference.table.getPolicy().minRecordCountRatio()) {
+        return describeTypeChange("the key", reference, before, after);
+      }
+    }
+    return hasBecomeFractional(before, after)
+        ? describeTypeChange("the key", reference, before, after)
+        : null;
+  }
+
+  /** One row is enough, because some writers convert only large or round numbers. */
+  private static boolean hasBecomeFractional(FormCounts before, FormCounts after) {
+    return before.isIntegral() && after.getCount(FormCounts.FRACTIONAL) > 0;
+  }
+
   private static @Nullable String findColumnDifference(
       Version reference, ColumnSummary before, ColumnSummary after) {
-    boolean hasEnoughValues =
-        before.rowCount() - before.nullCount() >= MIN_VALUE_COUNT
-            || before.getNonNullFraction() >= MIN_NON_NULL_FRACTION;
-    if (hasEnoughValues
-        && after.getNonNullFraction()
-            < before.getNonNullFraction() * reference.table.getPolicy().minRecordCountRatio()) {
+    FormCounts formsBefore = new FormCounts(before.formCounts());
+    FormCounts formsAfter = new FormCounts(after.formCounts());
+    boolean hasForms = formsBefore.isKnown() && formsAfter.isKnown();
+    long valueCountBefore = countValues(before, hasForms);
+    double fractionBefore = (double) valueCountBefore / Math.max(1, before.rowCount());
+    double fractionAfter = (double) countValues(after, hasForms) / Math.max(1, after.rowCount());
+    String column = "column '" + after.name() + "'";
+    if ((valueCountBefore >= MIN_VALUE_COUNT || fractionBefore >= MIN_NON_NULL_FRACTION)
+        && fractionAfter < fractionBefore * reference.table.getPolicy().minRecordCountRatio()) {
       return String.format(
           Locale.ROOT,
-          "the nulls in column '%s' rose from %.1f%% of the rows in version %d to %.1f%%",
-          after.name(),
-          100 - 100 * before.getNonNullFraction(),
+          "the null, NaN or empty values in %s rose from %.1f%% of the rows in version %d to %.1f%%",
+          column,
+          100 - 100 * fractionBefore,
           reference.number,
-          100 - 100 * after.getNonNullFraction());
+          100 - 100 * fractionAfter);
     }
     if (!before.type().equals(after.type())
         && !before.type().equals(ColumnSummary.UNKNOWN_TYPE)
         && !after.type().equals(ColumnSummary.UNKNOWN_TYPE)) {
-      return "the type of column '%s' changed from %s in version %d to %s"
-          .formatted(after.name(), before.type(), reference.number, after.type());
+      return describeTypeChange(column, reference, before.type(), after.type());
     }
-    return null;
+    return hasBecomeFractional(formsBefore, formsAfter)
+        ? describeTypeChange(column, reference, formsBefore, formsAfter)
+        : null;
+  }
+
+  /** A build of release 0.2.0 counts only nulls, so a comparison with it does too. */
+  private static long countValues(ColumnSummary column, boolean hasForms) {
+    return column.rowCount()
+        - (hasForms
+            ? column.formCounts().getOrDefault(FormCounts.MISSING, 0L)
+            : column.nullCount());
+  }
+
+  private static String describeTypeChange(
+      String subject, Version reference, Object before, Object after) {
+    return "the type of %s changed from %s in version %d to %s"
+        .formatted(subject, before, reference.number, after);
   }
 
   private static List<ColumnSummary> sortColumns(List<ColumnSummary> columns) {

@@ -1,11 +1,19 @@
 package io.flipstore.reconciler.state;
 
-/** The type of one value column of a build, and how many of its rows are null. */
-public record ColumnSummary(String name, String type, long nullCount, long rowCount) {
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The type of one value column of a build, and how many of its rows are null.
+ *
+ * @param formCounts the number of rows by the form of their stored text; empty if unknown
+ */
+public record ColumnSummary(
+    String name, String type, long nullCount, long rowCount, Map<String, Long> formCounts) {
   /** The type of a column that has no value, or whose input has no types. */
   public static final String UNKNOWN_TYPE = "unknown";
 
-  public double getNonNullFraction() {
-    return (double) (rowCount - nullCount) / Math.max(1, rowCount);
+  public ColumnSummary {
+    formCounts = Objects.requireNonNullElse(formCounts, Map.of()); // Release 0.2.0 omits it.
   }
 }

@@ -92,10 +92,7 @@ public final class BuildOptions {
             inputOptions.openSource(
                 inputs,
                 storeSettings,
-                () ->
-                    new BuildRepository(store)
-                        .readPublishedManifest(table)
-                        .map(Manifest::keyColumn));
+                () -> new BuildRepository(store).readPublishedManifest(table));
         ProgressPrinter progress = ProgressPrinter.create(command)) {
       return new TableBuilder(store, settings, progress).build(table, source);
     }

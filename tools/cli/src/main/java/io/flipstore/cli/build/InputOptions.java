@@ -7,7 +7,7 @@ import io.flipstore.input.FileSource;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.RecordSource;
-import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -77,23 +77,26 @@ public final class InputOptions {
       names = "--escape",
       paramLabel = "STYLE",
       description =
-          "Escapes in CSV or TSV: quote (RFC 4180), backslash (Spark) or postgres. Default: quote, unless a field is ambiguous.")
+          "Escapes in CSV or TSV: quote (RFC 4180), backslash (Spark), postgres (COPY) or none. Default: quote, unless a field is ambiguous.")
   private @Nullable CsvEscape escape;
 
   @Option(
       names = "--null",
       paramLabel = "TEXT",
-      description = "An unquoted CSV or TSV field that means null, such as \\N. Repeatable.")
+      description =
+          "An unquoted CSV or TSV field that means null, such as \\N. NULL also applies to name=NULL directories. Repeatable.")
   private @Nullable List<String> nullTexts;
 
-  @Option(names = "--no-null", description = "Read \\N in CSV or TSV as text.")
+  @Option(
+      names = "--no-null",
+      description = "Read \\N in CSV or TSV, and a name=NULL directory, as text.")
   private boolean areNullsDisabled;
 
   /** Lists {@code inputs} and reads the first header. The caller closes the source. */
   public RecordSource openSource(
-      List<String> inputs, BlobStoreSettings storeSettings, KeyColumnLookup liveKey)
+      List<String> inputs, BlobStoreSettings storeSettings, LiveManifestLookup liveManifest)
       throws IOException {
-    return FileSource.open(inputs, createSettings(), storeSettings, liveKey);
+    return FileSource.open(inputs, createSettings(), storeSettings, liveManifest);
   }
 
   private InputSettings createSettings() {

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.flipstore.cli.UsageException;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.SplitReader;
-import io.flipstore.input.row.KeyColumnLookup;
+import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +42,7 @@ class InputOptionsTest {
     List<String> fields = new ArrayList<>();
     try (RecordSource source =
             options.openSource(
-                List.of(file.toString()), BlobStoreSettings.DEFAULTS, KeyColumnLookup.NONE);
+                List.of(file.toString()), BlobStoreSettings.DEFAULTS, LiveManifestLookup.NONE);
         SplitReader reader = source.openReader()) {
       reader.readNextSplit((key, keyOffset, keyLength, value, valueOffset, valueLength, _) -> {
         fields.add(new String(key, keyOffset, keyLength, UTF_8));
@@ -57,8 +57,8 @@ class InputOptionsTest {
       strings = {"--delimiter=||", "--delimiter=é", "--delimiter=\\x0a", "--skip-lines=-1"})
   void invalidValueIsUsageError(String argument) {
     InputOptions options = CommandLine.populateCommand(new InputOptions(), argument);
-    assertThatThrownBy(
-            () -> options.openSource(List.of(), BlobStoreSettings.DEFAULTS, KeyColumnLookup.NONE))
+    assertThatThrownBy(() ->
+            options.openSource(List.of(), BlobStoreSettings.DEFAULTS, LiveManifestLookup.NONE))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining(argument.substring(0, argument.indexOf('=')));
   }

@@ -1,0 +1,112 @@
+package io.flipstore.input.directory;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.flipstore.input.InputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Separates the data files of a warehouse's export from the files that describe it. */
+public final class ExportMetadata {
+  /** Opens a file by its path relative to the input. */
+  @FunctionalInterface
+  public interface FileOpener {
+    InputStream openFile(String relativePath) throws IOException;
+  }
+
+  private static final Pattern ATHENA_FILE =
+      Pattern.compile(
+          "(\\.(csv|txt)\\.metadata|(^|/)[-\\p{XDigit}]{36}(\\.metadata|-manifest\\.csv))$");
+  private static final String MANIFEST_SUFFIX = "manifest";
+  private static final int MAX_MANIFEST_BYTES = 64 << 20;
+  private static final int MAX_KEY_LENGTH = 1_024;
+
+  private ExportMetadata() {}
+
+  /**
+   * Returns the sorted {@code relativePaths} without Athena's metadata files and Redshift's
+   * manifests.
+   *
+   * @throws InputException if there are manifests, and they do not list exactly the data files
+   */
+  public static Set<String> selectDataFiles(
+      String input, Set<String> relativePaths, FileOpener opener) throws IOException {
+    Set<String> dataPaths = new TreeSet<>();
+    Map<String, List<String>> urlsByManifest = new TreeMap<>();
+    for (String path : relativePaths) {
+      List<String> urls = path.endsWith(MANIFEST_SUFFIX) ? readUrls(path, opener) : List.of();
+      if (!urls.isEmpty()) {
+        urlsByManifest.put(path, urls);
+      } else if (!ATHENA_FILE.matcher(path).find()) {
+        dataPaths.add(path);
+      }
+    }
+    if (!urlsByManifest.isEmpty()) {
+      checkManifests(input, urlsByManifest, dataPaths);
+    }
+    return dataPaths;
+  }
+
+  private static void checkManifests(
+      String input, Map<String, List<String>> urlsByManifest, Set<String> dataPaths)
+      throws InputException {
+    Set<String> unlistedPaths = new TreeSet<>(dataPaths);
+    for (Map.Entry<String, List<String>> manifest : urlsByManifest.entrySet()) {
+      String directory = manifest.getKey().substring(0, manifest.getKey().lastIndexOf('/') + 1);
+      for (String url : manifest.getValue()) {
+        unlistedPaths.remove(
+            findListedFile(directory, url, dataPaths)
+                .orElseThrow(() ->
+                    new InputException(
+                        input
+                            + ": "
+                            + manifest.getKey()
+                            + " lists "
+                            + url
+                            + ", which is missing. Copy or write the export again")));
+      }
+    }
+    if (!unlistedPaths.isEmpty()) {
+      throw new InputException(
+          input
+              + ": the export's manifest does not list "
+              + unlistedPaths.iterator().next()
+              + ", which may be left from an earlier export. Delete that file, or name the files as inputs");
+    }
+  }
+
+  /** Matches the longest suffix of {@code url}, because the export may have been copied. */
+  private static Optional<String> findListedFile(
+      String directory, String url, Set<String> dataPaths) {
+    return IntStream.range(Math.max(0, url.length() - MAX_KEY_LENGTH - 1), url.length())
+        .filter(index -> url.charAt(index) == '/')
+        .mapToObj(index -> directory + url.substring(index + 1))
+        .filter(dataPaths::contains)
+        .findFirst();
+  }
+
+  /** Returns the URLs that a manifest lists, or none if the file is not a manifest. */
+  private static List<String> readUrls(String path, FileOpener opener) throws IOException {
+    JsonFactory factory =
+        JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .streamReadConstraints(
+                StreamReadConstraints.builder().maxDocumentLength(MAX_MANIFEST_BYTES).build())
+            .build();
+    try (InputStream content = opener.openFile(path)) {
+      return new ObjectMapper(factory).readTree(content).path("entries").findValuesAsText("url");
+    } catch (JacksonException e) {
+      return List.of();
+    }
+  }
+}

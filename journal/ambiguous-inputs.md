@@ -28,3 +28,25 @@ Python's bare `NaN`.
 
 Not fixed: Parquet batches are sized from stored bytes, so a dictionary that repeats a very large value exhausts the heap
 (3,000 rows of one 17 MB value). The build fails at once, but the message names the heap, not the value.
+
+## Second round
+
+8320343 still published `1001.0` for the key `1001`, rounded ids, a column of NaN, swapped columns after a repeated header, one record for a
+whole pandas frame, and `CORP\\ann` for `CORP\ann`. It also refused five ordinary exports. Each sample was reproduced on that release first.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Converted keys and values | Comparing the key's declared type: CSV has none, and integer to string changes no key. Inferring one type per CSV column: one `Total` row would hide a conversion. Refusing `1.0` keys at build: version numbers are valid keys | Count the forms of the stored text, in the encoder that both builders share, and compare them at publish. A table's first build has nothing to be compared with |
+| NaN | Adding it to `null_count`: the first build after an upgrade would be refused for a column that always had NaN | A `missing` form, used only if both builds have forms |
+| Repeated header | Skipping an identical one: `key,value` can be data, and a dropped row is silent. Remapping columns: splits are parsed in parallel | Refuse a row whose key and most of whose fields are header names |
+| Column-oriented JSON | Refusing all nested keys: composite keys are valid | Refuse a file whose only row has a nested key |
+| PostgreSQL's escapes | Only changing the advice for `\N`: a file without nulls was misread too. Checking every CSV: `C:\temp` is a valid sequence | Refuse a field whose backslashes are all valid sequences, if the delimiter or null text suggests `COPY` |
+| `month=09`, then `month=10` | Always strings, or always integers as in Spark: either changes live tables, and the second damages postal codes. Accepting the change: readers would see `"09"`, then `10` | Keep the live version's type |
+| A chunk with only nulls | Parquet's optional null statistics | Compare a file's types after its last row, for columns that had a value. A conflict is now reported later |
+| Redshift's manifest | Skipping it by name: parts of an earlier export would then be served | Parse it, and require exactly its files |
+| `name=NULL` | Always null: only DuckDB up to 1.4 means that | An option, except for Spark's file names |
+
+A 0.2.0 cluster published a manifest with the new fields, and started from coordinator state that had them.
+
+170 further variants gave no crash. The only silent misread is still the `Total` row. A column that becomes all zeros is not detected, because a
+constant column is often correct.

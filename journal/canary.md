@@ -27,3 +27,9 @@ samples at most 32 keys per 50 ms, which bounds both the extra reads and the wei
 The cache is now keyed by a number that each opened file gets, so no naming rule can make it wrong. A lookup carries a SHA-256 prefix of
 table and build id: with a cheap mix, one table's publisher could choose an id that collides with another table's. The first form of
 this change would have locked out released clients during a rolling upgrade, so a plain id is still answered if only one table has it.
+
+## Distinct keys
+
+One reader that polled one removed key rolled back a good build, because each lookup counted as a key. A server now counts a key once per version.
+Each replica group can sample the same key, so the leader judges a zone by its group with the most keys. Sending key hashes to the leader would
+be exact, but would add up to 80 KB to a heartbeat.

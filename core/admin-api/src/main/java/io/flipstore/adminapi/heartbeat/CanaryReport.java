@@ -6,7 +6,7 @@ package io.flipstore.adminapi.heartbeat;
  *
  * @param baselineVersion the replaced version
  * @param lookupCount the lookups from which the sample was taken
- * @param keyCount the sampled keys with a result in both versions, or with an error
+ * @param keyCount the distinct sampled keys with a result in both versions, or with an error
  * @param baselineHitCount the keys that {@code baselineVersion} holds, errors excluded
  * @param hitCount the keys that the new version holds
  * @param errorCount the keys whose read from the new version failed on two replicas

@@ -4,7 +4,9 @@ import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.adminapi.heartbeat.VersionReport;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -42,7 +44,8 @@ final class CanaryCheck {
 
   private boolean hasEnoughTraffic(Zone zone) {
     double lookupsPerSecond =
-        Stream.concat(getReports(zone, previous), getReports(zone, version))
+        Stream.concat(
+                getReports(zone.getServers(), previous), getReports(zone.getServers(), version))
             .mapToDouble(VersionReport::lookupsPerSecond)
             .sum();
     return lookupsPerSecond * policy.soakMillis() / 1000 >= policy.minLookupCount();
@@ -57,7 +60,13 @@ final class CanaryCheck {
         .anyMatch(zone ->
             zone.getServers().stream()
                     .anyMatch(server -> server.heartbeat == null && server.isAwaited())
-                || (hasEnoughTraffic(zone) && sumResults(zone).keyCount() < MIN_EVENT_COUNT));
+                || (hasEnoughTraffic(zone) && hasTooFewResults(sumResults(zone))));
+  }
+
+  /** Once enough lookups have named only a few distinct keys, waiting adds no evidence. */
+  private boolean hasTooFewResults(CanaryReport sum) {
+    return sum.keyCount() == 0
+        || (sum.keyCount() < MIN_EVENT_COUNT && sum.lookupCount() < policy.minLookupCount());
   }
 
   /** Returns why the version must be rolled back, or null if nothing shows that. */
@@ -82,16 +91,32 @@ final class CanaryCheck {
     return null;
   }
 
+  /** Each group can have sampled the same keys, so only those of the group with the most count. */
   private CanaryReport sumResults(Zone zone) {
-    return getReports(zone, version)
+    CanaryReport largest =
+        zone.getGroups().stream()
+            .map(group -> sumResults(group.servers))
+            .max(Comparator.comparingLong(CanaryReport::keyCount))
+            .orElseThrow();
+    return new CanaryReport(
+        previous.number,
+        sumResults(zone.getServers()).lookupCount(),
+        largest.keyCount(),
+        largest.baselineHitCount(),
+        largest.hitCount(),
+        largest.errorCount());
+  }
+
+  private CanaryReport sumResults(List<Server> servers) {
+    return getReports(servers, version)
         .map(VersionReport::canary)
         .filter(Objects::nonNull)
         .filter(report -> report.baselineVersion() == previous.number)
         .reduce(CanaryReport.createEmpty(previous.number), CanaryReport::addCounts);
   }
 
-  private static Stream<VersionReport> getReports(Zone zone, Version reported) {
-    return zone.getServers().stream()
+  private static Stream<VersionReport> getReports(List<Server> servers, Version reported) {
+    return servers.stream()
         .map(server -> server.versionReports.get(reported))
         .filter(Objects::nonNull);
   }

@@ -1,6 +1,7 @@
 package io.flipstore.server.canary;
 
 import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.TableRouting;
@@ -19,8 +20,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +46,8 @@ public final class CanarySampler implements AutoCloseable {
 
   private record VersionPair(String table, VersionRouting baseline, VersionRouting version) {}
 
-  private record Comparison(CanaryReport report, int roundCount) {}
+  /** {@code keyHashes} has each counted key, so that none counts twice. Only the loop uses it. */
+  private record Comparison(CanaryReport report, int roundCount, Set<Long> keyHashes) {}
 
   private final ServingState state;
   private final LookupServer lookupServer;
@@ -95,12 +100,16 @@ public final class CanarySampler implements AutoCloseable {
           lookupServer.getTraffic(pair.table, pair.version.version(), pair.version.buildId());
       Comparison previous = comparisons.get(traffic);
       if (previous == null || previous.report.baselineVersion() != pair.baseline.version()) {
-        previous = new Comparison(CanaryReport.createEmpty(pair.baseline.version()), 0);
+        previous =
+            new Comparison(CanaryReport.createEmpty(pair.baseline.version()), 0, new HashSet<>());
       }
       CanaryReport report = previous.report;
+      Set<Long> keyHashes = previous.keyHashes;
+      KeyHasher hasher = new KeyHasher(pair.version.hashSeed());
       List<byte[]> keys =
           traffic.takeSample(
-              report.keyCount() < MAX_KEY_COUNT ? Math.ceilDiv(KEYS_PER_ROUND, pairs.size()) : 0);
+              keyHashes.size() < MAX_KEY_COUNT ? Math.ceilDiv(KEYS_PER_ROUND, pairs.size()) : 0);
+      keys.removeIf(key -> keyHashes.contains(hasher.hashKey(key)));
       report =
           report.addCounts(
               compareVersions(
@@ -108,9 +117,11 @@ public final class CanarySampler implements AutoCloseable {
                   self,
                   pair,
                   keys,
+                  key -> keyHashes.add(hasher.hashKey(key)),
                   traffic.getLookupCount() - report.lookupCount()));
       next.put(
-          traffic, new Comparison(report, report.keyCount() == 0 ? 0 : previous.roundCount + 1));
+          traffic,
+          new Comparison(report, report.keyCount() == 0 ? 0 : previous.roundCount + 1, keyHashes));
     }
     comparisons = next;
     return ROUND_INTERVAL;
@@ -134,7 +145,12 @@ public final class CanarySampler implements AutoCloseable {
   }
 
   private CanaryReport compareVersions(
-      Routing routing, ServerInfo self, VersionPair pair, List<byte[]> keys, long lookupCount) {
+      Routing routing,
+      ServerInfo self,
+      VersionPair pair,
+      List<byte[]> keys,
+      Predicate<byte[]> isFirstResult,
+      long lookupCount) {
     List<ProbeResult> baselineResults =
         prober.probeKeys(routing, self, pair.table, pair.baseline, keys);
     List<ProbeResult> results = prober.probeKeys(routing, self, pair.table, pair.version, keys);
@@ -145,7 +161,9 @@ public final class CanarySampler implements AutoCloseable {
     for (int index = 0; index < keys.size(); index++) {
       ProbeResult baselineResult = baselineResults.get(index);
       ProbeResult result = results.get(index);
-      if (baselineResult.isAnswer() && result != ProbeResult.NOT_HELD) {
+      if (baselineResult.isAnswer()
+          && result != ProbeResult.NOT_HELD
+          && isFirstResult.test(keys.get(index))) {
         keyCount++;
         baselineHitCount += baselineResult == ProbeResult.PRESENT && result.isAnswer() ? 1 : 0;
         hitCount += result == ProbeResult.PRESENT ? 1 : 0;

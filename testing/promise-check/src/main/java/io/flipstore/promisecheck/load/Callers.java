@@ -99,6 +99,19 @@ public final class Callers {
     startTokenCaller("gateways", operations);
   }
 
+  /** Starts {@code poller}, which requests {@code key} up to 500 times a second. */
+  public void startPollingCaller(String zone, String table, String key) {
+    Caller caller = new Caller("poller", "poller", history, datasetsByTable);
+    Operation get = JavaOperations.createGet(createClientBuilder().zone(zone).build());
+    tasks.add(
+        startTask(() -> {
+          while (!isStopping) {
+            caller.sendRequest(get, table, List.of(key));
+            sleepFor(Duration.ofMillis(2));
+          }
+        }));
+  }
+
   public void setBatchKeyCount(int keyCount) {
     batchKeyCount = keyCount;
   }

@@ -2,13 +2,16 @@ package io.flipstore.promisecheck.scenarios;
 
 import static io.flipstore.promisecheck.check.Conditions.waitUntil;
 import static io.flipstore.promisecheck.history.Content.FIRST;
+import static io.flipstore.promisecheck.history.Content.OTHER;
 import static io.flipstore.promisecheck.history.Content.SECOND;
 import static io.flipstore.promisecheck.history.Content.TABLE;
 
 import io.flipstore.promisecheck.cluster.Cluster;
 import io.flipstore.promisecheck.cluster.Command;
 import io.flipstore.promisecheck.cluster.Operator;
+import io.flipstore.promisecheck.history.Content;
 import io.flipstore.promisecheck.load.Load;
+import java.util.stream.IntStream;
 
 /** The canary check must judge the build, and not the traffic or one server. */
 record CanaryScenarios(Cluster cluster, Operator operator, Load load) {
@@ -43,6 +46,22 @@ record CanaryScenarios(Cluster cluster, Operator operator, Load load) {
     load.getCallers().sendBulkBatches("a", 8, SECOND.rowCount());
     operator.watchVersion(version).expectSuccess();
     load.expectServed(SECOND);
+  }
+
+  /** The table's only reader polls one key that the new build lacks. */
+  @Scenario
+  void pollRemovedKeyDuringCanary() {
+    Content next = OTHER.withGeneration(2);
+    String removedKey =
+        IntStream.range(0, Content.QUERIED_KEY_COUNT)
+            .mapToObj(Content::getKey)
+            .filter(key -> OTHER.getValue(key) != null && next.getValue(key) == null)
+            .findFirst()
+            .orElseThrow();
+    operator.completeSwap(OTHER);
+    operator.runCommand("policy", OTHER.table(), "--soak-time=5s");
+    load.getCallers().startPollingCaller("a", OTHER.table(), removedKey);
+    operator.completeSwap(next);
   }
 
   private long startCanary() {

@@ -47,6 +47,11 @@ record IntegrityScenarios(Cluster cluster, Operator operator, Load load) {
   private void pushWithUsedBuildId(Content content) {
     Command push = operator.tryPush(content, BUILD_ID_OPTION, SEED_OPTION, "--wait");
     if (!push.isSuccessful()) {
+      push.expectFailure();
+      expectTrue(
+          push.getAllOutput()
+              .matches("(?s).*(was already used by another build|already has a build with id).*"),
+          "a refusal because of the build id: " + push);
       expectTrue(!push.getJson().hasNonNull("version"), "a refusal before any publish: " + push);
       operator.completeSwap(content);
     }

@@ -158,3 +158,27 @@ It now damages four of the patches that exist, and requires a fifth.
 
 **Last run.** Commit `1320242` passed all 101 scenarios, with 14.4 million answers. The 20 refreshes, run with one and with two groups, had 74,686 reads of both tables,
 230 reruns after a flip, no mismatch and no error.
+
+## Review of two changed scenarios
+
+A model that had written neither change read both, and ran both scenarios.
+
+| Scenario | Verdict | Action |
+|---|---|---|
+| `restore-dataset-from-bucket` | As strict. `--force` is in its first commit, `5d2ec79`, so the history has no earlier form. With every server erased, it is the documented command, and the checks on data follow it | It now also requires that the restore is refused without `--force` |
+| `reuse-build-id` | Weaker since `eae16d3`. Accepting a refusal is right, but any failure without a version passed as one, a crash or a usage error included | It now requires exit code 1 and the message about a used id |
+
+The product refuses both reuses, so that scenario no longer puts two builds with one id on a server.
+
+## Quorums, rollback coverage, partial publishes and the canary
+
+Each of these scenarios passes with its fix.
+
+| Scenario | Result on `8320343` |
+|---|---|
+| `restart-gateway-on-stale-half` | Version 1 after version 2, 4,079 times |
+| `restart-gateway-during-download-without-quorum` | No table is served within a minute |
+| `lose-unacknowledged-rollback` | The gateway of zone a still fails after a minute |
+| `roll-back-with-downloads` | `wait` exits with 0, and 671 lookups fail |
+| `publish-one-table-of-older-generation` | The publish succeeds, and 116 chains mix two generations |
+| `poll-removed-key-during-canary` | The push of a good build fails |

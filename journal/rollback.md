@@ -24,3 +24,10 @@ was rejected: one stalled zone would turn an outage of the coordinators into fai
 **Data time.** Treating a build's creation time as its data time was rejected: after one undated push at noon, that day's
 export dated 06:00 would be refused. Data times are compared only with data times, an undated version inherits the last one,
 and build times decide the remaining cases.
+
+## Coverage, again
+
+The exception to P4 above was a mistake. In `roll-back-with-downloads`, `8320343` flipped two zones that had no files and reported `live`, and killing one server then
+failed 671 lookups. Only an unreachable zone is now flipped early. The first flip waits for two covered zones: with one, the same kill fails that zone's lookups,
+and waiting for all would let one stalled zone keep the bad build everywhere. The scenario now has no failed lookup. The cost is that a reachable zone
+with a stalled download serves the abandoned build until the deadline.

@@ -66,14 +66,33 @@ class FloorRecoveryTest {
   }
 
   @Test
-  void waitsForCoordinatorsWhileVersionIsStaging() {
+  void refusesTableWithAnnouncedVersionUntilCoordinatorsConfirmRouting() {
     cluster.publishVersions(2, Map.of("a", 1L));
     EmbeddedClient client = cluster.startGatewayClient(true);
-    assertStaysUnready(client);
+    waitUntil(client::isReady);
+    await()
+        .during(Duration.ofMillis(2500))
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> client.get(TABLE, "key"))
+                .isInstanceOf(VersionUnavailableException.class)
+                .hasMessageContaining("may be out of date"));
 
     cluster.servers.get(1).routingAgeMillis = 0;
-    waitUntil(client::isReady);
-    assertThat(client.get(TABLE, "key").version()).isEqualTo(1);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> client.get(TABLE, "key").version() == 1);
+  }
+
+  @Test
+  void waitsWhileOnlyHalfOfEachZoneAnswers() {
+    cluster.startServers("b");
+    cluster.servers.get(3).routingAgeMillis = 60_000;
+    cluster.publishVersions(1, Map.of("a", 1L));
+    cluster.servers.get(1).simulateCrash();
+    cluster.servers.get(2).simulateCrash();
+
+    assertStaysUnready(cluster.startGatewayClient(true));
   }
 
   @Test

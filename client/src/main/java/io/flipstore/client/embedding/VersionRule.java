@@ -8,19 +8,47 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which version of one dataset a client requests and which replies it delivers, so that
- * delivered versions never decrease. Its only state is the floor, the highest delivered version.
- * Thread-safe, with no I/O and no clock.
+ * delivered versions never decrease. The floor is the highest delivered version. Thread-safe, with
+ * no I/O and no clock.
  */
 public final class VersionRule {
   private final AtomicLong floor = new AtomicLong();
+
+  private volatile long uncertainVersion;
 
   public long getFloor() {
     return floor.get();
   }
 
   /**
+   * Returns a version that is not known to be activated, but that an earlier process may have
+   * delivered, or 0. A lookup that is answered from a lower version must fail.
+   */
+  public long getUncertainVersion() {
+    return uncertainVersion;
+  }
+
+  /**
+   * Accounts for the versions of {@code table} that an earlier process may have delivered.
+   *
+   * @param isConfirmed true if the coordinators have confirmed the routing since this process
+   *     started; false if it is only the newest routing of a {@code ServerQuorum}
+   */
+  public synchronized void recoverFloor(TableRouting table, boolean isConfirmed) {
+    long announcedVersion = uncertainVersion;
+    for (VersionRouting version : table.versions()) {
+      if (version.phase() == VersionPhase.ACTIVATED) {
+        tryDeliver(version.version());
+      } else if (version.phase() == VersionPhase.STAGING && version.isAnnounced()) {
+        announcedVersion = Math.max(announcedVersion, version.version());
+      }
+    }
+    uncertainVersion = isConfirmed ? 0 : announcedVersion;
+  }
+
+  /**
    * Returns the lowest version that is at least the zone's active version, the floor and {@code
-   * minVersion}, or null if {@code table} has none. A staging version qualifies only if it has
+   * minVersion}, or null if {@code table} has none. A downloading version qualifies only if it has
    * already been delivered, so {@code minVersion} cannot expose one.
    *
    * @param zone the client's zone, or null if it has none
@@ -41,23 +69,23 @@ public final class VersionRule {
 
   /**
    * Returns the version to request once no replica answers {@code refusedVersion}: the next
-   * activated version, else the staged successor, else null.
+   * activated version, else the downloaded successor, else null.
    *
    * @param successorVersion the highest successor that a server's error named, or 0
    */
   public @Nullable VersionRouting selectSuccessor(
       TableRouting table, long refusedVersion, long successorVersion) {
     long lowerBound = Math.max(refusedVersion + 1, floor.get());
-    VersionRouting staged = null;
+    VersionRouting downloaded = null;
     for (VersionRouting candidate : table.versions()) {
       if (candidate.version() >= lowerBound && isRequestable(candidate, successorVersion)) {
         if (candidate.phase() == VersionPhase.ACTIVATED) {
           return candidate;
         }
-        staged = candidate;
+        downloaded = candidate;
       }
     }
-    return staged;
+    return downloaded;
   }
 
   /**

@@ -4,6 +4,7 @@ import io.flipstore.client.AccessDeniedException;
 import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -110,14 +111,16 @@ final class Dispatcher implements LookupSender.Router {
     if (--request.unansweredCount > 0) {
       return;
     }
+    VersionRule rule = Objects.requireNonNull(request.versionRule);
     if (lookup.version < request.minVersion) {
       // The predecessor of the token's version is still served; see TableView.selectVersion.
       // The activation may have arrived while the lookup was in flight.
       if (findTableOrReroute(lookup, nowNanos) != null) {
         requestsAwaitingRouting.add(request);
       }
-    } else if (state.floorMode == FloorMode.NONE
-        || Objects.requireNonNull(request.versionRule).tryDeliver(lookup.version)) {
+    } else if (lookup.version < rule.getUncertainVersion()) {
+      failRequest(request, Failures.createUncertainVersion(request.table, lookup.version));
+    } else if (state.floorMode == FloorMode.NONE || rule.tryDeliver(lookup.version)) {
       releaseRequest(request);
       recorder.recordSuccess(request, nowNanos);
       request.completeFuture();

@@ -90,4 +90,10 @@ final class Failures {
     }
     return new UnavailableException(message.toString());
   }
+
+  static FlipstoreException createUncertainVersion(String table, long version) {
+    return new VersionUnavailableException(
+        "Version %d of table '%s' may be out of date: its successor is downloaded, and no answering server is in contact with the coordinators"
+            .formatted(version, table));
+  }
 }

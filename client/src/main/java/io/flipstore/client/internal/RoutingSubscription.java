@@ -1,7 +1,7 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.protocol.routing.RoutingLog;
-import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerQuorum;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
@@ -9,10 +9,8 @@ import io.flipstore.protocol.wire.Subscription.LargeUpdateMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +56,7 @@ final class RoutingSubscription {
   private final long startNanos = System.nanoTime();
   private boolean hasFreshRouting;
   private boolean hasRoutingConfirmedSinceStart;
+  private Runnable confirmationListener = () -> {};
   private @Nullable Source downloadSource;
   private long downloadProgressNanos;
   private int decodingPushCount;
@@ -82,31 +81,20 @@ final class RoutingSubscription {
     return hasRoutingConfirmedSinceStart;
   }
 
-  /**
-   * Returns whether so many servers have supplied their routing that the others cannot have staged
-   * a version without them: at least half of the available servers of each zone, or all servers but
-   * one, from at least two zones.
-   */
+  /** Runs {@code listener} once, when {@link #hasRoutingConfirmedSinceStart} becomes true. */
+  void setConfirmationListener(Runnable listener) {
+    confirmationListener = listener;
+  }
+
+  /** Returns whether a {@link ServerQuorum} of lease holders has supplied its routing. */
   boolean hasRoutingOfServerQuorum() {
     Set<String> addresses =
         sources.stream()
             .filter(source -> source.hasRouting)
             .map(source -> source.endpoint.address)
             .collect(Collectors.toSet());
-    Map<String, Integer> marginsByZone = new HashMap<>();
-    Set<String> repliedZones = new HashSet<>();
-    int missingCount = 0;
-    for (ServerInfo server : routingLog.getRouting().servers().values()) {
-      if (addresses.contains(server.lookupAddress())) {
-        marginsByZone.merge(server.zone(), 1, Integer::sum);
-        repliedZones.add(server.zone());
-      } else if (server.state() != ServerState.UNAVAILABLE) {
-        marginsByZone.merge(server.zone(), -1, Integer::sum);
-        missingCount++;
-      }
-    }
-    return marginsByZone.values().stream().allMatch(margin -> margin >= 0)
-        || (missingCount == 1 && repliedZones.size() >= 2);
+    return ServerQuorum.isQuorum(
+        routingLog.getRouting(), server -> addresses.contains(server.lookupAddress()));
   }
 
   void addAllSources(long nowNanos) {
@@ -204,12 +192,15 @@ final class RoutingSubscription {
       startDownload(source, System.nanoTime());
     } else {
       source.hasReplied = true;
-      source.hasRouting = push.revision() != 0;
+      source.hasRouting = push.revision() != 0 && push.ageMillis() != Integer.MAX_VALUE;
       if (source.hasRouting && push.ageMillis() <= MAX_FRESH_AGE_MILLIS) {
         source.lastFreshNanos = nowNanos;
         hasFreshRouting = true;
-        hasRoutingConfirmedSinceStart |=
-            TimeUnit.MILLISECONDS.toNanos(push.ageMillis()) <= nowNanos - startNanos;
+        if (!hasRoutingConfirmedSinceStart
+            && TimeUnit.MILLISECONDS.toNanos(push.ageMillis()) <= nowNanos - startNanos) {
+          hasRoutingConfirmedSinceStart = true;
+          confirmationListener.run();
+        }
         checkRevisionOrder(endpoint, push, nowNanos);
       }
     }

@@ -1,9 +1,6 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.protocol.routing.TableRouting;
-import io.flipstore.protocol.routing.VersionPhase;
-import io.flipstore.protocol.routing.VersionRouting;
-import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -74,33 +71,21 @@ final class Startup {
     return isRefused;
   }
 
-  /**
-   * Raises each floor to the highest activated version, unless the routing may lack a delivered
-   * one.
-   */
+  /** Recovers the floors, unless the routing may lack a version that has been delivered. */
   private boolean tryRecoverFloors() {
-    Collection<TableRouting> tables = pool.state.routingLog.getRouting().tables().values();
-    // Without coordinators, a staging version is delivered once its predecessor's leases expire.
-    boolean isComplete =
-        subscription.hasRoutingConfirmedSinceStart()
-            || (tables.stream()
-                    .allMatch(table -> findHighestVersion(table, VersionPhase.STAGING) == 0)
-                && subscription.hasRoutingOfServerQuorum());
-    if (isComplete) {
-      for (TableRouting table : tables) {
-        pool.state
-            .resolveVersionRule(table)
-            .tryDeliver(findHighestVersion(table, VersionPhase.ACTIVATED));
-      }
+    if (!subscription.hasRoutingConfirmedSinceStart() && !subscription.hasRoutingOfServerQuorum()) {
+      return false;
     }
-    return isComplete;
+    recoverFloors();
+    subscription.setConfirmationListener(this::recoverFloors);
+    return true;
   }
 
-  private static long findHighestVersion(TableRouting table, VersionPhase phase) {
-    return table.versions().stream()
-        .filter(version -> version.isPublished() && version.phase() == phase)
-        .mapToLong(VersionRouting::version)
-        .max()
-        .orElse(0);
+  private void recoverFloors() {
+    for (TableRouting table : pool.state.routingLog.getRouting().tables().values()) {
+      pool.state
+          .resolveVersionRule(table)
+          .recoverFloor(table, subscription.hasRoutingConfirmedSinceStart());
+    }
   }
 }

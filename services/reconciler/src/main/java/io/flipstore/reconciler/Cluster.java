@@ -56,6 +56,9 @@ public final class Cluster {
   /** Why the last probe of the bucket failed. For display only. */
   public @Nullable String bucketProblem;
 
+  /** Whether this term started from disks that may lack commits which only a few servers saw. */
+  boolean mayLackCommits;
+
   private ClusterState state;
 
   Cluster(String id, long epoch, SwapSettings settings, ReconcilerClock clock, ClusterState state) {
@@ -144,6 +147,19 @@ public final class Cluster {
     datasets.put(name, dataset);
     dataset.getTables().forEach(table -> tables.put(table.name, table));
     return dataset;
+  }
+
+  /** Returns a number for the next version of {@code dataset} that no server can have seen. */
+  public long getNextVersionNumber(Dataset dataset) {
+    long highestVersion = dataset.getHighestVersion();
+    boolean mayLackVersions =
+        mayLackCommits
+            && !dataset.hasReservedVersion()
+            && fleet.getServers().stream().anyMatch(server -> server.heartbeat == null);
+    return (mayLackVersions && highestVersion > 0
+            ? StateRestorer.skipUnseenVersions(highestVersion)
+            : highestVersion)
+        + 1;
   }
 
   /** Returns the placement of a version that is not {@link VersionState#REMOVED}. */

@@ -120,6 +120,14 @@ public final class Reconciler {
   }
 
   /**
+   * Notes that the start gate passed without some coordinator or server. Until every server has
+   * reported, a dataset's first number of this term skips those that only they may have seen.
+   */
+  public void recordMissingWitnesses() {
+    cluster.mayLackCommits = true;
+  }
+
+  /**
    * Records a heartbeat. Its cost depends on that server's assignments, not on the fleet's size.
    */
   public void processHeartbeat(Heartbeat heartbeat) {
@@ -131,6 +139,7 @@ public final class Reconciler {
   public void tick() {
     cluster.readClock();
     failures.detectFailures();
+    heartbeats.updateNewServers();
     publisher.expireRequests();
     if (cluster.isSoftStateRebuilt) {
       stragglers.detectStragglers();
@@ -406,7 +415,7 @@ public final class Reconciler {
         retirement.retireOlderVersions(active);
       }
     }
-    // Last, so that the first leases on an automatic rollback already allow clients to move to it.
+    // Last, so that the first routing with an automatic rollback already announces it.
     dataset
         .getVersionsInState(VersionState.STAGING)
         .forEach(downloadPhase::recordIfFullyDownloaded);

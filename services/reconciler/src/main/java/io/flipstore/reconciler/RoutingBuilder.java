@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutingBuilder {
   private final Cluster cluster;
   private Routing routing = Routing.EMPTY;
-  private long stagedReadinessMillis = Timing.DISTANT_PAST;
+  private long downloadReadinessMillis = Timing.DISTANT_PAST;
 
   RoutingBuilder(Cluster cluster) {
     this.cluster = cluster;
@@ -47,13 +47,12 @@ final class RoutingBuilder {
         transferGroups.put(zone.name, zone.transferGroup.index);
       }
     }
-    // Servers read the routing once per heartbeat, and staged readiness only helps them to find
-    // peers. A revision for every batch of reports would multiply the deltas that each of them
-    // receives.
-    boolean isStagedReadinessDue =
-        cluster.nowMillis - stagedReadinessMillis >= cluster.getRoundTripMillis() / 4;
-    if (isStagedReadinessDue) {
-      stagedReadinessMillis = cluster.nowMillis;
+    // Servers read the routing once per heartbeat, and a download's readiness only helps them to
+    // find peers. A revision for every batch of reports would multiply the deltas they receive.
+    boolean isDownloadReadinessDue =
+        cluster.nowMillis - downloadReadinessMillis >= cluster.getRoundTripMillis() / 4;
+    if (isDownloadReadinessDue) {
+      downloadReadinessMillis = cluster.nowMillis;
     }
     Map<String, TableRouting> tables = new HashMap<>();
     for (Table table : cluster.tables.values()) {
@@ -67,7 +66,8 @@ final class RoutingBuilder {
                               null,
                               staged.build(),
                               VersionPhase.STAGING,
-                              isStagedReadinessDue)),
+                              false,
+                              isDownloadReadinessDue)),
                   table.getRoutedVersions().stream()
                       .map(version ->
                           createVersion(
@@ -75,7 +75,8 @@ final class RoutingBuilder {
                               version.publication.dataset(),
                               version.publication.build(),
                               getPhase(version),
-                              isStagedReadinessDue)))
+                              !version.datasetVersion.isAnnounced(),
+                              isDownloadReadinessDue)))
               .map(version ->
                   reuseIfEqual(
                       previous == null ? null : previous.findVersion(version.version()), version))
@@ -156,16 +157,18 @@ final class RoutingBuilder {
       @Nullable String dataset,
       BuildSummary build,
       VersionPhase phase,
-      boolean isStagedReadinessDue) {
+      boolean isUnannounced,
+      boolean isDownloadReadinessDue) {
     return new VersionRouting(
             number,
             build.buildId(),
             build.hashSeed(),
             phase,
             requireNonNull(cluster.placements.get(build.buildId()))
-                .getReplicaLists(phase == VersionPhase.STAGING && !isStagedReadinessDue))
+                .getReplicaLists(phase == VersionPhase.STAGING && !isDownloadReadinessDue))
         .withFields(
             TaggedFields.EMPTY
+                .withValue(VersionRouting.IS_UNANNOUNCED, isUnannounced)
                 .withValue(VersionRouting.BUILT_AT_MILLIS, build.builtAtMillis())
                 .withValue(VersionRouting.ISSUING_DATASET, requireNonNullElse(dataset, "")));
   }

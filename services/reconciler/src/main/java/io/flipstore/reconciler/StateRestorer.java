@@ -271,7 +271,7 @@ public final class StateRestorer {
   }
 
   /** A rollback takes its number before any witness learns of it. */
-  private static long skipUnseenVersions(long highestSeenVersion) {
+  static long skipUnseenVersions(long highestSeenVersion) {
     return highestSeenVersion + SKIPPED_VERSION_COUNT;
   }
 

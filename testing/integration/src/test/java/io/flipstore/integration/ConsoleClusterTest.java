@@ -97,7 +97,8 @@ class ConsoleClusterTest {
     } finally {
       resumeNodes(List.of("blob-service"));
     }
-    browser.waitForText("#versions", buildId, "v2 rolled back", "not staged before its deadline");
+    browser.waitForText(
+        "#versions", buildId, "v2 rolled back", "not downloaded before its deadline");
     assertThat(browser.findElements("#plots .swap.error")).hasSize(3);
     browser.waitForText("#events", "The blob store is available again");
   }

@@ -60,6 +60,20 @@ final class FaultInjector {
         });
   }
 
+  /** Also cuts random subsets of the servers off from the coordinators. */
+  void startFleetSplits() {
+    cluster.scheduler.scheduleRepeatedly(
+        () -> cluster.random.nextLong(60_000),
+        () -> {
+          if (cluster.getNowMillis() < endMillis) {
+            List<SimulatedServer> servers =
+                cluster.servers.stream().filter(_ -> cluster.random.nextInt(5) < 3).toList();
+            servers.forEach(server -> server.dropsResponses = true);
+            scheduleRecovery(() -> servers.forEach(server -> server.dropsResponses = false));
+          }
+        });
+  }
+
   private void restartServer() {
     SimulatedServer server = chooseServer();
     restartProcess(server, chooseDurationMillis());

@@ -23,12 +23,19 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
   /** Seeds from this one up to the dataset seeds publish mostly builds with patches. */
   static final long FIRST_PATCH_SEED = 5_000_000;
 
+  /** Seeds from this one up to the patch seeds also split the fleet. */
+  static final long FIRST_SPLIT_SEED = 4_000_000;
+
   /** Returns the first violation of an {@link Invariant} under {@code seed}, if there is one. */
   @Override
   public Optional<String> apply(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try {
-      runScenario(cluster, seed >= FIRST_DATASET_SEED, seed >= FIRST_PATCH_SEED);
+      runScenario(
+          cluster,
+          seed >= FIRST_DATASET_SEED,
+          seed >= FIRST_PATCH_SEED,
+          seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED);
       return Optional.empty();
     } catch (AssertionError violation) {
       return Optional.of(
@@ -56,7 +63,8 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     return new SimulatedCluster(seed, settings, 500);
   }
 
-  static void runScenario(SimulatedCluster cluster, boolean hasDataset, boolean hasPatches) {
+  static void runScenario(
+      SimulatedCluster cluster, boolean hasDataset, boolean hasPatches, boolean hasFleetSplits) {
     InvariantChecker checker = new InvariantChecker(cluster);
     List<String> zones =
         List.of("a", "b", "c").subList(0, Math.min(3, cluster.random.nextInt(1, 6)));
@@ -90,7 +98,11 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     tables.stream().limit(2).forEach(table -> cluster.startSwap(table, operator.createBuild()));
     operator.startOperations();
     if (hasFaults) {
-      new FaultInjector(cluster, checker, FAULT_PERIOD_MILLIS).startFaults();
+      FaultInjector faults = new FaultInjector(cluster, checker, FAULT_PERIOD_MILLIS);
+      faults.startFaults();
+      if (hasFleetSplits) {
+        faults.startFleetSplits();
+      }
     }
     cluster.scheduler.runFor(FAULT_PERIOD_MILLIS + 15_000 - cluster.getNowMillis());
 

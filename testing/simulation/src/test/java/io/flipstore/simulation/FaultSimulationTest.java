@@ -27,6 +27,11 @@ class FaultSimulationTest {
     assertNoViolation(FaultSimulation.FIRST_PATCH_SEED, 500);
   }
 
+  @Test
+  void keepsEveryInvariantWhileTheFleetSplits() {
+    assertNoViolation(FaultSimulation.FIRST_SPLIT_SEED, 500);
+  }
+
   private static void assertNoViolation(long firstSeed, long seedCount) {
 
     List<String> violations =
@@ -61,7 +66,7 @@ class FaultSimulationTest {
     SimulatedCluster cluster = FaultSimulation.createCluster(seed);
     List<Routing> routings = new ArrayList<>();
     cluster.commitListeners.add(routings::add);
-    FaultSimulation.runScenario(cluster, seed % 2 == 0, seed % 3 == 0);
+    FaultSimulation.runScenario(cluster, seed % 2 == 0, seed % 3 == 0, false);
     return routings;
   }
 }

@@ -1,7 +1,9 @@
 package io.flipstore.simulation;
 
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerQuorum;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
@@ -58,6 +60,42 @@ final class InvariantChecker {
     }
   }
 
+  /** Restarts a gateway that has delivered {@code version}, with an empty disk, on each quorum. */
+  void checkGatewayRestart(String table, long version) {
+    for (SimulatedServer newest : cluster.servers) {
+      TableRouting routing = newest.routing.tables().get(table);
+      if (!newest.isUp || routing == null) {
+        continue;
+      }
+      VersionRule rule = new VersionRule();
+      rule.recoverFloor(routing, false);
+      long floor = rule.getFloor();
+      if (floor < version
+          && rule.getUncertainVersion() <= floor
+          && ServerQuorum.isQuorum(
+              newest.routing,
+              info -> {
+                SimulatedServer server = cluster.serversByAddress.get(info.lookupAddress());
+                return server.hasLease()
+                    && !isReplaced(server)
+                    && server.routing.revision() <= newest.routing.revision();
+              })
+          && cluster.servers.stream()
+              .anyMatch(server -> server.findServedVersion(table, floor) != null)) {
+        throw Invariant.P2_MONOTONIC_VERSIONS.createViolation(
+            "a restarted gateway reads version %d of table %s after version %d"
+                .formatted(floor, table, version));
+      }
+    }
+  }
+
+  /** P2 assumes that a process has stopped once another one has taken over its id. */
+  private boolean isReplaced(SimulatedServer server) {
+    return cluster.committedState.servers().stream()
+        .anyMatch(record ->
+            record.id().equals(server.id) && !record.lookupAddress().equals(server.address));
+  }
+
   private boolean hasCorruptBuild(String table, long version) {
     return cluster.committedState.getDatasetTables(table).stream()
         .flatMap(member -> Stream.ofNullable(cluster.committedRouting.tables().get(member)))
@@ -104,9 +142,9 @@ final class InvariantChecker {
   }
 
   /**
-   * Returns whether the zone left an abandoned build for {@code version} at least 3 heartbeat
-   * intervals after a zone that covers it did. Reading abandoned data is worse than reading from
-   * another zone.
+   * Returns whether an unreachable zone left an abandoned build for {@code version} at least 3
+   * heartbeat intervals after a zone that covers it did. Reading abandoned data is worse than
+   * reading from another zone.
    */
   boolean wasForcedByRollback(String zone, String table, VersionRouting version) {
     return forcedFlips.contains(new Flip(zone, table, version.version()));
@@ -132,7 +170,8 @@ final class InvariantChecker {
     } else if (previousVersion != flip.version()
         && cluster.getNowMillis() - firstMillis
             >= 3 * cluster.settings.heartbeatInterval().toMillis()
-        && isAbandoned(flip.table(), previousVersion)) {
+        && isAbandoned(flip.table(), previousVersion)
+        && !isReachable(flip.zone())) {
       forcedFlips.add(flip);
     }
   }
@@ -275,8 +314,12 @@ final class InvariantChecker {
                 server.canReachCoordinators()
                     && !server.dropsResponses
                     && cluster.leader.equals(server.acceptingLeader))
-        && cluster.getReconciler().getStatus().zones().stream()
-            .anyMatch(status -> status.name().equals(zone) && status.isReachable());
+        && isReachable(zone);
+  }
+
+  private boolean isReachable(String zone) {
+    return cluster.getReconciler().getStatus().zones().stream()
+        .anyMatch(status -> status.name().equals(zone) && status.isReachable());
   }
 
   /** A download whose report has not reached a leader is not yet a replica in rotation. */

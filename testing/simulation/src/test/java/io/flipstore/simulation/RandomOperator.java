@@ -71,13 +71,15 @@ final class RandomOperator {
 
   private void publishBuild() {
     BuildId buildId = createPossiblyCorruptBuild();
+    String table = cluster.chooseRandomly(tables);
     repeatPublish(
         new PublishRequest(
-                cluster.chooseRandomly(tables),
+                table,
                 buildId,
                 false,
                 cluster.createIdempotencyKey(),
-                null)
+                null,
+                cluster.findMatchingVersion(table))
             .toDatasetRequest());
   }
 

@@ -19,23 +19,64 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RollbackScenarioTest extends ScenarioFixture {
-  @ParameterizedTest
-  @ValueSource(strings = {"killed", "stalled"})
-  void rollbackReachesClientsOfAFaultyZoneAndClientsWithNoZone(String fault) {
-    swapTo(createSmallBuild());
-    swapTo(createSmallBuild());
-    swapTo(createSmallBuild());
-    for (SimulatedServer server : getServersOfZone("c")) {
-      server.downloadRateFactor = 0;
-      if (fault.equals("killed")) {
-        server.killProcess();
-      }
-    }
+  @Test
+  void rollbackLeavesAReachableZoneOnItsVersionUntilItIsCovered() {
+    startRollbackWithDownloads(() -> setDownloadRateFactor("c", 0));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions()).isEqualTo(Map.of("a", 4L, "b", 4L, "c", 3L));
 
+    setDownloadRateFactor("c", 1);
+    assertOutcome(4, SwapOutcome.LIVE);
+  }
+
+  @Test
+  void rollbackThatOneZoneCoversWaitsUntilTheDeadline() {
+    startRollbackWithDownloads(
+        () -> List.of("b", "c").forEach(zone -> setDownloadRateFactor(zone, 0)));
+    cluster.scheduler.runFor(25 * MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions().values()).containsOnly(3L);
+
+    assertOutcome(4, SwapOutcome.LIVE);
+  }
+
+  @Test
+  void rollbackThatOldCoordinatorDisksLackIsNeitherReadNorNumberedAgain() {
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    ClusterState backup = cluster.committedState;
+    cluster.blobStore.isDown = true;
+    cluster.isolatedZones.addAll(List.of("b", "c"));
+    cluster.requestRollback(new RollbackRequest(TABLE, null, "rollback"));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions().values()).containsOnly(2L);
+
+    getServersOfZone("a").forEach(SimulatedServer::killProcess);
+    cluster.isolatedZones.clear();
+    cluster.blobStore.isDown = false;
+    cluster.committedState = backup;
+    cluster.electLeader();
+    getReconciler().recordMissingWitnesses();
+    assertThat(cluster.startSwap(TABLE, createSmallBuild())).isGreaterThan(3);
+  }
+
+  private void setDownloadRateFactor(String zone, double factor) {
+    getServersOfZone(zone).forEach(server -> server.downloadRateFactor = factor);
+  }
+
+  private void startRollbackWithDownloads(Runnable fault) {
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    cluster.scheduler.runFor(3_000); // The servers delete the files of version 1.
+    fault.run();
     cluster.requestRollback(new RollbackRequest(TABLE, 1L, "rollback"));
+  }
+
+  @Test
+  void rollbackReachesClientsOfADeadZoneAndClientsWithNoZone() {
+    startRollbackWithDownloads(() -> getServersOfZone("c").forEach(SimulatedServer::killProcess));
     cluster.scheduler.runFor(7_000);
 
     TableRouting routing = cluster.servers.getFirst().routing.tables().get(TABLE);

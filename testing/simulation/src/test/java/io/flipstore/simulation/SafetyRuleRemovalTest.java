@@ -60,6 +60,12 @@ class SafetyRuleRemovalTest {
             P1_ONE_PUBLISHED_BUILD),
         new Removal(
             "client.embedding.VersionRule", "tryDeliver", Body.RETURN_TRUE, P2_MONOTONIC_VERSIONS),
+        new Removal(
+            "reconciler.rollout.Announcements",
+            "isAcknowledged",
+            Body.RETURN_TRUE,
+            P2_MONOTONIC_VERSIONS,
+            FaultSimulation.FIRST_SPLIT_SEED),
         new Removal("server.cluster.LeaseTable", "isValid", Body.RETURN_TRUE, P3_DEADLINE),
         new Removal(
             "reconciler.rollout.LeaseIssuer",
@@ -71,7 +77,7 @@ class SafetyRuleRemovalTest {
         new Removal(
             "reconciler.rollout.Coverage", "isComplete", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
         new Removal(
-            "reconciler.rollout.Staging", "isBlocking", Body.RETURN_FALSE, P4_ZONE_COVERAGE),
+            "reconciler.rollout.DownloadPhase", "isBlocking", Body.RETURN_FALSE, P4_ZONE_COVERAGE),
         new Removal("reconciler.rollout.Rollout", "isExpiring", Body.RETURN_TRUE, P4_ZONE_COVERAGE),
         new Removal(
             "reconciler.rollout.Rollbacks",

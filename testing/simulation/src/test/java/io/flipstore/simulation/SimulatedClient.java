@@ -173,6 +173,9 @@ final class SimulatedClient {
         throw Invariant.P2_MONOTONIC_VERSIONS.createViolation(
             "version " + version + " was delivered after " + highestDeliveredVersion);
       }
+      if (version > highestDeliveredVersion) {
+        checker.checkGatewayRestart(table, version);
+      }
       highestDeliveredVersion = version;
       order.highestDeliveredVersion = version;
       deliveredCount++;

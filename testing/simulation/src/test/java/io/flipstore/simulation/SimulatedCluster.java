@@ -5,6 +5,7 @@ import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Replica;
@@ -191,11 +192,32 @@ final class SimulatedCluster {
   long startSwap(String table, BuildDescription build) {
     PublishResult result =
         publishBuild(
-            new PublishRequest(table, build.buildId(), false, createIdempotencyKey(), null));
+            new PublishRequest(
+                table,
+                build.buildId(),
+                false,
+                createIdempotencyKey(),
+                null,
+                findMatchingVersion(table)));
     if (result.state() != PublishResult.State.PUBLISHED) {
       throw Invariant.LIVENESS.createViolation("expected a publish, got " + result);
     }
     return result.version();
+  }
+
+  /** Returns the {@code ifVersion} that publishes {@code table} alone, or null for a lone table. */
+  Long findMatchingVersion(String table) {
+    ClusterState state = getReconciler().getState();
+    List<String> tables = state.getDatasetTables(table);
+    return tables.size() == 1
+        ? null
+        : state.tables().stream()
+            .filter(record -> tables.contains(record.name()))
+            .flatMap(record -> record.versions().stream())
+            .filter(record -> record.stage() != VersionState.REMOVED)
+            .map(record -> record.publication().version())
+            .max(Long::compare)
+            .orElse(0L);
   }
 
   String createIdempotencyKey() {

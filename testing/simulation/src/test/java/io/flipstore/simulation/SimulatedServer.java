@@ -98,6 +98,10 @@ final class SimulatedServer {
     nanosPerMilli = 1_000_000 + cluster.random.nextLong(-500, 500);
   }
 
+  boolean hasLease() {
+    return isUp && readClockNanos() < leases.getLastExpiryNanos();
+  }
+
   void startProcess() {
     identity =
         new ServerIdentity(

@@ -30,7 +30,7 @@ class StatusScenarioTest extends ScenarioFixture {
         SwapStall.Action.AUTOMATIC_ROLLBACK,
         SwapOutcome.ROLLED_BACK);
     assertThat(getTableStatus().swapFailure())
-        .startsWith("version 2 was rolled back: it was not staged");
+        .startsWith("version 2 was rolled back: it was not downloaded");
   }
 
   @Test

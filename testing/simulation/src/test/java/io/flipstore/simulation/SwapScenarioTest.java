@@ -142,7 +142,7 @@ class SwapScenarioTest extends ScenarioFixture {
     }
 
     assertThat(assertOutcome(2, SwapOutcome.ROLLED_BACK).reason())
-        .contains("not staged before its deadline");
+        .contains("not downloaded before its deadline");
 
     assertThat(assertOutcome(3, SwapOutcome.LIVE).buildId()).isEqualTo(live.buildId());
     assertThat(cluster.getNowMillis() - startMillis)

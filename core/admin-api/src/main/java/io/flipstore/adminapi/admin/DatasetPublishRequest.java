@@ -20,7 +20,8 @@ public record DatasetPublishRequest(
     NavigableMap<String, BuildId> builds,
     boolean isForced,
     String idempotencyKey,
-    @Nullable Long dataTimeMillis) {
+    @Nullable Long dataTimeMillis,
+    @Nullable Long ifVersion) {
   public DatasetPublishRequest {
     DatasetDefinition.checkNames(
         dataset, Objects.requireNonNull(builds, "builds is required").keySet());
@@ -28,6 +29,16 @@ public record DatasetPublishRequest(
     builds.forEach((table, buildId) ->
         Objects.requireNonNull(buildId, "builds has no build id for table " + table));
     builds = Collections.unmodifiableNavigableMap(new TreeMap<>(builds));
+  }
+
+  /** Creates a request without {@code ifVersion}. */
+  public DatasetPublishRequest(
+      String dataset,
+      NavigableMap<String, BuildId> builds,
+      boolean isForced,
+      String idempotencyKey,
+      @Nullable Long dataTimeMillis) {
+    this(dataset, builds, isForced, idempotencyKey, dataTimeMillis, null);
   }
 
   /** Returns an answer that has no version number and no sizes. */

@@ -12,16 +12,29 @@ import org.jspecify.annotations.Nullable;
  * @param isForced whether to skip the checks on record count, columns and build time
  * @param idempotencyKey requests with the same table and key make one version
  * @param dataTimeMillis the publisher's timestamp of the data, in epoch milliseconds
+ * @param ifVersion the version that must be the dataset's newest, or 0 for none. Required unless
+ *     the request names every live table of the dataset
  */
 public record PublishRequest(
     String table,
     BuildId buildId,
     boolean isForced,
     String idempotencyKey,
-    @Nullable Long dataTimeMillis) {
+    @Nullable Long dataTimeMillis,
+    @Nullable Long ifVersion) {
   public PublishRequest {
     IdempotencyKey.checkKey(table, idempotencyKey);
     Objects.requireNonNull(buildId, "build_id is required");
+  }
+
+  /** Creates a request without {@code ifVersion}. */
+  public PublishRequest(
+      String table,
+      BuildId buildId,
+      boolean isForced,
+      String idempotencyKey,
+      @Nullable Long dataTimeMillis) {
+    this(table, buildId, isForced, idempotencyKey, dataTimeMillis, null);
   }
 
   /** Creates an unforced request with a random idempotency key and no data time. */
@@ -31,6 +44,11 @@ public record PublishRequest(
 
   public DatasetPublishRequest toDatasetRequest() {
     return new DatasetPublishRequest(
-        table, new TreeMap<>(Map.of(table, buildId)), isForced, idempotencyKey, dataTimeMillis);
+        table,
+        new TreeMap<>(Map.of(table, buildId)),
+        isForced,
+        idempotencyKey,
+        dataTimeMillis,
+        ifVersion);
   }
 }

@@ -32,6 +32,10 @@ public record VersionRouting(
   public static final TaggedField<Long> BUILT_AT_MILLIS =
       new TaggedField<>(7, 0L, ByteBuf::writeLong, ByteBuf::readLong);
 
+  /** The source of {@link #isAnnounced()}. Coordinators before release 0.3.0 leave it false. */
+  public static final TaggedField<Boolean> IS_UNANNOUNCED =
+      new TaggedField<>(11, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
+
   public VersionRouting(
       long version,
       BuildId buildId,
@@ -47,6 +51,14 @@ public record VersionRouting(
 
   public boolean isPublished() {
     return version != UNPUBLISHED;
+  }
+
+  /**
+   * Returns whether a client may have read this version under a later routing. No client does until
+   * every {@link ServerQuorum} has a routing in which this is true.
+   */
+  public boolean isAnnounced() {
+    return isPublished() && !fields.getValue(IS_UNANNOUNCED);
   }
 
   public int partitionCount() {

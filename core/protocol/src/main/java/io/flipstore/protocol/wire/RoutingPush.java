@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the server's routing revision
  * @param ageMillis the time since the server sent its last answered heartbeat, or {@link
- *     Integer#MAX_VALUE} if none was answered
+ *     Integer#MAX_VALUE} if none was answered or all its leases have ended
  * @param updates the arguments for {@code RoutingLog.applyUpdate}, in order; empty in a keep-alive
  * @param fragment if set, the frame has only a part of an update of the next push without a
  *     fragment

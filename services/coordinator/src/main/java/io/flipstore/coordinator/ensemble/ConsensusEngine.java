@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * classes, most of which are internal and may change in any ZooKeeper release. Thread-safe.
  */
 public interface ConsensusEngine {
+  /** The number of ZooKeeper epochs that a missing or lost disk is assumed not to have exceeded. */
+  long EPOCH_SKIP = 1000;
+
   /** A running member. The coordinator whose member leads the ensemble is the cluster's leader. */
   interface Member extends AutoCloseable {
     /** Returns the leader, or empty unless this member is synchronized with a quorum. */

@@ -8,6 +8,9 @@ public interface StateStore extends AutoCloseable {
   /** Returns the term's epoch, which is above that of every earlier term. */
   long getEpoch();
 
+  /** Returns whether the start gate skipped epochs between the last term and this one. */
+  boolean hasSkippedEpochs();
+
   /** Returns the state that the previous leader committed last. */
   ClusterState getInitialState();
 

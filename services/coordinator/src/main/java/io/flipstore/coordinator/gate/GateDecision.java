@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.gate;
 
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.DiskSummary;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,9 +14,6 @@ import java.util.function.Function;
  * may vote once it has a copy of a disk that provably holds every committed write.
  */
 sealed interface GateDecision {
-  /** The number of ZooKeeper epochs that a missing or lost disk is assumed not to have exceeded. */
-  long EPOCH_SKIP = 1000;
-
   /** Copy the disk of {@code source}, accept no epoch below {@code acceptedEpoch}, and vote. */
   record Join(MemberReport source, long acceptedEpoch, String reason) implements GateDecision {}
 
@@ -55,7 +53,9 @@ sealed interface GateDecision {
     }
     long acceptedEpoch = getHighestEpoch(reports);
     long emptyCount = reports.stream().filter(report -> report.disk().isEmpty()).count();
-    if (reports.size() == memberCount && emptyCount * 2 < memberCount) {
+    if (reports.size() == memberCount
+        && emptyCount * 2 < memberCount
+        && !witness.hasMissingServers()) {
       return new Join(
           newest, acceptedEpoch, "all coordinators compared their disks with the witnesses");
     }
@@ -65,7 +65,7 @@ sealed interface GateDecision {
         ? new Join(newest, acceptedEpoch, "the cluster is new")
         : new Join(
             newest,
-            Math.max(acceptedEpoch, newest.disk().currentEpoch() + EPOCH_SKIP),
+            Math.max(acceptedEpoch, newest.disk().currentEpoch() + ConsensusEngine.EPOCH_SKIP),
             "no witness has seen newer state");
   }
 

@@ -6,6 +6,7 @@ import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerQuorum;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.runtime.Configuration;
@@ -31,12 +32,22 @@ final class ServerWitnesses {
    * @param answeredAddresses those of the {@code serverCount} available servers that answered
    */
   record Responses(Routing routing, Set<String> answeredAddresses, int serverCount) {
+    /** Returns whether the answers include every acknowledged and every delivered version. */
     boolean hasMajority() {
-      return serverCount == 0 || answeredAddresses.size() * 2 > serverCount;
+      return !hasMissingServers()
+          || (answeredAddresses.size() * 2 > serverCount
+              && (routing.revision() == 0
+                  || ServerQuorum.isQuorum(
+                      routing, server -> answeredAddresses.contains(server.httpAddress()))));
+    }
+
+    boolean hasMissingServers() {
+      return answeredAddresses.size() < serverCount;
     }
 
     String describeAnswers() {
-      return "only %d of %d servers answer".formatted(answeredAddresses.size(), serverCount);
+      return "only %d of %d servers answer, expected most servers, and most of those in most zones"
+          .formatted(answeredAddresses.size(), serverCount);
     }
   }
 

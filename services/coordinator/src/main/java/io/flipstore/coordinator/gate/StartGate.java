@@ -153,7 +153,7 @@ public final class StartGate {
         servers.queryServers(GateDecision.findNewest(reports).disk());
     RestoredState restored = RestoredState.rebuildState(request, bucket, responses, engine);
     long epoch = Math.max(restored.highestEpoch(), GateDecision.getHighestEpoch(reports));
-    engine.installImage(engine.createImage(restored.state(), epoch + GateDecision.EPOCH_SKIP));
+    engine.installImage(engine.createImage(restored.state(), epoch + ConsensusEngine.EPOCH_SKIP));
     LOG.warn("Restored tables {} from the bucket and the servers", restored.getTableNames());
     return new RestoreResult(
         ensemble.self().id(),
@@ -222,7 +222,8 @@ public final class StartGate {
       return report;
     }
     errorLog.warn("coordinator.start_without_witnesses is set, so missing witnesses are ignored");
-    return new WitnessReport(report.zxid(), report.revision(), null, null);
+    return new WitnessReport(
+        report.zxid(), report.revision(), null, null, report.hasMissingServers());
   }
 
   private WitnessReport readWitnesses(DiskSummary newest) {
@@ -234,7 +235,8 @@ public final class StartGate {
       Optional<Long> zxid = bucketReads.pollResult("zxid", bucket::readHighestZxid);
       if (zxid.isPresent()) {
         bucketZxid = zxid.get();
-        return new WitnessReport(zxid.get(), revision, waitReason, null);
+        return new WitnessReport(
+            zxid.get(), revision, waitReason, null, responses.hasMissingServers());
       }
     } catch (AdminException e) {
       bucketFailure = "the bucket cannot be checked. " + e.getMessage();
@@ -245,7 +247,8 @@ public final class StartGate {
     if (waitReason == null && System.nanoTime() - startNanos < BUCKET_TIMEOUT.toNanos()) {
       waitReason = bucketFailure;
     }
-    return new WitnessReport(bucketZxid, revision, waitReason, bucketFailure);
+    return new WitnessReport(
+        bucketZxid, revision, waitReason, bucketFailure, responses.hasMissingServers());
   }
 
   /** Returns this member's report, followed by those of the peers that answer. */

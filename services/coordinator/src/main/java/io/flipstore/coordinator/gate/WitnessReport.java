@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param waitReason set while most servers have not answered, the bucket may still answer, or the
  *     bucket belongs to another cluster
  * @param bucketFailure why {@code zxid} is unknown; null if the bucket answered
+ * @param hasMissingServers whether an available server has not answered. It may know a later epoch
  */
 record WitnessReport(
-    long zxid, long revision, @Nullable String waitReason, @Nullable String bucketFailure) {}
+    long zxid,
+    long revision,
+    @Nullable String waitReason,
+    @Nullable String bucketFailure,
+    boolean hasMissingServers) {}

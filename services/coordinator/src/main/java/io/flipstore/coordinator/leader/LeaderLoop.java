@@ -85,6 +85,9 @@ public final class LeaderLoop {
     loggedEventSequence =
         committedState.events().isEmpty() ? 0 : committedState.events().getLast().sequence();
     reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
+    if (store.hasSkippedEpochs()) {
+      reconciler.recordMissingWitnesses();
+    }
   }
 
   /** Adds the start of this term to the events. Call it before {@link #runCycles}. */

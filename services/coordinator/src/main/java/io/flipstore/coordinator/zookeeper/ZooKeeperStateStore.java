@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.zookeeper;
 
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.StateCodec;
 import io.flipstore.coordinator.ensemble.StateHeader;
 import io.flipstore.coordinator.ensemble.StateStore;
@@ -28,6 +29,7 @@ final class ZooKeeperStateStore implements StateStore {
   private final ZooKeeper session;
   private final String clusterId;
   private final long epoch;
+  private final boolean hasSkippedEpochs;
   private final ClusterState initialState;
   private Map<String, Object> storedDocuments;
   private @Nullable ClusterState storedState;
@@ -44,11 +46,17 @@ final class ZooKeeperStateStore implements StateStore {
     // The start gate skips ZooKeeper epochs that a missing member may have used. Skip as many.
     long skippedEpochs = zooKeeperEpoch - ZxidUtils.getEpochFromZxid(stat.getMzxid());
     epoch = Routing.getEpoch(header.revision()) + Math.max(1, skippedEpochs);
+    hasSkippedEpochs = skippedEpochs >= ConsensusEngine.EPOCH_SKIP;
     byte[] claim = StateHeader.encode(clusterId, Routing.createRevision(epoch, 0));
     headerVersion = session.setData(StateCodec.ROOT_PATH, claim, stat.getVersion()).getVersion();
 
     storedDocuments = readDocuments(session);
     initialState = StateCodec.joinDocuments(storedDocuments);
+  }
+
+  @Override
+  public boolean hasSkippedEpochs() {
+    return hasSkippedEpochs;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.flipstore.coordinator.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.DiskSummary;
 import io.flipstore.runtime.CoordinatorAddress;
 import java.util.List;
@@ -12,9 +13,9 @@ class GateDecisionTest {
   private static final DiskSummary OLD = new DiskSummary(1, 1, 100, 10, List.of());
   private static final DiskSummary LAGGING = new DiskSummary(1, 3, 200, 20, List.of());
   private static final DiskSummary NEWEST = new DiskSummary(2, 2, 150, 30, List.of());
-  private static final WitnessReport SAW_NEWEST = new WitnessReport(150, 30, null, null);
+  private static final WitnessReport SAW_NEWEST = new WitnessReport(150, 30, null, null, false);
   private static final WitnessReport INCOMPLETE =
-      new WitnessReport(0, 0, "no server answers", null);
+      new WitnessReport(0, 0, "no server answers", null, false);
 
   @Test
   void joinsLeaderWithoutAskingWitnessesAndAdoptsItsEpoch() {
@@ -46,12 +47,12 @@ class GateDecisionTest {
 
   @Test
   void serversAloneAdmitIntactDisksAndExposeOldOnes() {
-    WitnessReport serversOnly = new WitnessReport(0, 30, null, "the bucket is down");
+    WitnessReport serversOnly = new WitnessReport(0, 30, null, "the bucket is down", false);
     assertJoins(evaluateDisks(serversOnly, OLD, LAGGING, NEWEST), NEWEST, 3);
     assertWaits(evaluateDisks(serversOnly, OLD, OLD, OLD), "has seen newer state");
     assertWaits(
         evaluateDisks(
-            new WitnessReport(0, 0, null, "the bucket is down"),
+            new WitnessReport(0, 0, null, "the bucket is down", false),
             DiskSummary.EMPTY,
             DiskSummary.EMPTY),
         "the bucket is down");
@@ -64,15 +65,17 @@ class GateDecisionTest {
 
   @Test
   void twoMembersThatCoverTheWitnessesSkipTheMissingMembersEpochs() {
-    assertJoins(evaluateDisks(SAW_NEWEST, OLD, NEWEST), NEWEST, 2 + GateDecision.EPOCH_SKIP);
+    assertJoins(evaluateDisks(SAW_NEWEST, OLD, NEWEST), NEWEST, 2 + ConsensusEngine.EPOCH_SKIP);
   }
 
   @Test
   void eitherWitnessExposesOldDisks() {
     assertWaits(
-        evaluateDisks(new WitnessReport(201, 0, null, null), OLD, LAGGING), "missing coordinator");
+        evaluateDisks(new WitnessReport(201, 0, null, null, false), OLD, LAGGING),
+        "missing coordinator");
     assertWaits(
-        evaluateDisks(new WitnessReport(0, 21, null, null), OLD, LAGGING), "missing coordinator");
+        evaluateDisks(new WitnessReport(0, 21, null, null, false), OLD, LAGGING),
+        "missing coordinator");
     assertWaits(evaluateDisks(SAW_NEWEST, OLD, OLD, OLD), "coordinator restore");
   }
 
@@ -88,7 +91,8 @@ class GateDecisionTest {
   void emptyDisksStartNewClusterOnlyIfNoWitnessKnowsOne() {
     DiskSummary[] disks = {DiskSummary.EMPTY, DiskSummary.EMPTY, DiskSummary.EMPTY};
 
-    assertJoins(evaluateDisks(new WitnessReport(0, 0, null, null), disks), DiskSummary.EMPTY, 0);
+    assertJoins(
+        evaluateDisks(new WitnessReport(0, 0, null, null, false), disks), DiskSummary.EMPTY, 0);
     assertWaits(evaluateDisks(SAW_NEWEST, disks), "coordinator restore");
     assertWaits(evaluateDisks(INCOMPLETE, disks), "no server answers");
   }

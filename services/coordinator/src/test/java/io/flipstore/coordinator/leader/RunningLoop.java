@@ -37,6 +37,11 @@ public final class RunningLoop implements StateStore {
   }
 
   @Override
+  public boolean hasSkippedEpochs() {
+    return false;
+  }
+
+  @Override
   public long getEpoch() {
     return 1;
   }

@@ -5,6 +5,7 @@ import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.adminapi.heartbeat.VersionReport;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.placement.Allocation;
@@ -94,6 +95,25 @@ public final class HeartbeatProcessor {
     applyVersionReports(server, heartbeat, previous == null);
   }
 
+  /** Clears {@link ServerRecord#isNew()} of each server that every lease holder's routing lists. */
+  public void updateNewServers() {
+    if (cluster.fleet.getServers().stream().noneMatch(server -> server.getRecord().isNew())) {
+      return;
+    }
+    long oldestRevision =
+        cluster.fleet.getServers().stream()
+            .filter(server -> server.mayHoldLease(cluster.nowMillis, cluster.timing.leaseMillis))
+            .mapToLong(server -> server.heartbeat == null ? 0 : server.heartbeat.routingRevision())
+            .min()
+            .orElse(0);
+    if (Routing.getEpoch(oldestRevision) == Routing.getEpoch(cluster.revision)) {
+      cluster.fleet.getServers().stream()
+          .filter(
+              server -> server.getRecord().isNew() && server.registeredRevision <= oldestRevision)
+          .forEach(server -> server.setNew(false));
+    }
+  }
+
   private boolean mayHoldIdentity(Server server, ServerIdentity identity) {
     if (server.heartbeat != null
         && server.heartbeat.identity().incarnation() == identity.incarnation()) {
@@ -113,6 +133,8 @@ public final class HeartbeatProcessor {
       server =
           cluster.fleet.registerServer(
               identity, cluster.settings.groupsPerZone(), cluster.nowMillis);
+      server.registeredRevision = cluster.revision + 1;
+      server.setNew(!cluster.placements.isEmpty());
       cluster.events.addInfo("Server %s joined %s", server.id, server.group);
     }
     return server;

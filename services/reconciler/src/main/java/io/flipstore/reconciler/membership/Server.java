@@ -47,6 +47,9 @@ public final class Server {
    */
   @Nullable Long fencedIncarnation;
 
+  /** The first routing revision that lists the server, or 0 if it registered before this term. */
+  long registeredRevision;
+
   public long lastHeartbeatMillis;
 
   /** When a heartbeat last showed that the server also receives this leader's responses. */
@@ -153,6 +156,11 @@ public final class Server {
     return isServing() && !isDraining();
   }
 
+  /** Returns whether a lease of {@code leaseMillis} from its last heartbeat may still be valid. */
+  public boolean mayHoldLease(long nowMillis, long leaseMillis) {
+    return nowMillis - lastHeartbeatMillis <= leaseMillis;
+  }
+
   public boolean hasLease(Version version) {
     return versionReports.containsKey(version);
   }
@@ -226,7 +234,13 @@ public final class Server {
             identity.lookupAddress(),
             identity.httpAddress(),
             record.availability(),
-            record.membership()));
+            record.membership(),
+            record.unerasedTables(),
+            record.isNew()));
+  }
+
+  void setNew(boolean isNew) {
+    updateRecord(record.withNew(isNew));
   }
 
   private void updateRecord(ServerRecord next) {

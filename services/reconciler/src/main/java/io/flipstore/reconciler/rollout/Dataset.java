@@ -45,6 +45,7 @@ public final class Dataset {
   private final boolean isLoneTable;
   private final NavigableMap<String, Table> tables = new TreeMap<>();
   private @Nullable List<DatasetVersion> cachedPlacedVersions;
+  private boolean hasReservedVersion;
 
   Dataset(String name, boolean isLoneTable) {
     this.name = name;
@@ -118,7 +119,7 @@ public final class Dataset {
     return getPlacedVersions().stream().filter(version -> version.getState() == state).toList();
   }
 
-  /** Returns the highest version in {@code state}. At most one is reserved and one is staging. */
+  /** Returns the highest version in {@code state}. At most one is reserved and one downloads. */
   public @Nullable DatasetVersion findNewest(VersionState state) {
     for (DatasetVersion version : getPlacedVersions().reversed()) {
       if (version.getState() == state) {
@@ -188,12 +189,18 @@ public final class Dataset {
     flipAcknowledgedMillis = Timing.DISTANT_FUTURE;
   }
 
-  long getNextVersionNumber() {
-    return tables.values().stream().mapToLong(Table::getHighestVersion).max().orElse(0) + 1;
+  public long getHighestVersion() {
+    return tables.values().stream().mapToLong(Table::getHighestVersion).max().orElse(0);
   }
 
-  /** Adds a reserved version. Each publication has the number {@link #getNextVersionNumber()}. */
+  /** Returns whether this leader has issued a number for the dataset. */
+  public boolean hasReservedVersion() {
+    return hasReservedVersion;
+  }
+
+  /** Adds a reserved version. Each publication has the dataset's next number. */
   DatasetVersion reserveVersion(List<Publication> publications) {
+    hasReservedVersion = true;
     List<VersionRecord> records =
         publications.stream()
             .sorted(Comparator.comparing(Publication::table))

@@ -36,10 +36,16 @@ public final class DatasetVersion {
   /** When a flip first waited for {@link CacheWarmUp}. */
   @Nullable Long cacheWaitStartMillis;
 
+  /** The routing revision in which this leader announced the version, or 0. */
+  long announcedRevision;
+
+  /** The latest result of {@link Announcements#announceVersion}. */
+  boolean isDeliverable;
+
   private final List<Version> tableVersions = new ArrayList<>();
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
   private final Map<String, Long> activatedAtMillis;
-  private VersionState stage;
+  private VersionState state;
   private SwapOutcome outcome;
   private @Nullable String reason;
   private @Nullable Long publishedAtMillis;
@@ -51,7 +57,7 @@ public final class DatasetVersion {
     kind = record.publication().kind();
     record.flags().stream().filter(Flag::isShared).forEach(flags::add);
     activatedAtMillis = new TreeMap<>(record.activatedAtMillis());
-    stage = record.stage();
+    state = record.stage();
     outcome = record.outcome();
     reason = record.reason();
     publishedAtMillis = record.publishedAtMillis();
@@ -111,12 +117,12 @@ public final class DatasetVersion {
   }
 
   public VersionState getState() {
-    return stage;
+    return state;
   }
 
   /** Returns whether servers download the version and hold leases on it. */
   boolean isServed() {
-    return stage == VersionState.STAGING || stage == VersionState.ACTIVE;
+    return state == VersionState.STAGING || state == VersionState.ACTIVE;
   }
 
   public boolean isPending() {
@@ -125,6 +131,15 @@ public final class DatasetVersion {
 
   boolean isRollback() {
     return kind == VersionKind.ROLLBACK || kind == VersionKind.AUTOMATIC_ROLLBACK;
+  }
+
+  public boolean isAnnounced() {
+    return announcedRevision != 0 || hasFlag(Flag.FULLY_STAGED) || wasActivated();
+  }
+
+  /** Returns whether the first flip waits for more servers to receive the announcement. */
+  public boolean isAwaitingAcknowledgements() {
+    return announcedRevision != 0 && !isDeliverable;
   }
 
   public boolean wasPublished() {
@@ -193,7 +208,7 @@ public final class DatasetVersion {
    * Deletes the version from each table's history, unless it is placed or lacks a publish record.
    */
   void deleteIfObsolete() {
-    if (stage == VersionState.REMOVED
+    if (state == VersionState.REMOVED
         && tableVersions.stream().allMatch(version -> version.hasFlag(Flag.RECORDED))) {
       tableVersions.forEach(version -> version.table.removeVersion(version));
     }
@@ -203,7 +218,7 @@ public final class DatasetVersion {
       Publication publication, Set<Flag> tableFlags, @Nullable SwapLatency latency) {
     return new VersionRecord(
         publication,
-        stage,
+        state,
         outcome,
         reason,
         Stream.concat(tableFlags.stream(), flags.stream()).sorted().toList(),
@@ -214,8 +229,8 @@ public final class DatasetVersion {
   }
 
   private void applyTransition(VersionTransition transition) {
-    stage = transition.getNextState(stage);
-    if (stage == VersionState.REMOVED && !wasPublished()) {
+    state = transition.getNextState(state);
+    if (state == VersionState.REMOVED && !wasPublished()) {
       // A number that was never committed needs no publish record.
       tableVersions.forEach(version -> version.addFlag(Flag.RECORDED));
     }

@@ -15,10 +15,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a staging version gets its first flip, and what happens if it is not ready in time.
+ * Decides when a downloading version gets its first flip, and what happens if it is not ready in
+ * time.
  */
 public final class DownloadPhase {
+  /** With this many covered zones, a rollback survives the loss of any one server or zone. */
+  private static final int MIN_ROLLBACK_ZONE_COUNT = 2;
+
   private final Cluster cluster;
+  private final Announcements announcements;
   private final Rollout rollout;
   private final Rollbacks rollbacks;
   private final SwapProgress progress;
@@ -29,6 +34,7 @@ public final class DownloadPhase {
     this.rollout = rollout;
     this.rollbacks = rollbacks;
     this.progress = progress;
+    announcements = new Announcements(cluster);
   }
 
   public void advanceVersion(DatasetVersion version) {
@@ -37,7 +43,7 @@ public final class DownloadPhase {
     long remainingMillis =
         (live == null ? version.initialDeadlineMillis : live.expiry.getSafeMillis())
             - cluster.nowMillis;
-    // A rollback answers an incident, so it waits neither for second copies nor for other zones.
+    // A rollback answers an incident, so it does not wait for second copies in a zone.
     boolean mayWaitForCopies =
         !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
     if (mayWaitForCopies
@@ -46,27 +52,26 @@ public final class DownloadPhase {
                 Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing))) {
       return;
     }
-    Zone firstZone =
-        getReachableZones()
-            .filter(zone -> rollout.isCovered(version, zone))
-            .findFirst()
-            .orElse(null);
-    if (firstZone != null
-        && (version.isRollback()
+    List<Zone> coveredZones =
+        getReachableZones().filter(zone -> rollout.isCovered(version, zone)).toList();
+    boolean isLate = remainingMillis <= cluster.timing.rollbackMarginMillis;
+    if (!coveredZones.isEmpty()
+        && ((version.isRollback() && (coveredZones.size() >= MIN_ROLLBACK_ZONE_COUNT || isLate))
             || getReachableZones().noneMatch(zone -> isBlocking(zone, version)))) {
+      Zone firstZone = coveredZones.getFirst();
       if (remainingMillis > cluster.timing.downloadMarginMillis
           && CacheWarmUp.delaysFlip(cluster, version, firstZone)) {
         return;
       }
-      Collection<Zone> zones = live == null ? cluster.fleet.getZones() : List.of(firstZone);
-      zones.forEach(zone -> rollout.flipZone(version, zone));
-    } else if (remainingMillis <= cluster.timing.rollbackMarginMillis) {
+      flipFirstZones(version, live == null ? cluster.fleet.getZones() : List.of(firstZone));
+    } else if (isLate) {
       handleDeadline(version, live, remainingMillis);
     }
   }
 
   /**
-   * Returns whether the live builds are published again if {@code version} is not staged in time.
+   * Returns whether the live builds are published again if {@code version} is not downloaded in
+   * time.
    */
   public static boolean isRolledBackAtDeadline(DatasetVersion version) {
     return version.kind != VersionKind.AUTOMATIC_ROLLBACK
@@ -83,12 +88,25 @@ public final class DownloadPhase {
 
   /** Allows servers to send clients to {@code version} once every new file has been verified. */
   public void recordIfFullyDownloaded(DatasetVersion version) {
-    if (!version.hasFlag(Flag.FULLY_STAGED)
-        && getChangedVersions(version)
+    if (version.hasFlag(Flag.FULLY_STAGED)) {
+      return;
+    }
+    boolean isDownloaded =
+        getChangedVersions(version)
             .allMatch(changed ->
                 Coverage.hasEveryPartition(
-                    cluster.getPlacement(changed), cluster.fleet.getZones()))) {
+                    cluster.getPlacement(changed), cluster.fleet.getZones()));
+    if (isDownloaded || prefersErrorsToStaleData(version)) {
+      announcements.announceVersion(version);
+    }
+    if (isDownloaded && version.isDeliverable) {
       version.addFlag(Flag.FULLY_STAGED);
+    }
+  }
+
+  private void flipFirstZones(DatasetVersion version, Collection<Zone> zones) {
+    if (announcements.announceVersion(version)) {
+      zones.forEach(zone -> rollout.flipZone(version, zone));
     }
   }
 
@@ -124,7 +142,7 @@ public final class DownloadPhase {
                   Coverage.streamTables(cluster, version, zone)
                       .mapToInt(Coverage::countCoveredPartitions)
                       .sum()))
-          .ifPresent(zone -> rollout.flipZone(version, zone));
+          .ifPresent(zone -> flipFirstZones(version, List.of(zone)));
     }
   }
 
@@ -144,8 +162,8 @@ public final class DownloadPhase {
             > cluster.timing.downloadMarginMillis;
     String cause =
         isDeadlineUnknown
-            ? "it was not staged when a new leader found no lease that proves time is left before its deadline"
-            : "it was not staged before its deadline";
+            ? "it was not downloaded when a new leader found no lease that proves time is left before its deadline"
+            : "it was not downloaded before its deadline";
     return cause + " (" + progress.describeWait(version) + ")";
   }
 

@@ -59,7 +59,7 @@ public final class LeaseIssuer {
   private static boolean isIncomplete(DatasetVersion version) {
     return version.getState() == VersionState.STAGING
         && !version.hasFlag(Flag.FULLY_STAGED)
-        && !DownloadPhase.prefersErrorsToStaleData(version);
+        && !(version.isDeliverable && DownloadPhase.prefersErrorsToStaleData(version));
   }
 
   private long getDurationMillis(Version version, Heartbeat heartbeat) {

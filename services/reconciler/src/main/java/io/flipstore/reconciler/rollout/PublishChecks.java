@@ -35,6 +35,10 @@ final class PublishChecks {
     if (Set.copyOf(request.builds().values()).size() < builds.size()) {
       return "two tables have the same build id";
     }
+    String mismatch = findVersionMismatch(cluster.findDataset(request.dataset()), request);
+    if (mismatch != null) {
+      return mismatch;
+    }
     for (Map.Entry<String, BuildDescription> entry : builds.entrySet()) {
       BuildDescription build = entry.getValue();
       Table table = cluster.tables.get(entry.getKey());
@@ -88,6 +92,33 @@ final class PublishChecks {
         .flatMap(version -> Stream.ofNullable(findMinDataTimeMillis(version.publication)))
         .max(Long::compare)
         .orElse(null);
+  }
+
+  /** Only the publisher knows which builds of the dataset's other tables its own builds match. */
+  private static @Nullable String findVersionMismatch(
+      @Nullable Dataset dataset, DatasetPublishRequest request) {
+    Long ifVersion = request.ifVersion();
+    long newestVersion =
+        dataset == null || dataset.getPlacedVersions().isEmpty()
+            ? 0
+            : dataset.getPlacedVersions().getLast().number;
+    if (ifVersion != null) {
+      return ifVersion == newestVersion
+          ? null
+          : "--if-version is %d, but the newest version is %d".formatted(ifVersion, newestVersion);
+    }
+    if (dataset == null) {
+      return null;
+    }
+    List<String> omittedTables =
+        dataset.getLiveVersions().stream()
+            .map(live -> live.table.name)
+            .filter(table -> !request.builds().containsKey(table))
+            .toList();
+    return omittedTables.isEmpty()
+        ? null
+        : "%s also has the live tables [%s]; name every table in 'flipstore dataset publish', or pass --if-version with the version whose data this publish matches"
+            .formatted(dataset, String.join(", ", omittedTables));
   }
 
   private static @Nullable String findTableRejection(

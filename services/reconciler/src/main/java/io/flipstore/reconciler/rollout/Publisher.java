@@ -129,7 +129,7 @@ public final class Publisher {
       DatasetPublishRequest request,
       Map<String, BuildDescription> builds,
       long requestedAtMillis) {
-    long number = dataset.getNextVersionNumber();
+    long number = cluster.getNextVersionNumber(dataset);
     List<Publication> publications = new ArrayList<>();
     builds.forEach((name, build) -> {
       Table table = cluster.getTable(name);

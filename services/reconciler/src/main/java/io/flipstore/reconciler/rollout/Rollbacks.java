@@ -109,7 +109,7 @@ public final class Rollbacks {
                 targets.size() == 1 ? "build" : "builds",
                 targetNumber,
                 targets.size() == 1 ? "was" : "were",
-                dataset.getNextVersionNumber());
+                cluster.getNextVersionNumber(dataset));
     for (DatasetVersion version : dataset.getVersions()) {
       // A build that failed to stage was never judged, so a later rollback may still choose it.
       boolean isAbandoned =

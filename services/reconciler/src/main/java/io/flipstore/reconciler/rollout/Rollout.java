@@ -11,9 +11,7 @@ public final class Rollout {
   /** How long past the soak time a swap waits for canary results that are due. */
   private static final long MAX_RESULT_DELAY_MILLIS = 10_000;
 
-  /**
-   * The heartbeat intervals that a zone gets to report a rollback's version before it is flipped.
-   */
+  /** The heartbeat intervals that an unreachable zone gets to report a rollback's version. */
   private static final int ROLLBACK_HEARTBEAT_COUNT = 3;
 
   private final Cluster cluster;
@@ -53,10 +51,10 @@ public final class Rollout {
         cluster.events.addWarning(
             "The leases on %s end in zone %s", current.getFirst().datasetVersion, zone.name);
         flipZone(version, zone);
-      } else if (isRollbackDue && hasAbandonedBuild(current, version)) {
+      } else if (isRollbackDue && !zone.isReachable && hasAbandonedBuild(current, version)) {
         // The zone's clients would otherwise read the abandoned build, also from other zones.
         cluster.events.addWarning(
-            "Zone %s does not cover %s, which its clients now read from other zones",
+            "Zone %s is unreachable, so its clients now read %s from other zones",
             zone.name, version);
         flipZone(version, zone);
       } else if (!version.hasFlag(Flag.ABANDONED)

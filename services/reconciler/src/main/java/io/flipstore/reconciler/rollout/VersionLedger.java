@@ -27,7 +27,7 @@ public final class VersionLedger {
   DatasetVersion republishBuilds(
       List<Version> sources, VersionKind kind, String idempotencyKey, String reason) {
     Dataset dataset = sources.getFirst().table.getDataset();
-    long number = dataset.getNextVersionNumber();
+    long number = cluster.getNextVersionNumber(dataset);
     long epochMillis = cluster.clock.getEpochMillis();
     DatasetVersion version =
         dataset.reserveVersion(

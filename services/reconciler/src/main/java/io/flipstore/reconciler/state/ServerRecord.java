@@ -8,6 +8,7 @@ import java.util.Objects;
  *
  * @param diskId identifies its data directory
  * @param unerasedTables the tables whose files a decommissioned server's disk may still hold
+ * @param isNew whether another server may still hold leases under a routing that lacks this one
  */
 public record ServerRecord(
     int number,
@@ -19,7 +20,8 @@ public record ServerRecord(
     String httpAddress,
     Availability availability,
     Membership membership,
-    List<String> unerasedTables) {
+    List<String> unerasedTables,
+    boolean isNew) {
   public ServerRecord {
     // Records of release 0.1.0 lack the field.
     unerasedTables = List.copyOf(Objects.requireNonNullElse(unerasedTables, List.of()));
@@ -46,7 +48,8 @@ public record ServerRecord(
         httpAddress,
         availability,
         membership,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** The failure detector's last decision, kept so that a new leader starts from it. */
@@ -74,12 +77,24 @@ public record ServerRecord(
         lookupAddress,
         httpAddress,
         newAvailability,
-        newMembership);
+        newMembership,
+        List.of(),
+        isNew);
   }
 
   public ServerRecord withGroup(int newGroup) {
     return new ServerRecord(
-        number, id, zone, newGroup, diskId, lookupAddress, httpAddress, availability, membership);
+        number,
+        id,
+        zone,
+        newGroup,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        List.of(),
+        isNew);
   }
 
   public ServerRecord withUnerasedTables(List<String> tables) {
@@ -93,6 +108,22 @@ public record ServerRecord(
         httpAddress,
         availability,
         membership,
-        tables);
+        tables,
+        isNew);
+  }
+
+  public ServerRecord withNew(boolean newIsNew) {
+    return new ServerRecord(
+        number,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        unerasedTables,
+        newIsNew);
   }
 }

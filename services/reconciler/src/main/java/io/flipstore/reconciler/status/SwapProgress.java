@@ -7,6 +7,7 @@ import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.adminapi.status.SwapBlocker;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.ZoneProgress;
+import io.flipstore.protocol.routing.ServerQuorum;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Server;
@@ -144,6 +145,11 @@ public final class SwapProgress {
   public String describeWait(DatasetVersion version, List<SwapBlocker> blockers) {
     if (version.getState() == VersionState.RESERVED) {
       return "writing the publish record to the blob store";
+    }
+    if (version.isAwaitingAcknowledgements()
+        && ServerQuorum.isQuorum(
+            cluster.fleet.getServers(), server -> server.zone.name, server -> !server.isLive())) {
+      return "most servers of most zones are unresponsive and may still serve the previous version; start or decommission them";
     }
     if (!blockers.isEmpty()) {
       return "server " + blockers.getFirst().serverId() + ": " + blockers.getFirst().reason();

@@ -71,14 +71,22 @@ public final class LeaseTable {
     return Math.max(getTerm(table, version).expiryNanos(), overrideExpiryNanos);
   }
 
+  /** Returns the time from which the server answers from no version. */
+  public long getLastExpiryNanos() {
+    return termsByTable.values().stream()
+        .flatMap(terms -> terms.values().stream())
+        .mapToLong(Term::expiryNanos)
+        .reduce(overrideExpiryNanos, Math::max);
+  }
+
   public boolean isValid(String table, long version, long nowNanos) {
     return nowNanos < getExpiryNanos(table, version);
   }
 
   /**
    * Returns the version to name in the expiry error of {@code version}, or 0 if there is none. It
-   * is the lowest higher version that is fully staged and has a longer lease: only the deadline of
-   * a newer publish makes one lease shorter than another, so clients move to it no earlier than
+   * is the lowest higher version that is fully downloaded and has a longer lease: only the deadline
+   * of a newer publish makes one lease shorter than another, so clients move to it no earlier than
    * that deadline requires.
    */
   public long getSuccessorVersion(String table, long version) {

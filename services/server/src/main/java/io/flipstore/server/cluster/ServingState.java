@@ -9,9 +9,11 @@ import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.storage.Inventory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServingState {
   private static final Logger LOG = LoggerFactory.getLogger(ServingState.class);
+
+  /** The age that clients are told of routing that no coordinator has confirmed to this process. */
+  private static final Duration UNCONFIRMED_AGE = Duration.ofDays(1);
+
+  /** How long confirmed routing is valid without a lease, as in a cluster with no tables. */
+  private static final Duration MIN_ROUTING_LIFETIME = Duration.ofSeconds(3);
 
   private final Readiness readiness = new Readiness();
   private final String serverId;
@@ -70,7 +78,6 @@ public final class ServingState {
               response.usesTransferTurns(),
               sentNanos),
           response.routingUpdates());
-      lookupServer.confirmRouting(sentNanos);
     }
     if (hadOverride) {
       LOG.warn("Lease override ended: the coordinators answered a heartbeat");
@@ -112,6 +119,13 @@ public final class ServingState {
     if (routing.revision() > clientRouting.getRouting().revision()) {
       clientRouting.publish(routing, routingUpdates);
     }
+    long confirmedAtNanos =
+        Objects.requireNonNullElse(
+            next.confirmedAtNanos(), BootClock.readNanos() - UNCONFIRMED_AGE.toNanos());
+    lookupServer.confirmRouting(
+        confirmedAtNanos,
+        Math.max(
+            next.leases().getLastExpiryNanos(), confirmedAtNanos + MIN_ROUTING_LIFETIME.toNanos()));
   }
 
   private void installCatalog(ClusterView nextView, Inventory nextInventory) {

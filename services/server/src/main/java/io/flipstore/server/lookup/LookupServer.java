@@ -157,9 +157,11 @@ public final class LookupServer implements AutoCloseable {
   /**
    * Records that the routing log was current at {@code heartbeatSentAtNanos}, a {@link BootClock}
    * time, and sends any new revision to the subscribed clients. Call it after {@link #setCatalog}.
+   *
+   * @param expiryNanos when this server stops counting toward the quorum of a starting gateway
    */
-  public void confirmRouting(long heartbeatSentAtNanos) {
-    shared.relay.confirmRouting(heartbeatSentAtNanos);
+  public void confirmRouting(long heartbeatSentAtNanos, long expiryNanos) {
+    shared.relay.confirmRouting(heartbeatSentAtNanos, expiryNanos);
   }
 
   /** Returns the traffic of a version, which is empty if it is not in the catalog. */

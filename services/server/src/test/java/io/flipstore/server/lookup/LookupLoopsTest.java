@@ -160,7 +160,7 @@ class LookupLoopsTest {
       }
       for (int step = 1; !clients.stream().allMatch(Future::isDone); step++) {
         routingLog.publish(new Routing("cluster", step, Map.of(), Map.of(), Map.of()));
-        server.confirmRouting(BootClock.readNanos());
+        server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
         Thread.sleep(2);
       }
       for (Future<BlockingConnection> client : clients) {

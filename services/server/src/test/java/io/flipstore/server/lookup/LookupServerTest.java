@@ -376,7 +376,7 @@ class LookupServerTest {
         out -> new Subscription(0, Subscription.LargeUpdateMode.OMIT).writeFrame(out));
     assertThat(receiveRouting()).isEqualTo(new RoutingPush(0, Integer.MAX_VALUE, List.of()));
     routingLog.publish(new Routing("cluster", 3, Map.of(), Map.of("a", 1), Map.of()));
-    server.confirmRouting(BootClock.readNanos());
+    server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
     RoutingLog clientLog = new RoutingLog();
     while (clientLog.getRouting().revision() == 0) {
       receiveRouting().updates().forEach(clientLog::applyUpdate);

@@ -52,7 +52,9 @@ class DatasetCommandsTest {
     assertThat(runCommand("status"))
         .contains("cookies (dataset identity) (frozen)", "staged build " + stagedBuild);
     assertThat(runCommand("policy segments")).containsPattern("soak-time +2s");
-    runCommand("publish segments --wait", stagedBuild);
+    assertError("publish segments " + stagedBuild, 1, "also has the live tables [cookies]");
+    assertError("publish segments --if-version 5 " + stagedBuild, 1, "newest version is 1006");
+    runCommand("publish segments --wait --if-version 1006", stagedBuild);
     assertThat(readValues("cookies", "segments"))
         .containsExactly("1007:person-1", "1007:segment-3");
   }

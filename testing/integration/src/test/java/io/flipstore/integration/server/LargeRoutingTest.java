@@ -93,6 +93,6 @@ class LargeRoutingTest {
     }
     ServerInfo self = new ServerInfo(0, "server", "a", 0, address, "", ServerState.SERVING);
     log.publish(new Routing("cluster", tableCount, Map.of(0, self), Map.of(), tables));
-    server.confirmRouting(BootClock.readNanos());
+    server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
   }
 }

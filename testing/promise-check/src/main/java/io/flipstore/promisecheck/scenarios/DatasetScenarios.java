@@ -169,6 +169,7 @@ record DatasetScenarios(Cluster cluster, Operator operator, Load load) {
     load.waitForFirstFlip(SEGMENTS, operator.refreshDataset(2));
     load.allowErrors();
     Fault.ERASE_DISK.injectFor(Duration.ZERO, cluster, "coordinator", "server");
+    operator.startCommand("coordinator", "restore").expectFailure();
     operator.runCommand("coordinator", "restore", "--force");
     load.expectChains(2);
     load.expectRecovery(FIRST);
@@ -195,13 +196,31 @@ record DatasetScenarios(Cluster cluster, Operator operator, Load load) {
         "no download for the join");
 
     // The table that this publish does not name must follow to version 5.
-    operator.completeSwap(getContent(PERSON_IDS, 3));
+    operator.completeSwap(getContent(PERSON_IDS, 3), "--if-version=4");
     load.waitForFirstFlip(SEGMENTS, 5);
     load.allowErrors("gateway");
     cluster.restartNodes("gateway");
     load.expectRecovery(FIRST);
     operator.refreshDataset(4, "--wait");
     load.expectChains(4);
+  }
+
+  /** One table is rebuilt from generation 1 while generation 2 is published. */
+  @Scenario
+  void publishOneTableOfOlderGeneration() {
+    serveFirstGeneration();
+    List<Content> refresh = operator.buildContents(listContents(2));
+    Content stale = getContent(PERSON_IDS, 1);
+    operator.buildContent(stale);
+    operator.tryPublishDataset(refresh, "--wait").expectSuccess();
+
+    operator.tryPublish(stale, "--wait").expectFailure();
+    operator.tryPublish(stale, "--if-version=1").expectFailure();
+    operator.tryPush(stale, "--force").expectFailure();
+    operator.tryPublishDataset(List.of(stale)).expectFailure();
+    operator.tryPublishDataset(listContents(1), "--force", "--if-version=1").expectFailure();
+    operator.completeSwap(getContent(PERSON_IDS, 2), "--if-version=2");
+    load.expectChains(2);
   }
 
   private void serveFirstGeneration() {

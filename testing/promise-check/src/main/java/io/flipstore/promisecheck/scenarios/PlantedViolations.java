@@ -31,7 +31,7 @@ record PlantedViolations(Cluster cluster, Operator operator, Load load) {
     operator.createDataset();
     operator.refreshDataset(1, "--wait");
     load.startChains(1);
-    operator.completeSwap(IdentityGraph.getContent(IdentityGraph.PERSON_IDS, 2));
+    operator.completeSwap(IdentityGraph.getContent(IdentityGraph.PERSON_IDS, 2), "--if-version=1");
   }
 
   /** Breaks P3 with a lease override, and P2 with a gateway that keeps no floor. */

@@ -1,15 +1,21 @@
 package io.flipstore.promisecheck.scenarios;
 
+import static io.flipstore.promisecheck.check.Conditions.expectTrue;
+import static io.flipstore.promisecheck.check.Conditions.sleepFor;
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
 import static io.flipstore.promisecheck.history.Content.FIRST;
 import static io.flipstore.promisecheck.history.Content.OTHER;
 import static io.flipstore.promisecheck.history.Content.SECOND;
 import static io.flipstore.promisecheck.history.Content.TABLE;
+import static io.flipstore.promisecheck.history.Content.THIRD;
 
 import io.flipstore.promisecheck.cluster.Cluster;
 import io.flipstore.promisecheck.cluster.Command;
 import io.flipstore.promisecheck.cluster.Operator;
 import io.flipstore.promisecheck.history.Content;
 import io.flipstore.promisecheck.load.Load;
+import java.time.Duration;
+import java.util.List;
 
 /** What a rollback serves, whom it reaches, and what commands report after it. */
 record RollbackScenarios(Cluster cluster, Operator operator, Load load) {
@@ -28,6 +34,29 @@ record RollbackScenarios(Cluster cluster, Operator operator, Load load) {
     operator.completeSwap(SECOND);
     cluster.killNodes("blob-service");
     operator.rollBackTo(FIRST, "--wait");
+    load.expectServed(FIRST);
+  }
+
+  /** Only zone a can download the rollback's files before its server dies. */
+  @Scenario
+  void rollBackWithDownloads() {
+    operator.completeSwap(SECOND);
+    operator.completeSwap(THIRD);
+    String pattern = "server*" + operator.getBuildId(FIRST) + "*.partition";
+    waitUntil("the servers have deleted version 1", () -> cluster.findFiles(pattern).isEmpty());
+    for (String selector : List.of("server-b", "server-c")) {
+      cluster.partitionNodes(selector, "blob-service");
+      cluster.partitionNodes(selector, "server-a");
+    }
+    operator.rollBackTo(FIRST, "--to=1");
+    Command wait = operator.watchVersion(4);
+    sleepFor(Duration.ofSeconds(8));
+
+    cluster.killNodes("server-a");
+    sleepFor(Duration.ofSeconds(2));
+    expectTrue(wait.isRunning(), "a pending swap while zones b and c lack the files: " + wait);
+    cluster.healNetwork();
+    wait.expectSuccess();
     load.expectServed(FIRST);
   }
 

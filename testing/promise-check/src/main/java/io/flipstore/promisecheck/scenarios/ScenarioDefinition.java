@@ -31,6 +31,7 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           CanaryScenarios.class,
           PurgeScenarios.class,
           OutageScenarios.class,
+          QuorumScenarios.class,
           SecurityScenarios.class,
           UpgradeScenarios.class,
           UpgradeOrderScenarios.class);

@@ -85,7 +85,8 @@ final class DatasetCommand {
 
   @Command(
       name = "publish",
-      description = "Publish builds as one version. Other tables keep their builds.")
+      description =
+          "Publish builds as one version. With --if-version, other tables keep their builds.")
   static final class Publish extends Subcommand {
     @Parameters(
         index = "1..*",

@@ -24,15 +24,22 @@ final class PublishOptions {
       description = "ISO 8601 time or date of the data. Older data cannot replace newer data.")
   private @Nullable Instant dataTime;
 
+  @Option(
+      names = "--if-version",
+      paramLabel = "N",
+      description =
+          "Publish only if N is the newest version (0: none). Required to leave out a live table of a dataset.")
+  private @Nullable Long ifVersion;
+
   PublishRequest createRequest(IdempotencyKey key, BuildId buildId) {
     return new PublishRequest(
-        key.table(), buildId, isForced, key.idempotencyKey(), findDataTimeMillis());
+        key.table(), buildId, isForced, key.idempotencyKey(), findDataTimeMillis(), ifVersion);
   }
 
   DatasetPublishRequest createDatasetRequest(
       IdempotencyKey key, NavigableMap<String, BuildId> builds) {
     return new DatasetPublishRequest(
-        key.table(), builds, isForced, key.idempotencyKey(), findDataTimeMillis());
+        key.table(), builds, isForced, key.idempotencyKey(), findDataTimeMillis(), ifVersion);
   }
 
   private @Nullable Long findDataTimeMillis() {

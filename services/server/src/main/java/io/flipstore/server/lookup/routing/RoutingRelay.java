@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Passes a server's routing on to the clients that subscribe to it. Thread-safe. */
 public final class RoutingRelay {
-  private static final long NEVER = Long.MIN_VALUE;
 
   private final Executor encoder =
       new ThreadPoolExecutor(
@@ -27,7 +26,8 @@ public final class RoutingRelay {
           new DefaultThreadFactory("routing-relay", true));
   private final RoutingLog log;
   private final Set<RoutingSubscriber> subscribers = ConcurrentHashMap.newKeySet();
-  private volatile long confirmedAtNanos = NEVER;
+  private volatile long confirmedAtNanos;
+  private volatile long expiryNanos = Long.MIN_VALUE;
 
   public RoutingRelay(RoutingLog log) {
     this.log = log;
@@ -49,8 +49,9 @@ public final class RoutingRelay {
     subscribers.remove(subscriber);
   }
 
-  public void confirmRouting(long heartbeatSentAtNanos) {
+  public void confirmRouting(long heartbeatSentAtNanos, long newExpiryNanos) {
     confirmedAtNanos = heartbeatSentAtNanos;
+    expiryNanos = newExpiryNanos;
     long revision = getRevision();
     for (RoutingSubscriber subscriber : subscribers) {
       if (subscriber.getPushedRevision() < revision) {
@@ -70,11 +71,11 @@ public final class RoutingRelay {
 
   private RoutingPush createPush(long clientRevision) {
     // The age is read first, so that it never describes a later revision than the one sent.
+    long expiry = expiryNanos;
     long confirmed = confirmedAtNanos;
+    long nowNanos = BootClock.readNanos();
     long ageMillis =
-        confirmed == NEVER
-            ? Long.MAX_VALUE
-            : TimeUnit.NANOSECONDS.toMillis(BootClock.readNanos() - confirmed);
+        nowNanos >= expiry ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.toMillis(nowNanos - confirmed);
     synchronized (log) {
       return new RoutingPush(
           getRevision(),

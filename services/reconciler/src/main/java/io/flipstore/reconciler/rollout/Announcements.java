@@ -1,0 +1,60 @@
+package io.flipstore.reconciler.rollout;
+
+import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.routing.ServerQuorum;
+import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Announces a version in the routing before any client may read it. A gateway or coordinator that
+ * starts with an old disk then learns of every delivered version from any {@link ServerQuorum}.
+ */
+final class Announcements {
+  private final Cluster cluster;
+
+  Announcements(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Announces {@code version} if that is still due, and returns whether clients may read it. */
+  boolean announceVersion(DatasetVersion version) {
+    if (!version.isAnnounced()) {
+      version.announcedRevision = cluster.revision + 1;
+    }
+    version.isDeliverable =
+        version.isDeliverable || version.hasFlag(Flag.FULLY_STAGED) || isAcknowledged(version);
+    return version.isDeliverable;
+  }
+
+  private boolean isAcknowledged(DatasetVersion version) {
+    boolean isRecorded =
+        version.getTableVersions().stream().allMatch(table -> table.hasFlag(Flag.RECORDED));
+    DatasetVersion live = version.getDataset().findNewest(VersionState.ACTIVE);
+    if (isRecorded && live != null && cluster.nowMillis >= live.expiry.getEstimatedMillis()) {
+      return true; // No server can answer from an older version.
+    }
+    // A gateway counts only lease holders. The start gate counts all, unless it has the record.
+    Predicate<Server> isStale =
+        server ->
+            !hasRevision(server, version.announcedRevision, !isRecorded)
+                && (!isRecorded
+                    || server.mayHoldLease(cluster.nowMillis, cluster.timing.leaseMillis));
+    // The routing of stale servers may lack the new ones, which then do not count against them.
+    List<Server> servers =
+        cluster.fleet.getServers().stream()
+            .filter(isStale.or(server -> !server.getRecord().isNew()))
+            .toList();
+    return !ServerQuorum.isQuorum(servers, server -> server.zone.name, isStale);
+  }
+
+  private static boolean hasRevision(Server server, long revision, boolean mustBeStored) {
+    Heartbeat heartbeat = server.heartbeat;
+    return heartbeat != null
+        && heartbeat.routingRevision() >= revision
+        && !(mustBeStored && heartbeat.isRoutingUnstored());
+  }
+}

@@ -76,9 +76,7 @@ final class LoadProcesses implements AutoCloseable {
                         .map(server -> server.host() + ":" + server.getEchoPort())
                         .toList()
                     : List.of(),
-                settings.hasValue("gateway")
-                    ? settings.getText("gateway") + "://" + node.getAddress()
-                    : "",
+                getGatewayUrl(node),
                 settings.getText("bulk_readers"),
                 host.getDataset(),
                 createWorkload(settings, clientCount),
@@ -147,6 +145,17 @@ final class LoadProcesses implements AutoCloseable {
   public void close() {
     Stream.concat(generators.stream(), echoServers.stream())
         .forEach(child -> child.process().destroyForcibly());
+  }
+
+  private String getGatewayUrl(Node load) {
+    String scheme = settings.getText("gateway");
+    return scheme.isEmpty()
+        ? ""
+        : scheme
+            + "://"
+            + load.host()
+            + ":"
+            + (scheme.equals("redis") ? load.port() + 1 : load.port());
   }
 
   private Path writeClientConfig() throws IOException {

@@ -60,7 +60,15 @@ record Result(
       long requestCount,
       double sendDelayP99Millis,
       double maxFailureMillis,
-      Map<Gauge, Double> gauges) {}
+      Map<Gauge, Double> gauges) {
+    /** A window in which no request completed is over every limit. */
+    Latency getLatencyMillis() {
+      double infinity = Double.POSITIVE_INFINITY;
+      return totals.requestCount() > 0
+          ? totals.latencyMillis()
+          : new Latency(infinity, infinity, infinity, infinity, infinity);
+    }
+  }
 
   /**
    * The windows with one label.
@@ -183,6 +191,7 @@ record Result(
             .distinct()
             .mapToLong(range -> range.endSecond() - range.startSecond())
             .sum();
+    double lookupCount = Math.max(1, sumWindows(windows, Window::lookupCount));
     double answerCount = sumWindows(windows, window -> window.totals().counts().answers());
     Map<Gauge, Double> gauges = new EnumMap<>(Gauge.class);
     windows.forEach(
@@ -190,18 +199,12 @@ record Result(
     return new Period(
         windows.getFirst().period(),
         seconds,
-        windows.stream()
-            .map(window -> window.totals().latencyMillis())
-            .reduce(Latency::combineWorst)
-            .orElseThrow(),
+        windows.stream().map(Window::getLatencyMillis).reduce(Latency::combineWorst).orElseThrow(),
         windows.stream().mapToLong(window -> window.totals().errorCount()).sum(),
         windows.stream().mapToDouble(Window::maxFailureMillis).max().orElseThrow(),
         answerCount / (double) seconds,
-        sumWindows(windows, Window::requestCount)
-            / Math.max(1, sumWindows(windows, Window::lookupCount)),
-        100
-            * sumWindows(windows, window -> window.totals().counts().crossZone())
-            / Math.max(1, answerCount),
+        sumWindows(windows, Window::requestCount) / lookupCount,
+        100 * sumWindows(windows, window -> window.totals().counts().crossZone()) / lookupCount,
         gauges);
   }
 

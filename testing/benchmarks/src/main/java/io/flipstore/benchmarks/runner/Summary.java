@@ -5,6 +5,7 @@ import io.flipstore.load.check.Latency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -73,6 +74,7 @@ final class Summary {
                   .map(host -> "%s %.0f%%".formatted(host.getKey(), host.getValue()))
                   .collect(Collectors.joining(", ")));
     }
+    lines.add("p99 of each window: " + formatWindows(result));
     if (!result.swaps().stream().allMatch(Swap::isLive)) {
       lines.add(1, "A SWAP DID NOT GO LIVE");
     }
@@ -135,6 +137,19 @@ final class Summary {
       line.append(", %.0f/s".formatted(period.answersPerSecond()));
     }
     return line.toString();
+  }
+
+  /** Returns the worst p99 of any zone for each window of lookups, in the order of time. */
+  private static String formatWindows(Result result) {
+    Map<Long, Double> p99ByStartSecond = new TreeMap<>();
+    result.windows().stream()
+        .filter(window -> !window.period().matches("echo.*|skip"))
+        .forEach(window ->
+            p99ByStartSecond.merge(
+                window.range().startSecond(), window.getLatencyMillis().p99(), Math::max));
+    return p99ByStartSecond.values().stream()
+        .map(Summary::formatNumber)
+        .collect(Collectors.joining(" "));
   }
 
   private static String formatSwap(Swap swap) {

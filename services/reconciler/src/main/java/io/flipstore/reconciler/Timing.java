@@ -29,7 +29,7 @@ public final class Timing {
   public final long turnMillis;
   private final long heartbeatIntervalMillis;
 
-  Timing(SwapSettings settings) {
+  public Timing(SwapSettings settings) {
     deadlineMillis = settings.deadline().toMillis();
     leaseMillis = deadlineMillis - deadlineMillis / 50;
     rollbackMarginMillis = Math.min(deadlineMillis / 8, MAX_MARGIN_MILLIS);

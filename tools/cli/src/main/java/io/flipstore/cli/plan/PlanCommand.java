@@ -3,12 +3,16 @@ package io.flipstore.cli.plan;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
-import io.flipstore.reconciler.FleetSizing;
-import io.flipstore.reconciler.SizingInput;
+import io.flipstore.reconciler.sizing.FleetSizing;
+import io.flipstore.reconciler.sizing.Measurements;
+import io.flipstore.reconciler.sizing.ServerCapacity;
+import io.flipstore.reconciler.sizing.SizingInput;
+import io.flipstore.reconciler.sizing.Workload;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.runtime.Json;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,7 +80,7 @@ final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--server-rate",
       paramLabel = "COUNT",
-      defaultValue = "20k",
+      defaultValue = "" + Measurements.LOOKUPS_PER_SECOND,
       converter = CountConverter.class,
       description =
           "Most lookups per second for one server. The default is about half of the lowest measured rate of one core that reads from disk.")
@@ -85,15 +89,19 @@ final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--transfer-rate",
       paramLabel = "SIZE",
-      defaultValue = "100MB",
-      description = "Sustained download rate of one server, per second. Patches need less of it.")
-  private ByteSize transferRate;
+      description =
+          "Highest download rate of one server, per second. Patches need less of it. Default: "
+              + Measurements.MAX_DOWNLOAD_BYTES_PER_SECOND / 1_000_000
+              + "MB.")
+  private @Nullable ByteSize transferRate;
 
   @Option(
       names = "--staging-rate",
       paramLabel = "SIZE",
       description =
-          "Rate at which one server writes new files, per second. By default, --transfer-rate.")
+          "Highest rate at which one server writes new files, per second. Default: --transfer-rate if it is given, else "
+              + Measurements.MAX_STAGING_BYTES_PER_SECOND / 1_000_000
+              + "MB.")
   private @Nullable ByteSize stagingRate;
 
   @Option(
@@ -102,6 +110,12 @@ final class PlanCommand implements Callable<Integer> {
       defaultValue = "100",
       description = "Rows that a rebuild changes, adds or removes.")
   private double changedPercent;
+
+  @Option(
+      names = "--staged",
+      description =
+          "Assume that 'flipstore stage' precedes each publish, so that transfers have no deadline.")
+  private boolean isStaged;
 
   @Option(
       names = "--rebuilds-per-day",
@@ -129,8 +143,8 @@ final class PlanCommand implements Callable<Integer> {
   public Integer call() {
     FleetSizing sizing;
     FleetSizing alternative;
+    SizingInput input = createInput();
     try {
-      SizingInput input = createInput();
       sizing = FleetSizing.computeSizing(input);
       alternative = FleetSizing.computeSizing(input.withGroupsPerZone(groupsPerZone == 1 ? 2 : 1));
     } catch (IllegalArgumentException e) {
@@ -138,7 +152,10 @@ final class PlanCommand implements Callable<Integer> {
     }
     ObjectNode json = Json.MAPPER.valueToTree(sizing);
     json.set("alternative", Json.MAPPER.valueToTree(alternative));
-    output.printResult(json, () -> SizingFormatter.formatSizings(sizing, alternative));
+    List<Advice> advice = Advice.computeAdvice(input);
+    json.set("advice", Json.MAPPER.valueToTree(advice));
+    output.printResult(
+        json, () -> SizingFormatter.formatSizings(sizing, alternative, input.server(), advice));
     long minServerCount = Collections.max(sizing.minServerCounts().values());
     if (sizing.serverCount() < minServerCount) {
       output.printProgress(
@@ -173,23 +190,34 @@ final class PlanCommand implements Callable<Integer> {
     if (!Double.isFinite(rebuildsPerDay) || rebuildsPerDay <= 0) {
       throw new UsageException("--rebuilds-per-day must be positive, but is " + rebuildsPerDay);
     }
+    Workload workload =
+        new Workload(
+            rawBytes,
+            recordSize.bytes(),
+            lookupRate,
+            rebuildsPerDay,
+            swapBytes,
+            changedPercent / 100,
+            isStaged);
     return new SizingInput(
-        rawBytes,
-        swapBytes,
-        lookupRate,
-        zoneCount,
-        groupsPerZone,
+        workload, createServerCapacity(), zoneCount, groupsPerZone, deadline, serverCount);
+  }
+
+  private ServerCapacity createServerCapacity() {
+    long downloadBytesPerSecond = Measurements.MAX_DOWNLOAD_BYTES_PER_SECOND;
+    long stagingBytesPerSecond = Measurements.MAX_STAGING_BYTES_PER_SECOND;
+    if (transferRate != null) {
+      downloadBytesPerSecond = checkPositive("--transfer-rate", transferRate.bytes());
+      stagingBytesPerSecond = downloadBytesPerSecond;
+    }
+    if (stagingRate != null) {
+      stagingBytesPerSecond = checkPositive("--staging-rate", stagingRate.bytes());
+    }
+    return new ServerCapacity(
         checkPositive("--server-disk", serverDisk.bytes()),
         checkPositive("--server-rate", serverRate),
-        checkPositive("--transfer-rate", transferRate.bytes()),
-        stagingRate == null
-            ? transferRate.bytes()
-            : checkPositive("--staging-rate", stagingRate.bytes()),
-        deadline,
-        serverCount,
-        changedPercent / 100,
-        rebuildsPerDay,
-        recordSize.bytes());
+        downloadBytesPerSecond,
+        stagingBytesPerSecond);
   }
 
   private long getRawBytes() {

@@ -1,13 +1,17 @@
 package io.flipstore.cli.plan;
 
 import io.flipstore.cli.EnumNames;
-import io.flipstore.reconciler.FleetSizing;
+import io.flipstore.reconciler.sizing.FleetSizing;
+import io.flipstore.reconciler.sizing.Limit;
+import io.flipstore.reconciler.sizing.ServerCapacity;
+import io.flipstore.reconciler.sizing.SizingChange;
 import io.flipstore.runtime.ByteSize;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
-/** Formats two fleets side by side. */
+/** Formats two fleets side by side, and the advice for the first. */
 final class SizingFormatter {
   private final StringBuilder text = new StringBuilder();
   private final FleetSizing first;
@@ -18,10 +22,70 @@ final class SizingFormatter {
     this.second = second;
   }
 
-  static String formatSizings(FleetSizing first, FleetSizing second) {
+  static String formatSizings(
+      FleetSizing first, FleetSizing second, ServerCapacity server, List<Advice> advice) {
     SizingFormatter formatter = new SizingFormatter(first, second);
     formatter.addRows();
-    return formatter.text + "All figures are extrapolated from the given sizes and rates.";
+    formatter.addAdvice(server, advice);
+    return formatter.text + "\nAll figures are extrapolated from the given sizes and rates.";
+  }
+
+  private void addAdvice(ServerCapacity server, List<Advice> advice) {
+    text.append(
+        "\nWith %d %s per zone, the limit is the %s.\n%s\n\n"
+            .formatted(
+                first.groupsPerZone(),
+                first.groupsPerZone() == 1 ? "group" : "groups",
+                EnumNames.formatName(first.limit()),
+                describeLimit(first.limit(), server)));
+    addAdviceRow("Change", "Servers", "Limit", "Swap time", "Bucket/s");
+    for (Advice row : advice) {
+      addAdviceRow(
+          row.changes().size() == 1 ? describeChange(row.changes().getFirst()) : "All of these",
+          row.serverCount(),
+          EnumNames.formatName(row.limit()),
+          formatSeconds(row.swapSeconds()),
+          ByteSize.format(row.blobStoreBytesPerSecond()));
+    }
+  }
+
+  private void addAdviceRow(Object... cells) {
+    text.append("%-36s%8s  %-16s%13s%10s\n".formatted(cells));
+  }
+
+  private static String describeLimit(Limit limit, ServerCapacity server) {
+    return switch (limit) {
+      case DISK_SPACE ->
+          "Fewer servers of %s (--server-disk) cannot hold the live, rollback and new versions."
+              .formatted(ByteSize.format(server.diskBytes()));
+      case LOOKUP_RATE ->
+          "At %d lookups/s each (--server-rate), fewer servers cannot carry the peak in a swap with a zone down."
+              .formatted(server.lookupsPerSecond());
+      case DOWNLOAD_RATE ->
+          "At %s/s each (--transfer-rate), fewer servers cannot download a swap before its deadline."
+              .formatted(ByteSize.format(server.downloadBytesPerSecond()));
+      case DISK_WRITE_RATE ->
+          "At %s/s each (--staging-rate), fewer servers cannot write a swap before its deadline."
+              .formatted(ByteSize.format(server.stagingBytesPerSecond()));
+      case REBUILD_RATE ->
+          "Fewer servers cannot stage a day's rebuilds (--rebuilds-per-day) in a day.";
+    };
+  }
+
+  private static String describeChange(SizingChange change) {
+    return switch (change) {
+      case PATCHES -> "Patches, if " + SizingChange.PATCHED_PERCENT + "% of the rows change";
+      case STAGE -> "'stage' before each publish";
+      case HALF_SWAP_BYTES -> "Half as many bytes swap at once";
+      case DOUBLE_STAGING_RATE -> "Disks that write twice as fast";
+      case DOUBLE_DOWNLOAD_RATE -> "A network that is twice as fast";
+      case DOUBLE_DISK_SPACE -> "Twice the disk space per server";
+      case DOUBLE_LOOKUP_RATE -> "Twice the lookups per server";
+    };
+  }
+
+  private static String formatSeconds(long seconds) {
+    return seconds / 60 + " min " + seconds % 60 + " s";
   }
 
   private void addRows() {
@@ -32,9 +96,7 @@ final class SizingFormatter {
           "  Minimum for " + EnumNames.formatName(resource),
           sizing -> sizing.minServerCounts().getOrDefault(resource, 0L));
     }
-    addRow(
-        "Swap time",
-        sizing -> sizing.swapSeconds() / 60 + " min " + sizing.swapSeconds() % 60 + " s");
+    addRow("Swap time", sizing -> formatSeconds(sizing.swapSeconds()));
     addSizeRow("Bucket output per second", FleetSizing::blobStoreBytesPerSecond);
     text.append("Per server\n");
     addSizeRow("  Live data", FleetSizing::liveBytesPerServer);
@@ -44,6 +106,7 @@ final class SizingFormatter {
     addRow("  Lookups/s at peak", FleetSizing::lookupsPerSecondPerServer);
     addRow("  In a swap with a zone down", FleetSizing::worstLookupsPerSecondPerServer);
     addSizeRow("  Staged in a swap", FleetSizing::swapBytesPerServer);
+    addSizeRow("  Staged per second", FleetSizing::stagingBytesPerSecond);
     addSizeRow("  Downloaded in a swap", FleetSizing::downloadBytesPerServer);
     text.append("Per day\n");
     addSizeRow("  Disk writes per server", sizing -> sizing.perDay().diskBytesPerServer());

@@ -8,12 +8,19 @@ import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanCommandTest {
-  private static final String WORKLOAD = "--keys 400B --rate 500k --swap-bytes 3.5TB";
+  private static final String WORKLOAD =
+      "--keys 400B --rate 500k --swap-bytes 3.5TB --groups-per-zone 2 --transfer-rate 100MB";
+
+  /** Three copies of 20 TB are 67.65 TB with the file overhead and the imbalance. */
+  private static final String FULL_SWAP =
+      "--bytes 20TB --rate 500k --groups-per-zone 1 --server-rate 20k";
 
   private final StringWriter output = new StringWriter();
   private final StringWriter errors = new StringWriter();
@@ -32,7 +39,8 @@ class PlanCommandTest {
 
   @Test
   void patchesReduceDownloadsButNotDiskWrites() throws IOException {
-    String fleet = WORKLOAD + " --json --servers 600 --staging-rate 400MB --transfer-rate 100MB";
+    // Both rates are at most the base rates, so that the hardware sets the pace.
+    String fleet = WORKLOAD.replace("100MB", "25MB --staging-rate 100MB --json --servers 2400");
     assertThat(runPlan(fleet)).isZero();
     JsonNode full = Json.MAPPER.readTree(output.toString());
     output.getBuffer().setLength(0);
@@ -52,9 +60,63 @@ class PlanCommandTest {
         .isBetween(3.9, 4.1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "--server-disk 1TB --transfer-rate 1GB, 240, disk space, --server-disk",
+    "--server-disk 9TB --transfer-rate 2GB, 42, lookup rate, --server-rate",
+    "--server-disk 9TB --transfer-rate 100MB --staging-rate 1GB, 459, download rate, --transfer-rate",
+    "--server-disk 9TB --transfer-rate 1GB --staging-rate 100MB, 459, disk write rate, --staging-rate",
+    "--server-disk 9TB --transfer-rate 10MB --staged, 159, rebuild rate, --rebuilds-per-day"
+  })
+  void namesTheBindingLimitAndItsOption(
+      String options, int expectedCount, String expectedLimit, String expectedOption) {
+    assertThat(runPlan(FULL_SWAP + " " + options)).isZero();
+
+    assertThat(output.toString())
+        .containsPattern("Servers +" + expectedCount + " ")
+        .contains("the limit is the " + expectedLimit, expectedOption);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, patches, --staging-rate 200MB --changed-percent 8, 231",
+    "1, stage, --staging-rate 200MB --staged, 42",
+    "2, half_swap_bytes, --staging-rate 200MB --swap-bytes 10TB, 117",
+    "3, double_staging_rate, --staging-rate 400MB, 153"
+  })
+  void adviceEqualsThePlanWithThatChange(
+      int index, String change, String changedOptions, long expectedCount) throws IOException {
+    String fleet = FULL_SWAP + " --server-disk 9TB --transfer-rate 300MB ";
+
+    JsonNode advice =
+        computePlan(fleet + "--staging-rate 200MB --servers 600").get("advice").get(index);
+    JsonNode changed = computePlan(fleet + changedOptions);
+
+    assertThat(advice.at("/changes/0").asText()).isEqualTo(change);
+    assertThat(advice.get("server_count").asLong()).isEqualTo(expectedCount);
+    for (String field :
+        List.of("server_count", "limit", "swap_seconds", "blob_store_bytes_per_second")) {
+      assertThat(advice.get(field)).as(field).isEqualTo(changed.get(field));
+    }
+  }
+
+  @Test
+  void transfersAimAtHalfTheDeadlineBetweenTheBaseRateAndTheHardware() throws IOException {
+    String fleet = FULL_SWAP + " --server-disk 9TB --transfer-rate 1GB --servers ";
+
+    assertThat(computePlan(fleet + 48).get("staging_bytes_per_second").asLong())
+        .isEqualTo(1_000_000_000);
+    assertThat(computePlan(fleet + 90).get("swap_seconds").asLong()).isEqualTo(900);
+    JsonNode large = computePlan(fleet + 3000);
+    assertThat(large.get("swap_seconds").asLong()).isLessThan(900);
+    assertThat(large.get("staging_bytes_per_second").asLong())
+        .isBetween(100_000_000L, 999_000_000L)
+        .isEqualTo(computePlan(fleet + 6000).get("staging_bytes_per_second").asLong());
+  }
+
   @Test
   void smallestGroupCarriesThePeakOfItsZone() throws IOException {
-    String workload = "--keys 1B --rate 30k --zones 1 --server-rate 20k --json";
+    String workload = "--keys 1B --rate 30k --zones 1 --groups-per-zone 2 --server-rate 20k --json";
 
     assertThat(runPlan(workload + " --servers 3")).isEqualTo(1);
 
@@ -88,6 +150,12 @@ class PlanCommandTest {
   void rejectsInvalidArguments(String arguments) {
     assertThat(runPlan(arguments)).isEqualTo(2);
     assertThat(output.toString()).isEmpty();
+  }
+
+  private JsonNode computePlan(String options) throws IOException {
+    output.getBuffer().setLength(0);
+    assertThat(runPlan(options + " --json")).isZero();
+    return Json.MAPPER.readTree(output.toString());
   }
 
   private int runPlan(String options) {

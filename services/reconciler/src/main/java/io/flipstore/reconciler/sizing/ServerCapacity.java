@@ -1,0 +1,12 @@
+package io.flipstore.reconciler.sizing;
+
+/**
+ * The most that one server can do inside the latency limits.
+ *
+ * @param stagingBytesPerSecond the rate at which it can write files, patched or downloaded
+ */
+public record ServerCapacity(
+    long diskBytes,
+    long lookupsPerSecond,
+    long downloadBytesPerSecond,
+    long stagingBytesPerSecond) {}

@@ -27,8 +27,10 @@ start_node() {
   start_process "$@" --config "$run_directory/config/node.yaml" --insecure --data-dir "$data_directory/$1"
 }
 
+# A compiler thread that exited would take its CPU time out of the JIT's share.
 start_coordinator() {
-  start_node "coordinator-$1" -Xmx2g coordinator --id "coordinator-$1"
+  start_node "coordinator-$1" "-Xmx2g -XX:-UseDynamicNumberOfCompilerThreads ${COORDINATOR_JAVA_OPTIONS:-}" \
+    coordinator --id "coordinator-$1"
 }
 
 # Only server-0 has the default collector and compiler. It has one event loop, which the probe observes.
@@ -70,14 +72,24 @@ check_status() { find_leader "${2:-}" && [[ $(call_coordinator "$leader" v1/stat
 
 are_all_live() { check_status "[.zones[].live_server_count] | add == $server_count" "${1:-}"; }
 
-read_cpu_millis() { awk -v tick="$(getconf CLK_TCK)" '{ printf "%d", ($14 + $15) * 1000 / tick }' "/proc/$(get_pid "$1")/stat"; }
+# Prints the CPU time of a process, of its JIT compiler threads and of its garbage collector threads.
+read_cpu_millis() {
+  local pid
+  pid=$(get_pid "$1")
+  { cat "/proc/$pid/stat" "/proc/$pid"/task/*/stat 2>/dev/null || true; } | awk -v tick="$(getconf CLK_TCK)" '{
+    kind = NR == 1 ? "all" : /\(C[12] Compiler/ ? "jit" : /\((GC Thread|G1 )/ ? "gc" : "other"
+    sub(/.*\) /, ""); millis[kind] += ($12 + $13) * 1000 / tick }
+    END { printf "%d %d %d", millis["all"], millis["jit"], millis["gc"] }'
+}
 
 read_histograms() { call_coordinator "$leader" metrics | grep -E '^flipstore_coordinator_(commit|decision)_seconds_bucket'; }
 
 # Usage: print_leader_load LABEL START_MILLIS START_CPU_MILLIS START_HISTOGRAMS
 print_leader_load() {
   local millis=$(($(read_millis) - $2))
-  echo "$1: $millis ms, leader $((100 * ($(read_cpu_millis "coordinator-$leader") - $3) / millis))% of a core"
+  echo "$3 $(read_cpu_millis "coordinator-$leader")" | awk -v label="$1" -v millis="$millis" '{
+    printf "%s: %d ms, leader %.2f cores (JIT %.2f, GC %.2f)\n",
+      label, millis, ($4 - $1) / millis, ($5 - $2) / millis, ($6 - $3) / millis }'
   paste <(echo "$4") <(read_histograms) | awk '{
     split($1, parts, /[_"]/); name = parts[3]; count = $4 - $2 - totals[name]; totals[name] += count
     if (count > 0) lines[name] = lines[name] " <=" parts[6] ":" count }
@@ -159,6 +171,14 @@ run_serve() {
   done
 }
 
+run_simulate() {
+  nohup "$JAVA_HOME/bin/java" -Xmx2g -XX:+UseParallelGC -cp "$run_directory/flipstore/lib/client/*:$run_directory/flipstore/lib/*" \
+    "$run_directory/SimulatedFleet.java" "$run_directory/config/node.yaml" "$server_count" \
+    $((table_count * partition_count * 3 * group_count / server_count / 15 + 1)) "$host" $((base_port + 20)) \
+    </dev/null >>"$data_directory/logs/fleet.log" 2>&1 &
+  echo $! >"$data_directory/logs/fleet.pid"
+}
+
 run_build() {
   local shard worker
   for worker in "${workers[@]}"; do
@@ -201,6 +221,9 @@ run_stage() { measure_leader "Staging of a third version" stage_generation 3; }
 run_steady() {
   measure_leader "Steady" sleep 10
   print_resources "coordinator-$leader"
+}
+
+run_clients() {
   "$JAVA_HOME/bin/javac" -d "$data_directory/classes" -cp "$("$flipstore" classpath)" "$run_directory/RoutingProbe.java"
   for _ in 1 2 3; do run_probe start "$FLIPSTORE_CONFIG"; done
   run_probe ping "$(get_server_address 0)" "$run_directory/config/admin.token"
@@ -208,7 +231,7 @@ run_steady() {
 
 run_failover() {
   local signal
-  for signal in KILL KILL KILL STOP STOP STOP; do measure_failover "$signal"; done
+  for signal in ${SIGNALS:-KILL KILL KILL STOP STOP STOP}; do measure_failover "$signal"; done
 }
 
 run_flip() { measure_leader "Swap to the staged version" publish_generation 3; }

@@ -41,6 +41,7 @@ public final class ExportJob {
       for (int version = 1; version <= 2; version++) {
         exportVersion(session, Path.of(arguments[0]), version);
       }
+      exportParquetAndJson(session, Path.of(arguments[0]), 3);
     }
   }
 
@@ -53,7 +54,7 @@ public final class ExportJob {
         .getOrCreate();
   }
 
-  private static void exportVersion(SparkSession session, Path root, int version)
+  private static void exportParquetAndJson(SparkSession session, Path root, int version)
       throws IOException {
     Dataset<Row> rows = createRows(session, version);
     String parquet = root + "/parquet/" + version;
@@ -63,6 +64,12 @@ public final class ExportJob {
     String json = root + "/json/" + version;
     rows.write().json(json);
     writeExpectedRows(json, session.read().json(json));
+  }
+
+  private static void exportVersion(SparkSession session, Path root, int version)
+      throws IOException {
+    exportParquetAndJson(session, root, version);
+    Dataset<Row> rows = createRows(session, version);
 
     String csv = root + "/csv/" + version;
     Dataset<Row> flatRows = rows.select("id", "text", "count", "ratio", "day");

@@ -2,6 +2,7 @@ package io.flipstore.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,7 +11,10 @@ import io.flipstore.client.LookupResult;
 import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.integration.support.TestPaths;
+import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.localcluster.NodeRole;
 import io.flipstore.runtime.Json;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +29,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -98,6 +102,42 @@ class SparkExportTest {
   }
 
   @Test
+  void datasetSurvivesKilledServersThroughSwapAndDownloadedRollback() throws Exception {
+    try (TestCluster cluster = TestCluster.start("SparkDataset", options -> options.zoneCount(3));
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      LocalCluster nodes = cluster.getLocalCluster();
+      cluster.runInProcess("dataset create exports parquet json").assertSuccess();
+      List<String> firstBuildIds = publishDataset(cluster, 1);
+      try (FlipstoreClient firstClient = cluster.prepareClient("a").build();
+          FlipstoreClient secondClient = cluster.prepareClient("b").build();
+          CheckedLoad parquetLoad = new CheckedLoad(firstClient, executor, "parquet", 1, 2, 3, 1);
+          CheckedLoad jsonLoad = new CheckedLoad(secondClient, executor, "json", 1, 2, 3, 1)) {
+        waitUntilAllKeysChecked(1, parquetLoad, jsonLoad);
+
+        nodes.killNode("server-b-0");
+        publishDataset(cluster, 2);
+        waitUntilAllKeysChecked(2, parquetLoad, jsonLoad);
+        nodes.restartNode("server-b-0");
+
+        // Servers keep one earlier version, so a third one removes the files of the first.
+        publishDataset(cluster, 3);
+        await().atMost(Duration.ofMinutes(2)).until(() -> countFiles(nodes, firstBuildIds) == 0);
+
+        RunningCommand rollback =
+            cluster.startCommand("dataset", "rollback", "exports", "--to=1", "--wait");
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .pollInterval(BATCH_INTERVAL)
+            .until(() -> parquetLoad.hasCheckedKeys(4, 1));
+        nodes.killNode("server-a-0");
+        rollback.waitForResult().assertSuccess();
+        waitUntilAllKeysChecked(4, parquetLoad, jsonLoad);
+        assertThat(countFiles(nodes, firstBuildIds)).isPositive();
+      }
+    }
+  }
+
+  @Test
   void defaultCsvNamesEachOptionThatItNeeds() throws Exception {
     Path input = directory.resolve("csv/1");
     assertThat(CLUSTER.runCommand("build", "new", input).assertExitCode(1).stderr())
@@ -112,57 +152,61 @@ class SparkExportTest {
 
   private static void swapAndRollBack(
       FlipstoreClient client, ExecutorService executor, String table) throws Exception {
-    Map<String, JsonNode> firstRows = readExpectedRows(table, 1);
-    Map<Long, Map<String, JsonNode>> rowsByVersion =
-        Map.of(1L, firstRows, 2L, readExpectedRows(table, 2), 3L, firstRows);
-    Map<Long, Set<String>> checkedKeys = new ConcurrentHashMap<>();
-    AtomicBoolean isStopped = new AtomicBoolean();
     pushExport(table, 1, "--key=id");
-    Future<?> load =
-        executor.submit(() -> {
-          for (int firstKey = 0;
-              !isStopped.get();
-              firstKey = (firstKey + BATCH_KEY_COUNT) % KEY_RANGE) {
-            List<String> keys =
-                IntStream.range(firstKey, firstKey + BATCH_KEY_COUNT)
-                    .mapToObj(index -> Integer.toString(index * KEY_STRIDE % KEY_RANGE))
-                    .toList();
-            List<CompletableFuture<LookupResult>> lookups =
-                keys.stream().map(key -> client.getAsync(table, key)).toList();
-            for (int index = 0; index < keys.size(); index++) {
-              String key = keys.get(index);
-              LookupResult result = lookups.get(index).get();
-              Object actual = result.isPresent() ? Json.MAPPER.readTree(result.value()) : null;
-              assertThat(actual)
-                  .as("%s, version %d, key %s", table, result.version(), key)
-                  .isEqualTo(rowsByVersion.get(result.version()).get(key));
-              checkedKeys
-                  .computeIfAbsent(result.version(), _ -> ConcurrentHashMap.newKeySet())
-                  .add(key);
-            }
-            Thread.sleep(BATCH_INTERVAL);
-          }
-          return null;
-        });
-    try {
-      waitUntilAllKeysChecked(checkedKeys, 1, load);
+    try (CheckedLoad load = new CheckedLoad(client, executor, table, 1, 2, 1)) {
+      waitUntilAllKeysChecked(1, load);
       // The live version supplies the key column.
       pushExport(table, 2);
-      waitUntilAllKeysChecked(checkedKeys, 2, load);
+      waitUntilAllKeysChecked(2, load);
       CLUSTER.runCommand("rollback", table, "--wait").assertSuccess();
-      waitUntilAllKeysChecked(checkedKeys, 3, load);
-    } finally {
-      isStopped.set(true);
+      waitUntilAllKeysChecked(3, load);
     }
-    load.get();
   }
 
-  private static void waitUntilAllKeysChecked(
-      Map<Long, Set<String>> checkedKeys, long version, Future<?> load) {
+  private static void waitUntilAllKeysChecked(long version, CheckedLoad... loads) {
     await()
         .atMost(Duration.ofMinutes(2))
-        .until(
-            () -> load.isDone() || checkedKeys.getOrDefault(version, Set.of()).size() == KEY_RANGE);
+        .until(() -> Stream.of(loads).allMatch(load -> load.hasCheckedKeys(version, KEY_RANGE)));
+  }
+
+  /** Builds and publishes both tables of the dataset, and returns their build ids. */
+  private static List<String> publishDataset(TestCluster cluster, int exportNumber) {
+    List<String> buildIds =
+        Stream.of("parquet", "json")
+            .map(table ->
+                cluster
+                    .runInProcess(
+                        "build --key=id --json",
+                        table,
+                        directory.resolve(table + "/" + exportNumber))
+                    .assertSuccess()
+                    .parseJson()
+                    .required("build_id")
+                    .asText())
+            .toList();
+    cluster
+        .runInProcess(
+            "dataset publish exports --wait",
+            "parquet=" + buildIds.get(0),
+            "json=" + buildIds.get(1))
+        .assertSuccess();
+    return buildIds;
+  }
+
+  /** Counts the files of {@code buildIds} on all servers. */
+  private static long countFiles(LocalCluster nodes, List<String> buildIds) {
+    return nodes.getNodes(NodeRole.SERVER).stream()
+        .flatMap(server -> listFiles(nodes.getDataDirectory(server.id()).toFile()))
+        .filter(file -> buildIds.stream().anyMatch(file.getPath()::contains))
+        .count();
+  }
+
+  /** Unlike {@link Files#walk}, this tolerates concurrent deletions. */
+  private static Stream<File> listFiles(File path) {
+    File[] children = path.listFiles();
+    return children == null
+        ? Stream.of(path)
+        : Stream.of(children).flatMap(SparkExportTest::listFiles);
   }
 
   private static void pushExport(String table, int version, String... options) throws Exception {
@@ -182,5 +226,59 @@ class SparkExportTest {
     }
     assertThat(rows).hasSize(3_000);
     return rows;
+  }
+
+  /** Looks up every key of a table in turn. Closing it throws if a lookup failed or was wrong. */
+  private static final class CheckedLoad implements AutoCloseable {
+    private final List<Map<String, JsonNode>> rowsByVersion = new ArrayList<>();
+    private final Map<Long, Set<String>> checkedKeys = new ConcurrentHashMap<>();
+    private final CompletableFuture<?> task;
+    private volatile boolean isStopped;
+
+    /** {@code exportNumbers} are the exports that versions 1, 2 and so on hold. */
+    CheckedLoad(
+        FlipstoreClient client, ExecutorService executor, String table, int... exportNumbers)
+        throws IOException {
+      for (int exportNumber : exportNumbers) {
+        rowsByVersion.add(readExpectedRows(table, exportNumber));
+      }
+      task =
+          CompletableFuture.runAsync(
+              () -> assertDoesNotThrow(() -> runLookups(client, table)), executor);
+    }
+
+    /** Also returns true after a failure, which {@link #close} reports. */
+    boolean hasCheckedKeys(long version, int keyCount) {
+      return task.isDone() || checkedKeys.getOrDefault(version, Set.of()).size() >= keyCount;
+    }
+
+    @Override
+    public void close() {
+      isStopped = true;
+      task.join();
+    }
+
+    private void runLookups(FlipstoreClient client, String table) throws Exception {
+      for (int firstKey = 0; !isStopped; firstKey = (firstKey + BATCH_KEY_COUNT) % KEY_RANGE) {
+        List<String> keys =
+            IntStream.range(firstKey, firstKey + BATCH_KEY_COUNT)
+                .mapToObj(index -> Integer.toString(index * KEY_STRIDE % KEY_RANGE))
+                .toList();
+        List<CompletableFuture<LookupResult>> lookups =
+            keys.stream().map(key -> client.getAsync(table, key)).toList();
+        for (int index = 0; index < keys.size(); index++) {
+          String key = keys.get(index);
+          LookupResult result = lookups.get(index).get();
+          Object actual = result.isPresent() ? Json.MAPPER.readTree(result.value()) : null;
+          assertThat(actual)
+              .as("%s, version %d, key %s", table, result.version(), key)
+              .isEqualTo(rowsByVersion.get((int) result.version() - 1).get(key));
+          checkedKeys
+              .computeIfAbsent(result.version(), _ -> ConcurrentHashMap.newKeySet())
+              .add(key);
+        }
+        Thread.sleep(BATCH_INTERVAL);
+      }
+    }
   }
 }

@@ -33,3 +33,6 @@ comparison with the bucket would hide a lost publish. The leader skips when it i
 is still missing. A failover before that forgets the skip, and can reuse a number that no client has read and no command has acknowledged.
 
 **Costs.** A publish flips one heartbeat round trip later. With two of three zones cut off from a working quorum of coordinators, nothing flips until their leases end.
+
+**Open.** Of the further seeds 4,000,500 to 4,005,499, seed 4,004,301 fails the gateway restart check, after a restore of the coordinators. The cause is not isolated.
+One suspect is that a restore clears `is_new`. Another is that the simulation restores from any reachable servers, as `--force` does.

@@ -134,10 +134,10 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     Encoding encoding = Objects.requireNonNullElse(batch.encoding(), Encoding.UTF8);
     List<Supplier<LookupResult>> results =
         keys.stream().map(key -> reply.addKey(table, encoding.decodeKey(key), versions)).toList();
-    return () ->
+    return reply.setEncoder(() ->
         HttpResponses.createBatchResponse(
             ResultDocument.create(
-                table, keys, results.stream().map(Supplier::get).toList(), encoding));
+                table, keys, results.stream().map(Supplier::get).toList(), encoding)));
   }
 
   private static void requireMethod(FullHttpRequest request, HttpMethod expected) {

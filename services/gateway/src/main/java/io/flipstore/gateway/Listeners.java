@@ -36,6 +36,8 @@ final class Listeners implements AutoCloseable {
   private final @Nullable SslContext sslContext;
   private final int maxConnections;
   private final Map<EventLoop, LookupThrottle> throttles = new ConcurrentHashMap<>();
+  private final StalledConnections stalledConnections =
+      new StalledConnections(Runtime.getRuntime().maxMemory() / 4);
   private final ChannelGroup serverChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final RepeatedErrorLog errorLog =
@@ -109,7 +111,7 @@ final class Listeners implements AutoCloseable {
             backend,
             channel,
             throttles.computeIfAbsent(channel.eventLoop(), _ -> new LookupThrottle()));
-    protocol.accept(pipeline.addLast(queue), queue);
+    protocol.accept(pipeline.addLast(new SlicingWriter(channel, stalledConnections), queue), queue);
     pipeline.addLast(
         new ChannelInboundHandlerAdapter() {
           @Override

@@ -6,7 +6,9 @@ import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The reply to one request: the reads that it waits for and the code that then writes it. */
 final class Reply {
   private static final int MAX_TABLE_COUNT = 256;
+
+  /** The size of a request and its values up to which the event loop encodes the reply itself. */
+  private static final int MAX_INLINE_ENCODING_BYTES = 32 << 10;
 
   final List<TableRead> reads = new ArrayList<>(1);
   final long requestBytes;
@@ -28,6 +33,8 @@ final class Reply {
   private Runnable resultWriter = () -> {};
   private @Nullable HttpException error;
   private int keyCount;
+  private @Nullable Runnable encoder;
+  private long encodedVersion;
 
   Reply(long requestBytes, Consumer<HttpException> errorWriter) {
     this.requestBytes = requestBytes;
@@ -54,6 +61,33 @@ final class Reply {
 
   void setResultWriter(Runnable writer) {
     resultWriter = writer;
+  }
+
+  /**
+   * Sets the code that encodes the results of the only read, and that any thread may run. The
+   * returned supplier gives its output to the result writer.
+   */
+  <T> Supplier<T> setEncoder(Supplier<T> source) {
+    AtomicReference<T> encoded = new AtomicReference<>();
+    encoder = () -> encoded.set(source.get());
+    return () -> Objects.requireNonNullElseGet(encoded.get(), source);
+  }
+
+  /**
+   * Runs the encoder on another thread. Returns null if the results are small or already encoded.
+   */
+  @Nullable CompletableFuture<?> startEncodingIfLarge() {
+    if (encoder == null) {
+      return null;
+    }
+    TableRead read = reads.getFirst();
+    boolean isSmall = requestBytes + read.countValueBytes() <= MAX_INLINE_ENCODING_BYTES;
+    // The output for an earlier version must be replaced, whatever the size of this one.
+    if (read.getVersion() == encodedVersion || (isSmall && encodedVersion == 0)) {
+      return null;
+    }
+    encodedVersion = read.getVersion();
+    return CompletableFuture.runAsync(encoder);
   }
 
   void setFailure(Throwable failure) {

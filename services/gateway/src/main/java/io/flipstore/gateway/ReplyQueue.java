@@ -32,6 +32,9 @@ final class ReplyQueue extends ChannelDuplexHandler {
   private static final long MAX_BUFFERED_VALUE_BYTES = 4 << 20;
   private static final int MAX_OUTPUT_BYTES = 64 << 10;
 
+  /** Below this size, a copy costs less than a buffer of its own. */
+  private static final int MIN_WRAPPED_BYTES = 256;
+
   private record WaitingRead(Reply reply, TableRead read) {}
 
   private final Backend backend;
@@ -88,10 +91,23 @@ final class ReplyQueue extends ChannelDuplexHandler {
    * Returns the buffer in which consecutive replies are coalesced. Only reply writers may use it.
    */
   ByteBuf getOutput() {
+    if (output != null && output.readableBytes() >= MAX_OUTPUT_BYTES) {
+      writeOutput();
+    }
     if (output == null) {
       output = channel.alloc().ioBuffer();
     }
     return output;
+  }
+
+  /** Appends {@code value} to the output, and leaves large copies to the {@link SlicingWriter}. */
+  void writeValue(byte[] value) {
+    if (value.length < (channel.isWritable() ? MAX_OUTPUT_BYTES : MIN_WRAPPED_BYTES)) {
+      getOutput().writeBytes(value);
+    } else {
+      writeOutput();
+      channel.write(Unpooled.wrappedBuffer(value), channel.voidPromise());
+    }
   }
 
   @Override
@@ -176,7 +192,8 @@ final class ReplyQueue extends ChannelDuplexHandler {
     } else if (!reply.hasFailed()) {
       read.results = results;
       bufferedValueBytes += read.countValueBytes();
-      if (bufferedValueBytes > MAX_BUFFERED_VALUE_BYTES && reply != replies.peek()) {
+      boolean isWrittenNext = reply == replies.peek() && channel.isWritable();
+      if (bufferedValueBytes > MAX_BUFFERED_VALUE_BYTES && !isWrittenNext) {
         discardResults(read);
       }
     }
@@ -205,9 +222,6 @@ final class ReplyQueue extends ChannelDuplexHandler {
         reply.write();
         for (TableRead read : reply.reads) {
           discardResults(read);
-        }
-        if (output != null && output.readableBytes() >= MAX_OUTPUT_BYTES) {
-          writeOutput();
         }
       }
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -273,7 +287,15 @@ final class ReplyQueue extends ChannelDuplexHandler {
         }
       }
     }
-    return reply.reads.size() <= 1 || !restartMismatchedReads(reply);
+    if (reply.reads.size() > 1 && restartMismatchedReads(reply)) {
+      return false;
+    }
+    CompletableFuture<?> encoding = reply.startEncodingIfLarge();
+    if (encoding != null) {
+      // The floor may rise meanwhile, so the checks above run again afterwards.
+      suspendUntil(encoding, reply);
+    }
+    return encoding == null;
   }
 
   /**

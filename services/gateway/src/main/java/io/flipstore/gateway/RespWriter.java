@@ -79,7 +79,8 @@ final class RespWriter {
   void writeBytes(byte @Nullable [] value) {
     if (value != null) {
       writeLine('$', Integer.toString(value.length));
-      queue.getOutput().ensureWritable(value.length + 2).writeBytes(value).writeShort(CRLF);
+      queue.writeValue(value);
+      queue.getOutput().writeShort(CRLF);
     } else if (protocolVersion == 2) {
       writeLine('$', "-1");
     } else {

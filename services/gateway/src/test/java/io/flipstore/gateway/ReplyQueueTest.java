@@ -11,12 +11,14 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -128,6 +130,46 @@ class ReplyQueueTest {
       assertThat(socket.getInputStream().readNBytes(expected.length()))
           .isEqualTo(expected.getBytes(ISO_8859_1));
       assertThat(gateway.client.callCount).hasValue(11 + 6);
+    }
+  }
+
+  @Test
+  void sendsLargeRepliesWholeAndInOrderBesideAFrozenReader() throws IOException {
+    String value = "0123456789".repeat(800_000);
+    LookupResult result = new LookupResult(1, value.getBytes(ISO_8859_1));
+    gateway.client.callHandler =
+        call -> call.future().complete(Collections.nCopies(call.keys().size(), result));
+    String body = "{\"keys\":[\"a\"]}";
+    String httpRequests =
+        "POST /v1/tables/t/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(body.length(), body)
+            + "GET /v1/tables/t/keys/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    try (Socket frozen =
+            GatewayFixture.sendText(gateway.respPort, "MGET t:a t:b\r\nGET t:c\r\nQUIT\r\n");
+        Socket http = GatewayFixture.sendText(gateway.httpPort, httpRequests)) {
+      assertThat(
+              new String(http.getInputStream().readAllBytes(), ISO_8859_1).replace(value, "VALUE"))
+          .contains("[{\"key\":\"a\",\"value\":\"VALUE\"}]}HTTP/1.1 200")
+          .endsWith("\r\n\r\nVALUE");
+      assertThat(
+              new String(frozen.getInputStream().readAllBytes(), ISO_8859_1)
+                  .replace(value, "VALUE"))
+          .isEqualTo("*2\r\n" + "$8000000\r\nVALUE\r\n".repeat(3) + "+OK\r\n");
+    }
+  }
+
+  @Test
+  void encodesAgainIfALargeReplyIsRepeatedOnANewerVersion() {
+    Reply reply = new Reply(0, _ -> {});
+    Supplier<LookupResult> result = reply.addKey("t", new byte[1], VersionRange.ANY);
+    Supplier<Long> encoded = reply.setEncoder(() -> result.get().version());
+    for (LookupResult next :
+        List.of(new LookupResult(1, new byte[1 << 20]), new LookupResult(2, null))) {
+      reply.reads.getFirst().results = List.of(next);
+      reply.startEncodingIfLarge().join();
+
+      assertThat(reply.startEncodingIfLarge()).isNull();
+      assertThat(encoded.get()).isEqualTo(next.version());
     }
   }
 

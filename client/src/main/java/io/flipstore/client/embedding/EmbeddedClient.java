@@ -3,10 +3,12 @@ package io.flipstore.client.embedding;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.protocol.net.Transport;
+import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose owner controls its start and its version floors. Thread-safe. */
@@ -40,6 +42,12 @@ public interface EmbeddedClient extends FlipstoreClient {
 
   /** Restores the floor of a table or dataset that an earlier process reached. */
   void raiseFloor(String table, long version);
+
+  /**
+   * Sets what runs before lookups use a new routing. It runs on no event loop, and lookups use the
+   * previous routing until it returns.
+   */
+  void setRoutingPreparer(Consumer<Routing> preparer);
 
   /**
    * Returns null if the client has started and reaches a server of its cluster, and otherwise the

@@ -12,6 +12,7 @@ import io.flipstore.client.LookupTimeoutException;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,11 @@ public final class ClusterClient implements EmbeddedClient {
               state.settings.timeout()));
       state.resetCounters();
     }
+  }
+
+  @Override
+  public void setRoutingPreparer(Consumer<Routing> preparer) {
+    state.routingLog.setUpdatePreparer(preparer);
   }
 
   @Override

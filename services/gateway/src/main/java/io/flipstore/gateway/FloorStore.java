@@ -1,5 +1,9 @@
 package io.flipstore.gateway;
 
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.Json;
@@ -12,26 +16,30 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The highest version of each dataset or lone table that the gateway has delivered, kept on disk.
- * Thread-safe.
+ * The highest version of each dataset or lone table that the gateway has delivered. The saved
+ * floor, from which the next process starts, is never lower. Thread-safe.
  */
 final class FloorStore implements AutoCloseable {
   static final String FILE_NAME = "version-floors.json";
   private static final int FORMAT_VERSION = 1;
   private static final long WRITE_TIMEOUT_SECONDS = 10;
 
+  /** Far below the time for which servers still answer from the previous version. */
+  private static final long MAX_ROUTING_DELAY_MILLIS = 100;
+
   record Document(
       int formatVersion, String clusterId, @Nullable Map<String, Long> floors, long checksum) {}
-
-  private record Floor(String dataset, long version) {}
 
   private final Path file;
   private final String clusterId;
@@ -40,31 +48,70 @@ final class FloorStore implements AutoCloseable {
           Thread.ofPlatform().name("floor-writer").daemon().factory());
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(FloorStore.class));
-  private final Map<Floor, CompletableFuture<?>> pendingWrites = new HashMap<>();
-  private volatile Map<String, Long> floors;
+  private final Map<Map<String, Long>, CompletableFuture<?>> pendingWrites = new HashMap<>();
+  private final Map<String, Long> deliveredFloors;
+  private volatile Map<String, Long> savedFloors;
 
   FloorStore(Path directory, String clusterId) throws IOException {
     file = directory.resolve(FILE_NAME);
     this.clusterId = clusterId;
-    floors = Files.exists(file) ? readFloors(file, clusterId) : Map.of();
+    savedFloors = Files.exists(file) ? readFloors(file, clusterId) : Map.of();
+    deliveredFloors = new ConcurrentHashMap<>(savedFloors);
     // Fails at start if the directory is not writable, and loads the classes that a flip needs.
-    writeFloors(floors);
+    writeFloors(savedFloors);
   }
 
-  Map<String, Long> getFloors() {
-    return floors;
+  Map<String, Long> getSavedFloors() {
+    return savedFloors;
   }
 
   long getFloor(String dataset) {
-    return floors.getOrDefault(dataset, 0L);
+    return deliveredFloors.getOrDefault(dataset, 0L);
   }
 
-  /** Returns a future that completes once a floor of at least {@code version} is durable. */
-  synchronized CompletableFuture<?> raiseFloor(String dataset, long version) {
+  /** Raises the floor to {@code version}, or returns false if that must be saved first. */
+  boolean tryRaiseFloor(String dataset, long version) {
+    boolean isSaved = isSaved(dataset, version);
+    if (isSaved) {
+      deliveredFloors.merge(dataset, version, Math::max);
+    }
+    return isSaved;
+  }
+
+  /**
+   * Saves the activated versions of the datasets that callers have read, so that no lookup waits
+   * for the disk once {@code routing} is in use. A slow or failed write is left to the first lookup
+   * that needs it.
+   */
+  void saveActivatedVersions(Routing routing) {
+    Map<String, Long> versions = new HashMap<>();
+    for (TableRouting table : routing.tables().values()) {
+      String dataset = table.getDataset();
+      for (VersionRouting version : table.versions()) {
+        if (version.phase() == VersionPhase.ACTIVATED
+            && (savedFloors.containsKey(dataset) || savedFloors.containsKey(table.name()))
+            && !isSaved(dataset, version.version())) {
+          versions.merge(dataset, version.version(), Math::max);
+        }
+      }
+    }
+    if (!versions.isEmpty()) {
+      try {
+        saveFloors(versions).get(MAX_ROUTING_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException | TimeoutException _) {
+        // tryRaiseFloor still refuses these versions.
+      }
+    }
+  }
+
+  /** Returns a future that completes once floors of at least {@code versions} are durable. */
+  synchronized CompletableFuture<?> saveFloors(Map<String, Long> versions) {
     return pendingWrites.computeIfAbsent(
-        new Floor(dataset, version),
-        floor ->
-            CompletableFuture.runAsync(() -> saveFloor(floor), writer)
+        versions,
+        _ ->
+            CompletableFuture.runAsync(() -> mergeFloors(versions), writer)
                 .orTimeout(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
   }
 
@@ -73,20 +120,24 @@ final class FloorStore implements AutoCloseable {
     writer.close();
   }
 
-  private void saveFloor(Floor floor) {
+  private boolean isSaved(String dataset, long version) {
+    return version <= savedFloors.getOrDefault(dataset, 0L);
+  }
+
+  private void mergeFloors(Map<String, Long> versions) {
     try {
-      if (floor.version() > getFloor(floor.dataset())) {
-        Map<String, Long> raised = new HashMap<>(floors);
-        raised.put(floor.dataset(), floor.version());
+      Map<String, Long> raised = new HashMap<>(savedFloors);
+      versions.forEach((dataset, version) -> raised.merge(dataset, version, Math::max));
+      if (!raised.equals(savedFloors)) {
         writeFloors(raised);
-        floors = raised;
+        savedFloors = raised;
       }
     } catch (IOException e) {
       errorLog.warn("Cannot write " + file, e);
       throw new HttpException(503, "floor_not_saved", "The gateway cannot save its version floor");
     } finally {
       synchronized (this) {
-        pendingWrites.remove(floor);
+        pendingWrites.remove(versions);
       }
     }
   }

@@ -125,7 +125,8 @@ public final class Gateway implements AutoCloseable {
             floors != null);
     closeActions.push(client::close);
     if (floors != null) {
-      floors.getFloors().forEach(client::raiseFloor);
+      floors.getSavedFloors().forEach(client::raiseFloor);
+      client.setRoutingPreparer(floors::saveActivatedVersions);
     }
     try {
       client.awaitStartup();

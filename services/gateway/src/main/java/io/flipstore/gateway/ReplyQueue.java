@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -281,8 +282,8 @@ final class ReplyQueue extends ChannelDuplexHandler {
           restartReadsBelow(read.table, floor);
           return false;
         }
-        if (read.getVersion() > datasetFloor) {
-          suspendUntil(floors.raiseFloor(dataset, read.getVersion()), reply);
+        if (read.getVersion() > datasetFloor && !floors.tryRaiseFloor(dataset, read.getVersion())) {
+          suspendUntil(floors.saveFloors(Map.of(dataset, read.getVersion())), reply);
           return false;
         }
       }

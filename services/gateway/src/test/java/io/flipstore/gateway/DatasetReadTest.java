@@ -58,7 +58,7 @@ class DatasetReadTest {
       assertThat(GatewayFixture.readReplies(socket).lines().filter(line -> line.startsWith(":")))
           .containsExactly(":2", ":2");
     }
-    assertThat(floors.getFloors()).isEqualTo(Map.of("d", 2L));
+    assertThat(floors.getSavedFloors()).isEqualTo(Map.of("d", 2L));
   }
 
   @Test

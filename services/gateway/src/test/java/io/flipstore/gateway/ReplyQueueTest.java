@@ -46,7 +46,7 @@ class ReplyQueueTest {
           .containsExactly("*2", ":2", "$1", "a", "*2", ":2", "$1", "b");
     }
     try (FloorStore reloaded = new FloorStore(directory, "cluster")) {
-      assertThat(reloaded.getFloors()).isEqualTo(Map.of("t", 2L));
+      assertThat(reloaded.getSavedFloors()).isEqualTo(Map.of("t", 2L));
     }
   }
 

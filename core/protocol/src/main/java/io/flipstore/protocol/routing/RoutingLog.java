@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Holds the newest {@link Routing} and the encoded deltas that led to it, so that the leader and
@@ -40,6 +41,7 @@ public final class RoutingLog {
   private long historyBytes;
   private RoutingDigests digests = RoutingDigests.EMPTY;
   private volatile Routing routing = Routing.EMPTY;
+  private volatile Consumer<Routing> updatePreparer = next -> {};
 
   public RoutingLog() {
     this(DEFAULT_HISTORY_BYTES);
@@ -52,6 +54,11 @@ public final class RoutingLog {
 
   public Routing getRouting() {
     return routing;
+  }
+
+  /** Sets what {@link #applyUpdate} calls with a new routing, before that becomes current. */
+  public void setUpdatePreparer(Consumer<Routing> preparer) {
+    updatePreparer = preparer;
   }
 
   /** Makes {@code next} current. Its revision must be higher than the current one. */
@@ -108,6 +115,7 @@ public final class RoutingLog {
                 + routing.clusterId()
                 + "'");
       }
+      updatePreparer.accept(next);
       appendUpdates(next, List.of(update));
       return Outcome.APPLIED;
     } catch (IndexOutOfBoundsException e) {

@@ -6,6 +6,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.server.lookup.cache.CacheEraser;
 import io.flipstore.server.lookup.cache.CacheWarmer;
 import io.flipstore.server.lookup.cache.KeyProber;
 import io.flipstore.server.lookup.cache.RecordCache;
@@ -59,6 +60,7 @@ public final class LookupServer implements AutoCloseable {
 
   private final SharedState shared;
   private final CacheWarmer cacheWarmer;
+  private final CacheEraser cacheEraser;
   private final LookupLoops loops;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
@@ -93,6 +95,7 @@ public final class LookupServer implements AutoCloseable {
             new RecordCache(settings.cacheSize().bytes()),
             damageListener);
     cacheWarmer = new CacheWarmer(shared.cache, () -> shared.catalog);
+    cacheEraser = new CacheEraser(shared::eraseEntries);
     loops = new LookupLoops(settings, shared, ringOpener);
     getFallbacks().forEach(LOGGER::warn);
     loops.acceptLoop.scheduleWithFixedDelay(
@@ -137,16 +140,14 @@ public final class LookupServer implements AutoCloseable {
   public OpenPartition openPartition(
       Path path, BuildId buildId, int partition, Disk disk, boolean supportsDirectIo)
       throws IOException {
-    return OpenPartition.open(
-        path,
-        buildId,
-        partition,
+    OpenPartition.Access access =
         new OpenPartition.Access(
             disk,
             settings.directIo() && supportsDirectIo,
             settings.transport() == LookupTransport.IO_URING
                 && loops.socketTransport == Transport.EPOLL,
-            DescriptorCache.PROCESS_CACHE));
+            DescriptorCache.PROCESS_CACHE);
+    return cacheEraser.trackFile(OpenPartition.open(path, buildId, partition, access));
   }
 
   /** Replaces all versions that lookups may name. */
@@ -222,6 +223,7 @@ public final class LookupServer implements AutoCloseable {
       return;
     }
     cacheWarmer.close();
+    cacheEraser.close();
     channels.close().awaitUninterruptibly();
     loops.close();
     shared.cache.close();

@@ -22,7 +22,7 @@ import java.util.function.LongPredicate;
  * key. Thread-safe; no call blocks or allocates. A file never changes and its id is never reused,
  * so entries need no invalidation.
  *
- * <p>A key's hash selects one bucket:
+ * <p>A key's hash selects one bucket, whose bytes after the last entry are zero:
  *
  * <pre>
  *  0          8       16         32         48                64       1024
@@ -63,6 +63,7 @@ public final class RecordCache implements AutoCloseable {
   static final int MAX_FREQUENCY = 7;
   private static final byte DEMOTED_FREQUENCY = -1;
   private static final int INSERTIONS_PER_AGING = 64;
+  private static final byte[] ZEROS = new byte[ENTRIES_BYTES];
   private static final VarHandle SEQUENCE = JAVA_LONG.varHandle();
   private static final VarHandle ARRAY_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -267,6 +268,31 @@ public final class RecordCache implements AutoCloseable {
     }
   }
 
+  /** Overwrites the entries of the matching files. It waits for the writers of their buckets. */
+  public void eraseEntries(LongPredicate fileIdFilter) {
+    for (long bucket = 0; bucket < memory.byteSize(); bucket += BUCKET_BYTES) {
+      while (!tryEraseEntries(bucket, fileIdFilter)) {
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  /** Returns true once the bucket has no matching entry. Each call removes at most one. */
+  private boolean tryEraseEntries(long bucket, LongPredicate fileIdFilter) {
+    long sequence = (long) SEQUENCE.getAcquire(memory, bucket) & ~1L;
+    int count = getEntryCount(bucket);
+    for (int index = 0; index < count; index++) {
+      if (fileIdFilter.test(getFileId(bucket, index))) {
+        if (SEQUENCE.compareAndSet(memory, bucket, sequence, sequence + 1)) {
+          memory.set(JAVA_BYTE, bucket + COUNT_OFFSET, (byte) removeEntry(bucket, count, index));
+          SEQUENCE.setRelease(memory, bucket, sequence + 2);
+        }
+        return false;
+      }
+    }
+    return !hasChanged(bucket, sequence);
+  }
+
   @Override
   public void close() {
     arena.close();
@@ -375,8 +401,9 @@ public final class RecordCache implements AutoCloseable {
     int start = getEntryStart(bucket, removed);
     int end = getEntryStart(bucket, removed + 1);
     long entries = bucket + ENTRIES_OFFSET;
-    MemorySegment.copy(
-        memory, entries + end, memory, entries + start, (long) getEntryStart(bucket, count) - end);
+    long movedBytes = (long) getEntryStart(bucket, count) - end;
+    MemorySegment.copy(memory, entries + end, memory, entries + start, movedBytes);
+    MemorySegment.copy(ZEROS, 0, memory, JAVA_BYTE, entries + start + movedBytes, end - start);
     for (long slot = bucket + removed; slot < bucket + count - 1; slot++) {
       memory.set(JAVA_BYTE, slot + TAGS_OFFSET, memory.get(JAVA_BYTE, slot + TAGS_OFFSET + 1));
       memory.set(

@@ -146,6 +146,11 @@ public final class OpenPartition implements AutoCloseable {
     }
   }
 
+  /** Returns whether the file is closed and its last read has ended. */
+  public boolean isClosed() {
+    return state.get() == CLOSED_BIT;
+  }
+
   /** Returns true for the first call only. */
   public boolean markDamaged() {
     return !isDamaged.getAndSet(true);

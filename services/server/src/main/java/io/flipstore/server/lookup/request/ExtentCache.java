@@ -4,6 +4,7 @@ import io.flipstore.format.Extent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,13 @@ final class ExtentCache {
             && entry.key().equals(ByteBuffer.wrap(read.key, 0, read.keyLength))
         ? entry.extent()
         : null;
+  }
+
+  void eraseEntries(LongPredicate fileIdFilter) {
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      slots.updateAndGet(
+          slot, entry -> entry == null || fileIdFilter.test(entry.fileId()) ? null : entry);
+    }
   }
 
   private static int getSlot(DiskRead read) {

@@ -11,6 +11,7 @@ import io.flipstore.server.lookup.routing.RoutingRelay;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /** What the event loops of one {@code LookupServer} share. Each member is thread-safe. */
@@ -43,5 +44,11 @@ public final class SharedState {
     this.cache = cache;
     clientReports = new ClientReports(relay::getRouting);
     this.damageListener = damageListener;
+  }
+
+  /** Erases the cached keys and values of the matching files. */
+  public void eraseEntries(LongPredicate fileIdFilter) {
+    cache.eraseEntries(fileIdFilter);
+    extents.eraseEntries(fileIdFilter);
   }
 }

@@ -1,8 +1,12 @@
 package io.flipstore.server.lookup.cache;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.protocol.KeyHasher;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -78,6 +82,26 @@ class RecordCacheTest {
   }
 
   @Test
+  void erasingLeavesNoByteOfTheFileAndKeepsOtherEntries() throws ReflectiveOperationException {
+    try (RecordCache cache = new RecordCache(RecordCache.BUCKET_BYTES)) {
+      ByteBuffer erasedValue = ByteBuffer.wrap("erased".getBytes(UTF_8));
+      cache.putValue(2, 0, createKey(0), 4, ByteBuffer.allocate(900), 0, 900);
+      cache.putValue(1, 1, createKey(1), 4, erasedValue, 0, erasedValue.limit());
+      // Evicts the first entry, which moves the second to the start of the bucket.
+      cache.putValue(2, 2, createKey(2), 4, ByteBuffer.allocate(100), 0, 100);
+
+      cache.eraseEntries(fileId -> fileId == 1);
+
+      Field memory = RecordCache.class.getDeclaredField("memory");
+      memory.setAccessible(true);
+      assertThat(((MemorySegment) memory.get(cache)).toArray(ValueLayout.JAVA_BYTE))
+          .asString(UTF_8)
+          .doesNotContain("erased");
+      assertThat(cache.findValue(2, 2, createKey(2), 0, 4, destination, 0)).isEqualTo(100);
+    }
+  }
+
+  @Test
   void concurrentReadersSeeOnlyWholeValues() {
     try (RecordCache cache = new RecordCache(2 * RecordCache.BUCKET_BYTES)) {
       int hitCount =
@@ -97,6 +121,9 @@ class RecordCacheTest {
       byte[] expected = new byte[number < 37 ? number * 3 : 906 + number];
       Arrays.fill(expected, (byte) (number * 2L + buildId));
       long hash = HASHER.hashKey(createKey(number / 2));
+      if (i % 1_000 == 0) {
+        cache.eraseEntries(fileId -> fileId == buildId);
+      }
       int length = cache.findValue(buildId, hash, key, 0, 4, found, 4);
       if (length == RecordCache.NOT_CACHED) {
         cache.putValue(buildId, hash, key, 4, ByteBuffer.wrap(expected), 0, expected.length);

@@ -28,8 +28,9 @@ public interface BlobStore extends AutoCloseable {
   }
 
   /**
-   * Uploads a file without buffering it in the heap, and retries transient errors for minutes. The
-   * store refuses the upload unless the bytes that it receives have the digest {@code sha256}.
+   * Uploads a file without buffering it in the heap, and retries transient errors for minutes. It
+   * fails unless the stored object has the digest {@code sha256}. If the store does not confirm
+   * that digest, the object is read back.
    */
   void putFile(String key, Path file, Sha256 sha256) throws IOException;
 

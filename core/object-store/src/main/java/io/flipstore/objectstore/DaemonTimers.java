@@ -2,6 +2,7 @@ package io.flipstore.objectstore;
 
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 
 /** Creates single-threaded schedulers that do not keep the JVM alive. */
 final class DaemonTimers {
@@ -9,14 +10,16 @@ final class DaemonTimers {
 
   static ScheduledExecutorService createTimer(String threadName) {
     ScheduledThreadPoolExecutor timer =
-        new ScheduledThreadPoolExecutor(
-            1,
-            task -> {
-              Thread thread = new Thread(task, threadName);
-              thread.setDaemon(true);
-              return thread;
-            });
+        new ScheduledThreadPoolExecutor(1, createThreadFactory(threadName));
     timer.setRemoveOnCancelPolicy(true);
     return timer;
+  }
+
+  static ThreadFactory createThreadFactory(String threadName) {
+    return task -> {
+      Thread thread = new Thread(task, threadName);
+      thread.setDaemon(true);
+      return thread;
+    };
   }
 }

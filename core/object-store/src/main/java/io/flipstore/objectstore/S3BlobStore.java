@@ -7,8 +7,6 @@ import io.flipstore.protocol.Digests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -18,11 +16,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
@@ -62,30 +58,47 @@ final class S3BlobStore implements BlobStore {
   @Override
   public void putFile(String key, Path file, Sha256 sha256) throws IOException {
     if (Files.size(file) <= MAX_SINGLE_PUT_BYTES) {
-      bucket
-          .locateObject(key)
-          .putObject(RequestBody.fromFile(file), sha256, Set.of(PutOption.LONG_RETRIES));
+      putVerifiedFile(key, file, sha256, Set.of(PutOption.LONG_RETRIES));
       return;
     }
     try (BlobUpload upload = startUpload(key)) {
-      // The store verifies only each part, so the digest of the whole file is compared here.
-      MessageDigest digest = Digests.createSha256();
-      Files.copy(file, new DigestOutputStream(upload, digest));
-      Sha256 actual = Sha256.fromDigest(digest);
-      if (!actual.equals(sha256)) {
-        throw new CorruptFileException(file.toString(), "SHA-256", sha256, actual);
-      }
+      Files.copy(file, upload);
       upload.complete();
+    }
+    verifyContent(key, file, sha256); // No store computes the SHA-256 of a multipart upload.
+  }
+
+  private void putVerifiedFile(String key, Path file, Sha256 sha256, Set<PutOption> options)
+      throws IOException {
+    if (!bucket.locateObject(key).putObject(RequestBody.fromFile(file), sha256, options)) {
+      verifyContent(key, file, sha256);
+    }
+  }
+
+  private void verifyContent(String key, Path file, Sha256 expected) throws IOException {
+    S3Location location = bucket.locateObject(key);
+    Sha256 actual =
+        location.readObject(
+            location.createOverrides(Files.size(file), /* hasLongRetries= */ true),
+            Sha256::hashStream);
+    if (!actual.equals(expected)) {
+      throw new CorruptFileException(location.toString(), "SHA-256 checksum", expected, actual);
     }
   }
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
-    return putObjectIfAbsent(
-        key,
-        RequestBody.fromBytes(content),
-        Sha256.hashBytes(content),
-        Set.of(PutOption.IF_ABSENT));
+    try {
+      bucket
+          .locateObject(key)
+          .putObject(
+              RequestBody.fromBytes(content),
+              Sha256.hashBytes(content),
+              Set.of(PutOption.IF_ABSENT));
+      return true;
+    } catch (S3Errors.ObjectExistsException e) {
+      return false;
+    }
   }
 
   @Override
@@ -99,23 +112,11 @@ final class S3BlobStore implements BlobStore {
               + " bytes; the limit is "
               + MAX_SINGLE_PUT_BYTES);
     }
-    return putObjectIfAbsent(
-        key,
-        RequestBody.fromFile(file),
-        sha256,
-        Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
-  }
-
-  private boolean putObjectIfAbsent(
-      String key, RequestBody body, Sha256 sha256, Set<PutOption> options) throws IOException {
     try {
-      bucket.locateObject(key).putObject(body, sha256, options);
+      putVerifiedFile(key, file, sha256, Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
       return true;
-    } catch (IOException e) {
-      if (S3Errors.hasStatus(e.getCause(), S3Errors.PRECONDITION_FAILED)) {
-        return false;
-      }
-      throw e;
+    } catch (S3Errors.ObjectExistsException e) {
+      return false;
     }
   }
 
@@ -127,17 +128,9 @@ final class S3BlobStore implements BlobStore {
   @Override
   public Optional<byte[]> get(String key, int maxBytes) throws IOException {
     S3Location location = bucket.locateObject(key);
-    GetObjectRequest request =
-        GetObjectRequest.builder()
-            .bucket(location.bucket())
-            .key(location.key())
-            .overrideConfiguration(location.createOverrides())
-            .build();
     try {
       byte[] content =
-          location.sendRequest(
-              "read",
-              client -> client.getObject(request, (response, body) -> readBody(body, maxBytes)));
+          location.readObject(location.createOverrides(), body -> readBody(body, maxBytes));
       UnreadableRecordException.checkSize(key, content, maxBytes);
       return Optional.of(content);
     } catch (BlobNotFoundException e) {
@@ -146,17 +139,13 @@ final class S3BlobStore implements BlobStore {
   }
 
   /** Reads at most one byte more than {@code maxBytes}. */
-  private static byte[] readBody(AbortableInputStream body, int maxBytes) {
-    try {
-      byte[] content = body.readNBytes(maxBytes + 1);
-      if (content.length > maxBytes) {
-        // Closing the body would first read the rest of it.
-        body.abort();
-      }
-      return content;
-    } catch (IOException e) {
-      throw RetryableException.create("Cannot read the response: " + e.getMessage(), e);
+  private static byte[] readBody(AbortableInputStream body, int maxBytes) throws IOException {
+    byte[] content = body.readNBytes(maxBytes + 1);
+    if (content.length > maxBytes) {
+      // Closing the body would first read the rest of it.
+      body.abort();
     }
+    return content;
   }
 
   @Override
@@ -285,20 +274,19 @@ final class S3BlobStore implements BlobStore {
 
   private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter)
       throws IOException {
-    List<ListObjectsV2Response> pages = new ArrayList<>();
-    for (S3Location location : bucket.locatePrefix(keyPrefix)) {
-      ListObjectsV2Request request =
-          ListObjectsV2Request.builder()
-              .bucket(location.bucket())
-              .prefix(location.key())
-              .delimiter(delimiter)
-              .overrideConfiguration(location.createOverrides())
-              .build();
-      pages.addAll(
-          location.sendRequest(
-              "list", client -> client.listObjectsV2Paginator(request).stream().toList()));
-    }
-    return pages;
+    return bucket.queryServers(
+        keyPrefix,
+        location -> {
+          ListObjectsV2Request request =
+              ListObjectsV2Request.builder()
+                  .bucket(location.bucket())
+                  .prefix(location.key())
+                  .delimiter(delimiter)
+                  .overrideConfiguration(location.createOverrides())
+                  .build();
+          return location.sendRequest(
+              "list", client -> client.listObjectsV2Paginator(request).stream().toList());
+        });
   }
 
   @Override

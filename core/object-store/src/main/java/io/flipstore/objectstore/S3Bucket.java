@@ -4,7 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -14,6 +21,15 @@ import software.amazon.awssdk.services.s3.S3Client;
 final class S3Bucket implements AutoCloseable {
   // Part of the stored layout: another seed would look for existing objects on the wrong servers.
   private static final KeyHasher ENDPOINT_HASHER = new KeyHasher(0);
+
+  private static final ExecutorService QUERY_POOL =
+      Executors.newCachedThreadPool(DaemonTimers.createThreadFactory("s3-list"));
+
+  /** A request to one server. */
+  @FunctionalInterface
+  interface ServerQuery<T> {
+    List<T> queryServer(S3Location location) throws IOException;
+  }
 
   private final String name;
   private final String prefix;
@@ -55,6 +71,28 @@ final class S3Bucket implements AutoCloseable {
             .distinct()
             .map(endpoint -> createLocation(endpoint, keyPrefix))
             .toList();
+  }
+
+  /**
+   * Runs {@code query} for {@code keyPrefix} on all servers concurrently, and joins the results.
+   */
+  <T> List<T> queryServers(String keyPrefix, ServerQuery<T> query) throws IOException {
+    List<Callable<List<T>>> tasks =
+        locatePrefix(keyPrefix).stream()
+            .<Callable<List<T>>>map(location -> () -> query.queryServer(location))
+            .toList();
+    List<T> results = new ArrayList<>();
+    try {
+      for (Future<List<T>> result : QUERY_POOL.invokeAll(tasks)) {
+        results.addAll(result.get());
+      }
+      return results;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Cannot list " + keyPrefix + ": interrupted");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    }
   }
 
   String getRelativeKey(String fullKey) {

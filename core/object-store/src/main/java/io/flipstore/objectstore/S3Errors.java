@@ -9,11 +9,21 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Classifies the SDK's unchecked exceptions and converts them to checked ones. */
 final class S3Errors {
-  static final int PRECONDITION_FAILED = 412;
+
   static final int RANGE_NOT_SATISFIABLE = 416;
   static final int NOT_IMPLEMENTED = 501;
   private static final int FORBIDDEN = 403;
   private static final int CONFLICT = 409;
+  private static final int PRECONDITION_FAILED = 412;
+
+  /** A conditional write found the object. */
+  static final class ObjectExistsException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    ObjectExistsException(String message) {
+      super(message);
+    }
+  }
 
   private S3Errors() {}
 
@@ -33,6 +43,9 @@ final class S3Errors {
     String context = "Cannot " + operation + " " + location + ": ";
     if (error instanceof AbortedException) {
       return new InterruptedIOException(context + "interrupted");
+    }
+    if (hasStatus(error, PRECONDITION_FAILED)) {
+      return new ObjectExistsException(context + error.getMessage());
     }
     if (hasStatus(error, FORBIDDEN)) {
       return new BlobAccessDeniedException(context + error.getMessage(), error);

@@ -9,11 +9,17 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 
 /**
  * The target of a request: a full object key or key prefix on one server.
@@ -31,6 +37,12 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
   enum PutOption {
     IF_ABSENT,
     LONG_RETRIES
+  }
+
+  /** Consumes the body of a reply. */
+  @FunctionalInterface
+  interface BodyReader<T> {
+    T readBody(AbortableInputStream body) throws IOException;
   }
 
   /** Runs {@code request} and converts its failure to an exception that names this location. */
@@ -67,7 +79,8 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
     return overrides.build();
   }
 
-  void putObject(RequestBody body, Sha256 sha256, Set<PutOption> options) throws IOException {
+  /** Returns whether the reply confirms that the store verified {@code sha256}. */
+  boolean putObject(RequestBody body, Sha256 sha256, Set<PutOption> options) throws IOException {
     AwsRequestOverrideConfiguration.Builder overrides =
         createOverrides(
             body.optionalContentLength().orElseThrow(), options.contains(PutOption.LONG_RETRIES))
@@ -79,9 +92,27 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
       // MinIO drops the connection after status 412, so it must not return to the pool.
       overrides.putHeader("Connection", "close");
     }
-    sendRequest(
-        "write",
-        s3 -> s3.putObject(request.overrideConfiguration(overrides.build()).build(), body));
+    PutObjectResponse response =
+        sendRequest(
+            "write",
+            s3 -> s3.putObject(request.overrideConfiguration(overrides.build()).build(), body));
+    return encodeChecksum(sha256).equals(response.checksumSHA256());
+  }
+
+  /** Passes the object to {@code reader}, again from its start if the connection fails. */
+  <T> T readObject(AwsRequestOverrideConfiguration overrides, BodyReader<T> reader)
+      throws IOException {
+    GetObjectRequest request =
+        GetObjectRequest.builder().bucket(bucket).key(key).overrideConfiguration(overrides).build();
+    ResponseTransformer<GetObjectResponse, T> transformer =
+        (response, body) -> {
+          try {
+            return reader.readBody(body);
+          } catch (IOException e) {
+            throw RetryableException.create("Cannot read the response: " + e.getMessage(), e);
+          }
+        };
+    return sendRequest("read", s3 -> s3.getObject(request, transformer));
   }
 
   static String encodeChecksum(Sha256 sha256) {

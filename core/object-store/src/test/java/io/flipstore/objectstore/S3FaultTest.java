@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.flipstore.format.Sha256;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -107,11 +108,26 @@ class S3FaultTest {
       throws IOException {
     IntStream.range(0, S3ClientFactory.MAX_ATTEMPTS)
         .forEach(attempt -> addError(500, "InternalError"));
-    addReply(200, "");
+    addChecksumReply(new byte[1]);
 
     store.putFile("key", Files.write(directory.resolve("file"), new byte[1]));
 
     assertThat(requests).hasSize(S3ClientFactory.MAX_ATTEMPTS + 1);
+  }
+
+  @Test
+  void readsUploadBackUnlessTheStoreConfirmsItsChecksum(@TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("file"), "intact");
+    Sha256 sha256 = Sha256.hashFile(file);
+    List.of("", "intact", "", "damaged", "", "damaged").forEach(body -> addReply(200, body));
+
+    store.putFile("key", file, sha256);
+
+    assertThatThrownBy(() -> store.putFile("key", file, sha256))
+        .hasMessageContainingAll("s3://bucket/key", "SHA-256");
+    assertThatThrownBy(() -> store.putFileIfAbsent("key", file, sha256))
+        .hasMessageContainingAll("s3://bucket/key", "SHA-256");
   }
 
   @Test
@@ -269,6 +285,16 @@ class S3FaultTest {
     exchange.getResponseBody().write(new byte[sentBytes]);
     exchange.getResponseBody().flush();
     return exchange;
+  }
+
+  private void addChecksumReply(byte[] content) {
+    replies.add(exchange -> {
+      exchange
+          .getResponseHeaders()
+          .set("x-amz-checksum-sha256", S3Location.encodeChecksum(Sha256.hashBytes(content)));
+      exchange.sendResponseHeaders(200, -1);
+      exchange.close();
+    });
   }
 
   private void addError(int status, String code) {

@@ -1,5 +1,6 @@
 package io.flipstore.blobservice;
 
+import io.flipstore.format.Sha256;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -76,17 +77,24 @@ final class DurableBackend extends ForwardingBlobStore {
     return response;
   }
 
-  /** Omits the checksum of the upload if another program has written to the file since then. */
+  /** Reports the SHA-256 of the present content if another program has written to the file. */
   @Override
   public HeadObjectResponse blobMetadata(HeadObjectRequest request) {
     HeadObjectResponse response = super.blobMetadata(request);
-    if (request.checksumMode() == null
-        || ModificationStamps.isUnmodified(getFile(request.bucket(), request.key()))) {
+    Path file = getFile(request.bucket(), request.key());
+    if (request.checksumMode() == null || !ModificationStamps.isModified(file)) {
       return response;
     }
-    Map<String, String> metadata = new HashMap<>(response.metadata());
-    metadata.keySet().removeIf(name -> name.startsWith(FlexChecksum.METADATA_PREFIX));
-    return response.toBuilder().metadata(metadata).checksumSHA256(null).build();
+    try {
+      String checksum = FlexChecksum.SHA256.encodeRaw(Sha256.hashFile(file).toBytes());
+      Map<String, String> metadata = new HashMap<>(response.metadata());
+      if (checksum.equals(metadata.put(FlexChecksum.SHA256.metadataKey(), checksum))) {
+        ModificationStamps.stampFile(file); // Only its time has changed.
+      }
+      return response.toBuilder().metadata(metadata).checksumSHA256(checksum).build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -17,13 +17,14 @@ final class ModificationStamps {
     try {
       Files.setAttribute(file, ATTRIBUTE, getStamp(file));
     } catch (IOException | UnsupportedOperationException _) {
-      // The file was deleted, or has no extended attributes. It then counts as modified.
+      // The file was deleted, or has no extended attributes.
     }
   }
 
-  static boolean isUnmodified(Path file) {
+  /** Returns false for a file without a stamp. */
+  static boolean isModified(Path file) {
     try {
-      return Arrays.equals((byte[]) Files.getAttribute(file, ATTRIBUTE), getStamp(file));
+      return !Arrays.equals((byte[]) Files.getAttribute(file, ATTRIBUTE), getStamp(file));
     } catch (IOException | UnsupportedOperationException _) {
       return false;
     }

@@ -137,7 +137,7 @@ class BlobStoreContractTest {
   }
 
   @Test
-  void reportsNoChecksumOfFileThatWasModifiedOnDisk() throws IOException {
+  void reportsActualChecksumOfFileThatWasModifiedOnDisk() throws IOException {
     assumeFalse(services.isEmpty());
     store.put("modified", new byte[] {1});
 
@@ -148,7 +148,7 @@ class BlobStoreContractTest {
           Files.write(file, new byte[] {2}), FileTime.from(uploadTime.plusMillis(10)));
     }
 
-    assertThat(store.getStoredSha256("modified")).isEmpty();
+    assertThat(store.getStoredSha256("modified")).contains(Sha256.hashBytes(new byte[] {2}));
   }
 
   @Test

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +70,7 @@ public final class BenchDriver implements AutoCloseable {
   private final Map<Integer, List<Build>> buildsByGeneration = new HashMap<>();
   private final List<LoadGenerator> loads = new ArrayList<>();
   private long nextCoverageNanos = System.nanoTime();
-  private long nextWaitMessageNanos;
+  private volatile long nextWaitMessageNanos;
 
   public BenchDriver(Configuration configuration, Dataset dataset, Path historyDirectory)
       throws IOException {
@@ -106,10 +107,15 @@ public final class BenchDriver implements AutoCloseable {
 
   /** Publishes {@code generation} of every table, and does not wait for the swaps. */
   public List<PublishResult> publishGeneration(int generation) throws IOException {
-    SwapWaiter waiter = createWaiter();
-    List<PublishResult> results = new ArrayList<>();
-    for (Build build : buildGeneration(generation)) {
-      results.add(checkPublished(waiter.publish(createRequest(build))));
+    List<Build> generationBuilds = buildGeneration(generation);
+    List<PublishResult> results =
+        generationBuilds.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    generationBuilds.size(), build -> createWaiter().publish(createRequest(build))))
+            .toList();
+    for (PublishResult result : results) {
+      checkPublished(result);
     }
     return results;
   }

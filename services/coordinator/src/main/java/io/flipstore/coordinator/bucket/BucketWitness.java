@@ -22,7 +22,6 @@ import io.flipstore.reconciler.state.TableSettings;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +31,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -167,37 +165,26 @@ public final class BucketWitness {
   }
 
   private List<TableRecords> readAllRecords(Collection<String> tables) throws IOException {
-    try {
-      return tables.stream()
-          .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, this::readRecords))
-          .toList();
-    } catch (UncheckedIOException e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    return BucketFunction.mapConcurrently(tables, MAX_CONCURRENT_READS, this::readRecords);
   }
 
-  private TableRecords readRecords(String table) {
-    try {
-      List<String> errors = new ArrayList<>();
-      long version = repository.listVersions(table).stream().reduce(0L, Math::max);
-      Optional<PublishRecordCodec.DecodedRecord> last =
-          version == 0
-              ? Optional.empty()
-              : readIfIntact(
-                  () -> PublishRecordCodec.readRecord(repository, table, version), errors::add);
+  private TableRecords readRecords(String table) throws IOException {
+    List<String> errors = new ArrayList<>();
+    long version = repository.listVersions(table).stream().reduce(0L, Math::max);
+    Optional<PublishRecordCodec.DecodedRecord> last =
+        version == 0
+            ? Optional.empty()
+            : readIfIntact(
+                () -> PublishRecordCodec.readRecord(repository, table, version), errors::add);
 
-      Optional<DropRecord> drop =
-          readIfIntact(() -> repository.readDropRecord(table), errors::add)
-              .map(RecordStore.StoredRecord::value);
-      long publishZxid = last.map(PublishRecordCodec.DecodedRecord::zxid).orElse(0L);
-      return new TableRecords(
-          new RecordedTable(
-              table, version, drop.map(DropRecord::highestVersion).orElse(0L), errors),
-          last.map(PublishRecordCodec.DecodedRecord::record).orElse(null),
-          Math.max(publishZxid, drop.map(DropRecord::zxid).orElse(0L)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
+    Optional<DropRecord> drop =
+        readIfIntact(() -> repository.readDropRecord(table), errors::add)
+            .map(RecordStore.StoredRecord::value);
+    long publishZxid = last.map(PublishRecordCodec.DecodedRecord::zxid).orElse(0L);
+    return new TableRecords(
+        new RecordedTable(table, version, drop.map(DropRecord::highestVersion).orElse(0L), errors),
+        last.map(PublishRecordCodec.DecodedRecord::record).orElse(null),
+        Math.max(publishZxid, drop.map(DropRecord::zxid).orElse(0L)));
   }
 
   /**

@@ -38,29 +38,40 @@ final class BuildChecker {
    */
   BuildDescription checkBuild(String table, BuildId buildId) throws IOException {
     Manifest manifest = readManifest(table, buildId);
-    Map<String, Long> sizesByKey =
+    Map<String, BlobInfo> objectsByKey =
         store.list(BucketLayout.getBuildPrefix(table, buildId)).stream()
-            .collect(Collectors.toMap(BlobInfo::key, BlobInfo::sizeBytes));
+            .collect(Collectors.toMap(BlobInfo::key, object -> object));
     List<Long> partitionBytes =
         manifest.partitions().stream().map(PartitionInfo::sizeBytes).toList();
     for (int partition = 0; partition < partitionBytes.size(); partition++) {
       String key = BucketLayout.getPartitionKey(table, buildId, partition);
-      Long actualBytes = sizesByKey.get(key);
-      if (actualBytes == null) {
+      BlobInfo object = objectsByKey.get(key);
+      if (object == null) {
         throw createRejection("Partition file " + key + " is missing from the bucket");
       }
-      if (!actualBytes.equals(partitionBytes.get(partition))) {
+      if (object.sizeBytes() != partitionBytes.get(partition)) {
         throw createRejection(
             "Partition file %s has %d bytes, expected %d"
-                .formatted(key, actualBytes, partitionBytes.get(partition)));
+                .formatted(key, object.sizeBytes(), partitionBytes.get(partition)));
       }
     }
-    Optional<String> corruption = new ChecksumChecker(store, manifest).findCorruption();
+    Optional<String> corruption =
+        new ChecksumChecker(store, manifest, objectsByKey).findCorruption();
     if (corruption.isPresent()) {
       throw createRejection(corruption.get());
     }
     bindBuildId(manifest);
     return describeBuild(manifest);
+  }
+
+  /** Checks the build of each table concurrently. */
+  Map<String, BuildDescription> checkBuilds(Map<String, BuildId> builds) throws IOException {
+    return BucketFunction.mapConcurrently(
+            builds.entrySet(),
+            builds.size(),
+            build -> Map.entry(build.getKey(), checkBuild(build.getKey(), build.getValue())))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private void bindBuildId(Manifest manifest) throws IOException {

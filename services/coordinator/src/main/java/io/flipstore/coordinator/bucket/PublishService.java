@@ -147,11 +147,7 @@ public final class PublishService {
 
   private CheckedBuilds checkBuilds(CheckKey key) throws IOException {
     long claimSequence = claims.getSequence();
-    Map<String, BuildDescription> descriptions = new TreeMap<>();
-    for (Map.Entry<String, BuildId> build : key.builds().entrySet()) {
-      descriptions.put(build.getKey(), checker.checkBuild(build.getKey(), build.getValue()));
-    }
-    return new CheckedBuilds(claimSequence, descriptions);
+    return new CheckedBuilds(claimSequence, checker.checkBuilds(key.builds()));
   }
 
   private Optional<PublishResult> decideAfterCheck(

@@ -2,20 +2,27 @@ package io.flipstore.coordinator.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.format.Sha256;
+import io.flipstore.objectstore.BlobDownload;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +60,46 @@ class BuildCheckerTest {
     writeBuild(table, 2);
 
     assertRejected(table, "already used");
+  }
+
+  @Test
+  void readsNoFileThatItsBuilderVerified() throws IOException {
+    store =
+        new InMemoryBlobStore() {
+          @Override
+          public Optional<Sha256> getStoredSha256(String key) {
+            return Optional.empty();
+          }
+
+          @Override
+          public BlobDownload openRange(String key, long offset, long length, Duration timeout) {
+            throw new AssertionError("Read " + key);
+          }
+        };
+    writeBuild("a", 1);
+
+    assertThat(new BuildChecker(store).checkBuild("a", BUILD_ID).buildId()).isEqualTo(BUILD_ID);
+  }
+
+  @Test
+  void checksTheTablesOfOnePublishConcurrently() {
+    Map<String, BuildId> builds =
+        IntStream.range(0, 20)
+            .boxed()
+            .collect(Collectors.toMap(index -> "table" + index, index -> new BuildId(index)));
+    CountDownLatch unstartedCount = new CountDownLatch(builds.size());
+    store =
+        new InMemoryBlobStore() {
+          @Override
+          public Optional<byte[]> get(String key, int maxBytes) {
+            unstartedCount.countDown();
+            await().until(() -> unstartedCount.getCount() == 0);
+            return Optional.empty();
+          }
+        };
+
+    assertThatThrownBy(() -> new BuildChecker(store).checkBuilds(builds))
+        .hasMessageContaining("no finished build");
   }
 
   @Test

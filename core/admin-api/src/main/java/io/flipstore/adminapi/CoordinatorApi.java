@@ -29,6 +29,8 @@ public final class CoordinatorApi {
   public static final String STAGE_PATH = "/v1/stage";
   public static final String CREATE_DATASET_PATH = "/v1/datasets/create";
   public static final String PUBLISH_DATASET_PATH = "/v1/datasets/publish";
+  public static final String DATASET_DRY_RUN_PATH = "/v1/datasets/publish/dry-run";
+  public static final String DATASETS_PATH = "/v1/datasets/";
   public static final String RESTORE_PATH = "/v1/restore";
   public static final String TABLES_PATH = "/v1/tables/";
   public static final String SERVERS_PATH = "/v1/servers/";

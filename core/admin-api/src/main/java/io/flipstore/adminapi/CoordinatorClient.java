@@ -14,6 +14,7 @@ import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.admin.UnstageRequest;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
@@ -26,6 +27,7 @@ import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.CoordinatorAddress;
@@ -178,9 +180,32 @@ public final class CoordinatorClient {
     return callLeader(CoordinatorApi.STAGE_PATH, request, PublishResult.class);
   }
 
-  /** Removes the table's staged build, if it has one, from the servers. */
-  public void unstageBuild(String table) {
-    sendCommand(getTablePath(table) + "/unstage");
+  /** Removes the build from the servers if it is the table's staged build. */
+  public void unstageBuild(String table, BuildId buildId) {
+    connection.sendRequest(
+        getTablePath(table) + "/unstage", new UnstageRequest(buildId), retryTimeout);
+  }
+
+  /** Returns the dataset that {@code dataset create} gave this name, if there is one. */
+  public Optional<DatasetDefinition> findDataset(String name) {
+    try {
+      return Optional.of(
+          callLeader(
+              CoordinatorApi.DATASETS_PATH + Limits.checkTableName(name),
+              null,
+              DatasetDefinition.class));
+    } catch (AdminException e) {
+      // Release 0.2.0 lacks the route, and answers INVALID_REQUEST.
+      if (e.getCode() == Code.NOT_FOUND || e.getCode() == Code.INVALID_REQUEST) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Like {@link #requestDryRun}, for {@link #requestDatasetPublish}. */
+  public Optional<PublishResult> requestDatasetDryRun(DatasetPublishRequest request) {
+    return findResult(CoordinatorApi.DATASET_DRY_RUN_PATH, request);
   }
 
   /** Returns what {@link #requestPublish} would answer, or empty while the bucket is being read. */

@@ -21,12 +21,15 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Manifests, publish records and build markers, stored by {@link BucketLayout}. Thread-safe. */
 public final class BuildRepository {
   private static final Pattern BUILD_OBJECT = Pattern.compile("([0-9a-f]{16})/.+");
   private static final Pattern PUBLISH_RECORD = Pattern.compile("([1-9][0-9]{0,17})\\.json");
 
+  private static final int MAX_ATTEMPTS_PER_KEY = 100;
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -60,12 +63,47 @@ public final class BuildRepository {
     }
   }
 
+  /**
+   * Derives a build id from {@code idempotencyKey}: that of the finished build with this key, or
+   * else one that no earlier attempt has used.
+   */
+  public BuildId deriveBuildId(String table, String idempotencyKey) throws IOException {
+    Map<BuildId, Boolean> isFinishedById =
+        listBuilds(table).stream()
+            .collect(Collectors.toMap(StoredBuild::buildId, StoredBuild::hasManifest));
+    List<BuildId> candidates =
+        IntStream.range(0, MAX_ATTEMPTS_PER_KEY)
+            .mapToObj(attempt -> (table + "/" + attempt + "/" + idempotencyKey).getBytes(UTF_8))
+            .map(name -> new BuildId(Sha256.hashBytes(name).word0()))
+            .toList();
+    for (BuildId buildId : candidates) {
+      if (isFinishedById.getOrDefault(buildId, false)) {
+        return buildId;
+      }
+    }
+    for (BuildId buildId : candidates) {
+      if (!isFinishedById.containsKey(buildId) && !isBound(buildId)) {
+        return buildId;
+      }
+    }
+    throw new IOException(
+        "Table "
+            + table
+            + " has "
+            + MAX_ATTEMPTS_PER_KEY
+            + " earlier builds with this idempotency key; use a new key");
+  }
+
+  private boolean isBound(BuildId buildId) throws IOException {
+    return !store.list(BucketLayout.getBuildIdKey(buildId)).isEmpty();
+  }
+
   /** Only lists, because a builder may have no right to read outside its table's builds. */
   private void checkUnused(String table, BuildId buildId) throws IOException {
     if (!store.list(BucketLayout.getBuildPrefix(table, buildId)).isEmpty()) {
       throw new IOException("Table " + table + " already has a build with id " + buildId);
     }
-    if (!store.list(BucketLayout.getBuildIdKey(buildId)).isEmpty()) {
+    if (isBound(buildId)) {
       throw new IOException(describeReusedId(buildId));
     }
   }

@@ -121,6 +121,24 @@ class BuildRepositoryTest {
   }
 
   @Test
+  void idempotencyKeySkipsInterruptedBuildAndFindsFinishedOne() throws IOException {
+    BuildId interrupted = repository.deriveBuildId("table", "run");
+    store.put(BucketLayout.getMarkerKey("table", interrupted), new byte[1]);
+    BuildId finished = repository.deriveBuildId("table", "run");
+    store.put(BucketLayout.getManifestKey("table", finished), new byte[1]);
+    repository.deleteBuild("table", interrupted);
+
+    assertThat(repository.deriveBuildId("table", "run")).isEqualTo(finished);
+    assertThat(
+            List.of(
+                interrupted,
+                finished,
+                repository.deriveBuildId("table", "other"),
+                repository.deriveBuildId("other", "run")))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void onlyOneBuilderHoldsTheMarker() throws IOException {
     BuildMarker marker = new BuildMarker(store, "marker", Duration.ofHours(1));
     try (marker) {

@@ -107,7 +107,9 @@ public final class Cluster {
   public Table getTable(String name) {
     Table table = tables.get(name);
     if (table == null) {
-      throw new AdminException(AdminException.Code.NOT_FOUND, "Unknown table '" + name + "'");
+      throw new AdminException(
+          AdminException.Code.NOT_FOUND,
+          datasets.containsKey(name) ? describeDatasetName(name) : "Unknown table '" + name + "'");
     }
     return table;
   }
@@ -115,9 +117,7 @@ public final class Cluster {
   public Table getOrCreateTable(String name) {
     if (!tables.containsKey(name)) {
       if (datasets.containsKey(Limits.checkTableName(name))) {
-        throw new AdminException(
-            AdminException.Code.REJECTED,
-            "'%s' is a dataset; name one of its tables".formatted(name));
+        throw new AdminException(AdminException.Code.REJECTED, describeDatasetName(name));
       }
       loadDataset(
           name,
@@ -140,6 +140,10 @@ public final class Cluster {
           AdminException.Code.NOT_FOUND, "Unknown table or dataset '" + name + "'");
     }
     return dataset;
+  }
+
+  private static String describeDatasetName(String name) {
+    return "'%s' is a dataset; name one of its tables".formatted(name);
   }
 
   private Dataset loadDataset(String name, List<TableRecord> records) {

@@ -215,8 +215,11 @@ public final class Reconciler {
     return stagedBuilds.stageBuild(table, build);
   }
 
-  public void unstageBuild(String table) {
-    stagedBuilds.unstageBuild(cluster.getTable(table));
+  /** Removes the staged build if it is {@code buildId}, or if that is null. */
+  public void unstageBuild(String table, @Nullable BuildId buildId) {
+    if (buildId == null || cluster.getTable(table).isStaged(buildId)) {
+      stagedBuilds.unstageBuild(cluster.getTable(table));
+    }
   }
 
   /** Creates a dataset or adds tables to it. Repeat the request while it has a wait reason. */

@@ -45,7 +45,7 @@ final class DatasetOperator {
             this::stageBuild,
             this::stageBuild,
             this::rollBack,
-            () -> cluster.getReconciler().unstageBuild(cluster.chooseRandomly(TABLES)),
+            () -> cluster.getReconciler().unstageBuild(cluster.chooseRandomly(TABLES), null),
             () ->
                 cluster
                     .getReconciler()

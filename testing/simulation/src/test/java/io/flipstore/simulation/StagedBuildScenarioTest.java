@@ -47,7 +47,7 @@ class StagedBuildScenarioTest extends ScenarioFixture {
     stageBuild(createLargeBuild(2));
     assertThat(getTableStatus().stagedBuild().replacedBuildId()).isEqualTo(first.buildId());
 
-    getReconciler().unstageBuild(TABLE);
+    getReconciler().unstageBuild(TABLE, null);
     swapTo(createLargeBuild(2));
   }
 
@@ -79,7 +79,7 @@ class StagedBuildScenarioTest extends ScenarioFixture {
   @Test
   void purgeWaitsForLiveServerWithUnscannedDisk() {
     stageBuild(createBuild(1, 1_000, "string", 0));
-    getReconciler().unstageBuild(TABLE);
+    getReconciler().unstageBuild(TABLE, null);
     SimulatedServer server = cluster.servers.getFirst();
     server.hasUnscannedDisk = true;
 

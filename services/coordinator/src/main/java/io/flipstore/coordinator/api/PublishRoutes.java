@@ -6,6 +6,7 @@ import io.flipstore.adminapi.admin.IdempotencyKey;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.admin.UnstageRequest;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.protocol.Limits;
 import io.flipstore.runtime.auth.Right;
@@ -13,6 +14,7 @@ import io.flipstore.runtime.http.Exchange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 
 /** The routes that need the publish right for a table. */
@@ -37,11 +39,12 @@ final class PublishRoutes {
     router.addRoute(
         "POST",
         CoordinatorApi.DRY_RUN_PATH,
-        exchange -> {
-          PublishRequest request = exchange.readJson(PublishRequest.class);
-          exchange.requireRight(Right.PUBLISH, request.table());
-          return leader.requireTerm().publishes().planPublish(request.toDatasetRequest());
-        });
+        exchange ->
+            planPublish(exchange, exchange.readJson(PublishRequest.class).toDatasetRequest()));
+    router.addRoute(
+        "POST",
+        CoordinatorApi.DATASET_DRY_RUN_PATH,
+        exchange -> planPublish(exchange, exchange.readJson(DatasetPublishRequest.class)));
     router.addRoute(
         "POST",
         CoordinatorApi.FIND_PUBLISH_PATH,
@@ -50,6 +53,11 @@ final class PublishRoutes {
           exchange.requireRight(Right.PUBLISH, key.table());
           return leader.requireTerm().publishes().findPublish(key.table(), key.idempotencyKey());
         });
+  }
+
+  private Optional<PublishResult> planPublish(Exchange exchange, DatasetPublishRequest request) {
+    request.builds().keySet().forEach(table -> exchange.requireRight(Right.PUBLISH, table));
+    return leader.requireTerm().publishes().planPublish(request);
   }
 
   private PublishResult publishBuild(Exchange exchange) throws Exception {
@@ -86,11 +94,16 @@ final class PublishRoutes {
 
   private Object unstageBuild(Exchange exchange) throws Exception {
     String table = Limits.checkTableName(exchange.getPathParameter("table"));
+    UnstageRequest request =
+        exchange.readOptionalJson(UnstageRequest.class).orElse(new UnstageRequest(null));
     return audit.applyChange(
         exchange,
-        Change.createForTable("unstage", table, Map.of(), Right.PUBLISH),
+        Change.createForTable("unstage", table, request, Right.PUBLISH),
         () -> {
-          leader.requireTerm().loop().runCommand(reconciler -> reconciler.unstageBuild(table));
+          leader
+              .requireTerm()
+              .loop()
+              .runCommand(reconciler -> reconciler.unstageBuild(table, request.buildId()));
           return Map.of();
         },
         _ -> true);

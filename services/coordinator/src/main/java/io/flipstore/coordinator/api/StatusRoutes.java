@@ -2,17 +2,21 @@ package io.flipstore.coordinator.api;
 
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.auth.Principal;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -35,6 +39,7 @@ final class StatusRoutes {
     router.addRoute("GET", CoordinatorApi.TABLES_PATH + "{table}", this::getTableStatus);
     router.addRoute(
         "GET", CoordinatorApi.TABLES_PATH + "{table}/versions/{version}", this::getVersionStatus);
+    router.addRoute("GET", CoordinatorApi.DATASETS_PATH + "{name}", this::getDataset);
     router.addRoute("GET", CoordinatorApi.SERVERS_PATH + "{id}", this::getServerStatus);
   }
 
@@ -63,6 +68,36 @@ final class StatusRoutes {
         CoordinatorApi.TABLES_PATH + table + "/versions/" + version,
         VersionStatus.class,
         reconciler -> reconciler.getVersionStatus(table, version));
+  }
+
+  /** Lists every table to a caller who may see one, so that no command skips tables unnoticed. */
+  private DatasetDefinition getDataset(Exchange exchange) throws IOException {
+    String name = Limits.checkName("dataset name", exchange.getPathParameter("name"));
+    DatasetDefinition dataset =
+        queryLeader(
+            exchange,
+            CoordinatorApi.DATASETS_PATH + name,
+            DatasetDefinition.class,
+            reconciler -> {
+              List<String> tables =
+                  reconciler.getState().tables().stream()
+                      .filter(table -> name.equals(table.dataset()))
+                      .map(TableRecord::name)
+                      .toList();
+              if (tables.isEmpty()) {
+                throw createUnknownDatasetError(name);
+              }
+              return new DatasetDefinition(name, tables);
+            });
+    if (dataset.tables().stream()
+        .noneMatch(StatusVisibility.getVisibleTables(exchange.authenticate()))) {
+      throw createUnknownDatasetError(name);
+    }
+    return dataset;
+  }
+
+  private static AdminException createUnknownDatasetError(String name) {
+    return new AdminException(AdminException.Code.NOT_FOUND, "Unknown dataset '" + name + "'");
   }
 
   private ServerStatus getServerStatus(Exchange exchange) throws IOException {

@@ -13,6 +13,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.UnwrittenRecord;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,17 +75,36 @@ public final class PublishService {
     return decideAfterCheck(
             key,
             (reconciler, builds) ->
-                reconciler.stageBuild(request.table(), requireNonNull(builds.get(request.table()))),
+                decideStaging(reconciler, request, requireNonNull(builds.get(request.table()))),
             _ -> {})
         .orElseGet(() -> createWaitingResult(key));
   }
 
+  private static PublishResult decideStaging(
+      Reconciler reconciler, StageRequest request, BuildDescription build) {
+    return reconciler.getState().tables().stream()
+        .filter(table -> request.keepsOtherBuild() && table.name().equals(request.table()))
+        .findAny()
+        .map(TableRecord::stagedBuild)
+        .map(staged -> staged.build().buildId())
+        .filter(stagedId -> !stagedId.equals(build.buildId()))
+        .map(stagedId ->
+            PublishResult.create(
+                request.table(),
+                build.buildId(),
+                PublishResult.State.REJECTED,
+                "the table already has staged build " + stagedId))
+        .orElseGet(() -> reconciler.stageBuild(request.table(), build));
+  }
+
   /** Returns empty while the build is being checked. */
   public Optional<PublishResult> planPublish(DatasetPublishRequest request) {
-    return decideAfterCheck(
-        new CheckKey(request.builds(), request.idempotencyKey()),
-        (reconciler, builds) -> reconciler.dryRunPublish(request, builds),
-        _ -> {});
+    return findDecision(request.builds().keySet(), request.idempotencyKey())
+        .or(() ->
+            decideAfterCheck(
+                new CheckKey(request.builds(), request.idempotencyKey()),
+                (reconciler, builds) -> reconciler.dryRunPublish(request, builds),
+                _ -> {}));
   }
 
   /** Needs the bucket only if the servers no longer hold the target's files. */

@@ -111,6 +111,18 @@ class LookupServerTest {
   }
 
   @Test
+  void closingAFileErasesItsCachedRecords() throws IOException {
+    assertAnswer("key-5", lookUpKey("key-5"));
+
+    partition.close();
+
+    await()
+        .untilAsserted(() ->
+            assertThat(readError(lookUpKey("key-5")).code())
+                .isEqualTo(ErrorCode.PARTITION_NOT_HELD));
+  }
+
+  @Test
   void hitAndMissCostOneReadLargeValueTwoAndRepeatNone() throws IOException {
     LookupStatistics statistics = server.getStatistics();
     assertAnswer("key-5", lookUpKey("key-5"));

@@ -20,7 +20,7 @@ final class ConfirmationOption {
     if (isConfirmed) {
       return;
     }
-    output.printProgress(effect + ". Type the table's name to confirm:");
+    output.printProgress(effect + ". Type its name to confirm:");
     String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
     if (answer == null || !answer.strip().equals(table)) {
       throw AdminCommand.createFailure("Not confirmed; nothing changed. Scripts can pass --yes");

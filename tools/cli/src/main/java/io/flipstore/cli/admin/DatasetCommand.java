@@ -97,11 +97,17 @@ final class DatasetCommand {
 
     @Mixin private PublishOptions publish;
     @Mixin private SwapOptions swap;
+    @Mixin private DryRunOption dryRun;
 
     @Override
     void runCommand(CoordinatorClient client) {
       DatasetPublishRequest request =
           createRequest(() -> publish.createDatasetRequest(swap.getKey(name), parseBuilds()));
+      if (dryRun.isSet) {
+        DryRunOption.printPlan(
+            swap.createWaiter(client), output, () -> client.requestDatasetDryRun(request));
+        return;
+      }
       swap.runSwap(
           client,
           output,

@@ -13,10 +13,10 @@ abstract class FreezeStateCommand extends AdminCommand {
 
   @Parameters(
       arity = "0..1",
-      paramLabel = "TABLE",
+      paramLabel = "NAME",
       converter = TableNameConverter.class,
-      description = "Table name. Default: every existing table.")
-  private @Nullable String table;
+      description = "Table or dataset name. Default: every existing table.")
+  private @Nullable String name;
 
   private final boolean isFrozen;
 
@@ -27,10 +27,10 @@ abstract class FreezeStateCommand extends AdminCommand {
   @Override
   final void runCommand(CoordinatorClient client) {
     List<String> tables =
-        table != null
-            ? List.of(table)
+        name != null
+            ? TableOrDatasetCommand.resolveTables(client, name)
             : client.getStatus().tables().stream().map(TableStatus::name).toList();
-    tables.forEach(name -> client.setFrozen(name, isFrozen));
+    tables.forEach(table -> client.setFrozen(table, isFrozen));
     output.printResult(
         new Report(tables, isFrozen),
         () ->

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "purge",
     description =
         "Delete a table's old builds from the bucket and all disks, and bar rollback to them.")
-final class PurgeCommand extends TableCommand {
+final class PurgeCommand extends TableOrDatasetCommand {
   /**
    * What was deleted, and what is left.
    *
@@ -76,12 +77,21 @@ final class PurgeCommand extends TableCommand {
   @Override
   void runCommand(CoordinatorClient client) throws IOException {
     confirmation.requireConfirmation(
-        output, table, "Every build of table " + table + " that is not served will be deleted");
+        output, name, "Every build of " + name + " that is not served will be deleted");
     SwapWaiter waiter = timeout.createWaiter(client);
+    Map<String, Report> reports = mapTables(client, table -> purgeTable(client, waiter, table));
+    printReports(reports, Report::formatText);
+    if (waitsForCompletion) {
+      reports.values().forEach(PurgeCommand::requireComplete);
+    }
+  }
+
+  private Report purgeTable(CoordinatorClient client, SwapWaiter waiter, String table) {
     Set<BuildId> buildIds = new TreeSet<>();
     // A table that was built but never staged or published exists only in the bucket.
-    boolean isTableKnown = isTableKnown(client);
-    Set<BuildId> servedBuildIds = isTableKnown ? purgeVersions(client, waiter, buildIds) : Set.of();
+    boolean isTableKnown = isTableKnown(client, table);
+    Set<BuildId> servedBuildIds =
+        isTableKnown ? purgeVersions(client, waiter, table, buildIds) : Set.of();
     PurgeResult bucket =
         waiter.pollUntil(
             () -> client.purgeBucket(table),
@@ -101,22 +111,17 @@ final class PurgeCommand extends TableCommand {
             : waiter.pollUntil(
                 () -> client.getTableStatus(table).purgePendingServerIds(),
                 ids -> checkServers(client, ids));
-    Report report =
-        new Report(
-            table,
-            buildIds,
-            isBucketPurged,
-            servedBuildIds,
-            bucket.unfinishedBuildIds(),
-            bucket.keptBuildIds(),
-            pendingServerIds);
-    output.printResult(report, report::formatText);
-    if (waitsForCompletion) {
-      requireComplete(report);
-    }
+    return new Report(
+        table,
+        buildIds,
+        isBucketPurged,
+        servedBuildIds,
+        bucket.unfinishedBuildIds(),
+        bucket.keptBuildIds(),
+        pendingServerIds);
   }
 
-  private boolean isTableKnown(CoordinatorClient client) {
+  private boolean isTableKnown(CoordinatorClient client, String table) {
     try {
       client.getTableStatus(table);
       return true;
@@ -151,9 +156,9 @@ final class PurgeCommand extends TableCommand {
    * Adds them to {@code purgedBuildIds}, and returns the replaced builds that are still served.
    */
   private Set<BuildId> purgeVersions(
-      CoordinatorClient client, SwapWaiter waiter, Set<BuildId> purgedBuildIds) {
+      CoordinatorClient client, SwapWaiter waiter, String table, Set<BuildId> purgedBuildIds) {
     // The status is read first, so that a swap that ends between the two calls is not missed.
-    List<BuildId> initialBuildIds = getServedBuildIds(client);
+    List<BuildId> initialBuildIds = getServedBuildIds(client, table);
     purgedBuildIds.addAll(client.purgeTable(table, isForced).buildIds());
     Set<BuildId> replacedBuildIds = getReplacedBuildIds(initialBuildIds);
     if (!waitsForCompletion || replacedBuildIds.isEmpty()) {
@@ -161,7 +166,7 @@ final class PurgeCommand extends TableCommand {
     }
     List<BuildId> servedBuildIds =
         waiter.pollUntil(
-            () -> getServedBuildIds(client),
+            () -> getServedBuildIds(client, table),
             ids -> {
               timeout.printProgress(
                   "Waiting for the swap that replaces build " + formatList(replacedBuildIds));
@@ -178,7 +183,7 @@ final class PurgeCommand extends TableCommand {
   /**
    * Returns the builds of the versions that are served or being swapped in, oldest version first.
    */
-  private List<BuildId> getServedBuildIds(CoordinatorClient client) {
+  private static List<BuildId> getServedBuildIds(CoordinatorClient client, String table) {
     // A publish leaves the queue by becoming a version, so the queue is read first.
     List<BuildId> waitingBuildIds =
         client.getStatus().waitingPublishes().stream()

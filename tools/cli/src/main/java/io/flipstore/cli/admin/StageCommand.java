@@ -32,13 +32,17 @@ final class StageCommand extends TableCommand {
   @Option(names = "--wait", description = "Wait until every reachable zone holds the build.")
   private boolean waitsUntilReady;
 
+  @Option(names = "--no-replace", description = "Fail if the table has another staged build.")
+  private boolean keepsOtherBuild;
+
   @Mixin private TimeoutOption timeout;
 
   @Override
   void runCommand(CoordinatorClient client) {
     SwapWaiter waiter = timeout.createWaiter(client);
     PublishResult result =
-        waiter.waitForDecision(() -> client.requestStage(new StageRequest(table, buildId)));
+        waiter.waitForDecision(
+            () -> client.requestStage(new StageRequest(table, buildId, keepsOtherBuild)));
     if (result.state() != PublishResult.State.STAGED
         && result.state() != PublishResult.State.PUBLISHED) {
       throw createFailure(describeBuild() + " was not staged: " + result.reason());

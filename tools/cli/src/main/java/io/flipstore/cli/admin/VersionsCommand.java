@@ -10,11 +10,14 @@ import java.util.Objects;
 import picocli.CommandLine.Command;
 
 @Command(name = "versions", description = "List a table's versions and their outcomes.")
-final class VersionsCommand extends TableCommand {
+final class VersionsCommand extends TableOrDatasetCommand {
   @Override
   void runCommand(CoordinatorClient client) {
-    TableStatus status = client.getTableStatus(table);
-    output.printResult(status, () -> formatVersions(status));
+    printReports(
+        mapTables(client, client::getTableStatus),
+        status ->
+            (status.name().equals(name) ? "" : "Table " + status.name() + "\n")
+                + formatVersions(status));
   }
 
   private static String formatVersions(TableStatus status) {

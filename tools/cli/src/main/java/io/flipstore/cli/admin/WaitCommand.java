@@ -3,6 +3,7 @@ package io.flipstore.cli.admin;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionStatus;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "wait",
     description = "Wait for a version's outcome. Exit with 1 unless it is live.")
-final class WaitCommand extends TableCommand {
+final class WaitCommand extends TableOrDatasetCommand {
   @Mixin private TimeoutOption timeout;
 
   @Parameters(
@@ -23,17 +24,25 @@ final class WaitCommand extends TableCommand {
 
   @Override
   void runCommand(CoordinatorClient client) {
-    long number = version != null ? version : findNewestVersion(client);
-    SwapReport.waitForOutcome(timeout.createWaiter(client), timeout, table, number)
+    VersionStatus awaited = findVersion(client);
+    SwapReport.waitForOutcome(
+            timeout.createWaiter(client), timeout, awaited.table(), awaited.version())
         .printAndCheck(output, false);
   }
 
   /** An automatic rollback goes live, but the caller waits for the swap that it ended. */
-  private long findNewestVersion(CoordinatorClient client) {
-    return client.getTableStatus(table).versions().stream()
-        .filter(status -> status.kind() != VersionKind.AUTOMATIC_ROLLBACK)
-        .mapToLong(VersionStatus::version)
-        .max()
-        .orElseThrow(() -> createFailure("Table '" + table + "' has no version"));
+  private VersionStatus findVersion(CoordinatorClient client) {
+    return mapTables(client, client::getTableStatus).values().stream()
+        .flatMap(table -> table.versions().stream())
+        // The numbers that tables had before they joined a dataset are not the dataset's.
+        .filter(status -> name.equals(status.table()) || name.equals(status.dataset()))
+        .filter(status ->
+            version == null
+                ? status.kind() != VersionKind.AUTOMATIC_ROLLBACK
+                : status.version() == version)
+        .max(Comparator.comparingLong(VersionStatus::version))
+        .orElseThrow(() ->
+            createFailure(
+                "'" + name + "' has no version" + (version == null ? "" : " " + version)));
   }
 }

@@ -14,6 +14,7 @@ import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -96,6 +97,28 @@ public final class BuildOptions {
         ProgressPrinter progress = ProgressPrinter.create(command)) {
       return new TableBuilder(store, settings, progress).build(table, source);
     }
+  }
+
+  /** Returns the finished build with {@code idempotencyKey}, or else builds the table under it. */
+  Manifest findOrRunBuild(BlobStoreSettings storeSettings, String idempotencyKey)
+      throws IOException {
+    if (buildId != null || idempotencyKey.isEmpty()) {
+      throw new UsageException(
+          "--idempotency-key must not be empty or be combined with --build-id");
+    }
+    try (BlobStore store = BlobStore.open(storeSettings)) {
+      BuildRepository repository = new BuildRepository(store);
+      buildId = repository.deriveBuildId(table, idempotencyKey);
+      Optional<Manifest> earlier = repository.readManifest(table, buildId);
+      if (earlier.isPresent()) {
+        command
+            .commandLine()
+            .getErr()
+            .println("Skipped the build: the idempotency key belongs to build " + buildId);
+        return earlier.get();
+      }
+    }
+    return runBuild(storeSettings);
   }
 
   private BuildSettings createSettings() {

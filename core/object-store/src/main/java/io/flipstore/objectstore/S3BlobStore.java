@@ -3,7 +3,6 @@ package io.flipstore.objectstore;
 import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.S3Location.PutOption;
-import io.flipstore.protocol.Digests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -178,12 +178,9 @@ public final class Reconciler {
             cluster.fleet.getServers().size(),
             cluster.placements.size(),
             isBusy || heartbeat.routingRevision() < cluster.revision);
+    boolean usesTurns = server == null || turns.usesTurns(server.zone);
     return new HeartbeatResponse(
-        null,
-        routingUpdates,
-        leases.createLeases(heartbeat),
-        server == null || turns.usesTurns(server.zone),
-        delayMillis);
+        null, routingUpdates, leases.createLeases(heartbeat, usesTurns), usesTurns, delayMillis);
   }
 
   /** Returns the durable state; the same object for as long as it is unchanged. */

@@ -67,6 +67,7 @@ final class RoutingBuilder {
                               staged.build(),
                               VersionPhase.STAGING,
                               false,
+                              false,
                               isDownloadReadinessDue)),
                   table.getRoutedVersions().stream()
                       .map(version ->
@@ -76,6 +77,7 @@ final class RoutingBuilder {
                               version.publication.build(),
                               getPhase(version),
                               !version.datasetVersion.isAnnounced(),
+                              version.datasetVersion.isUrgent(),
                               isDownloadReadinessDue)))
               .map(version ->
                   reuseIfEqual(
@@ -158,6 +160,7 @@ final class RoutingBuilder {
       BuildSummary build,
       VersionPhase phase,
       boolean isUnannounced,
+      boolean isUrgent,
       boolean isDownloadReadinessDue) {
     return new VersionRouting(
             number,
@@ -169,6 +172,7 @@ final class RoutingBuilder {
         .withFields(
             TaggedFields.EMPTY
                 .withValue(VersionRouting.IS_UNANNOUNCED, isUnannounced)
+                .withValue(VersionRouting.IS_URGENT, isUrgent)
                 .withValue(VersionRouting.BUILT_AT_MILLIS, build.builtAtMillis())
                 .withValue(VersionRouting.ISSUING_DATASET, requireNonNullElse(dataset, "")));
   }

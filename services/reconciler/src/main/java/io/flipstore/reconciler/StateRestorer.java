@@ -324,7 +324,8 @@ public final class StateRestorer {
         version.dataset(),
         false,
         null,
-        record.map(TableWitness.LastRecord::earlierDataTimeMillis).orElse(null));
+        record.map(TableWitness.LastRecord::earlierDataTimeMillis).orElse(null),
+        false);
   }
 
   /**

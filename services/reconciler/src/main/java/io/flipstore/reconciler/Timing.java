@@ -46,6 +46,14 @@ public final class Timing {
     return roundTripMillis + TransferTurnRules.START_DELAY_MILLIS;
   }
 
+  /**
+   * Returns the time from half of the deadline until downloads must have ended. With turns it has
+   * one turn more, because only one group has the last turn.
+   */
+  public long getDownloadSlackMillis(boolean usesTurns) {
+    return leaseMillis - downloadMarginMillis - deadlineMillis / 2 + (usesTurns ? turnMillis : 0);
+  }
+
   /** Returns how much of the time until an expiry may be planned for downloads. */
   public long getTransferBudgetMillis(long remainingMillis) {
     return (long) ((remainingMillis - downloadMarginMillis) * SAFE_BANDWIDTH_FRACTION);

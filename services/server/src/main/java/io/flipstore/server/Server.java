@@ -26,7 +26,6 @@ import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.system.BootClock;
-import io.flipstore.server.pacing.LinkPacer;
 import io.flipstore.server.recovery.RecoveryRoutes;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.PeerUploads;
@@ -41,7 +40,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +47,6 @@ import org.slf4j.LoggerFactory;
 /** A running server: the read path, the local files, heartbeats and the HTTP endpoints. */
 public final class Server implements AutoCloseable {
   private static final Duration STOP_REPORT_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
   private static final Duration DRAIN_IDLE_TIME = Duration.ofMillis(250);
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
@@ -104,14 +101,7 @@ public final class Server implements AutoCloseable {
               new StateFileWriter(volumes.getPrimary().getHealth())::writeFile,
               configuration.getClusterId(),
               node.getId());
-      ServiceClient probeClient = new ServiceClient(configuration);
-      LinkPacer link =
-          new LinkPacer(
-              this::findNeighborAddresses,
-              address ->
-                  probeClient.sendRequest("GET", address, "/health/live", null, PROBE_TIMEOUT));
-      closeActions.push(link::close);
-      TransferContext transfers = TransferContext.create(settings, volumes, link);
+      TransferContext transfers = TransferContext.create(settings, volumes);
 
       RoutingLog clientRouting = new RoutingLog();
       lookupServer =
@@ -125,12 +115,18 @@ public final class Server implements AutoCloseable {
               new ServiceClient(configuration),
               settings,
               transfers.statistics(),
-              link,
+              transfers.pacer().getDownloadLimiter(),
               state::getView,
               transfers.volumes(),
               state::getInventory);
 
-      reconciler = new FileReconciler(transfers, state, sources, this::openPartition);
+      reconciler =
+          new FileReconciler(
+              transfers,
+              state,
+              sources,
+              this::openPartition,
+              lookupServer.getStatistics()::getLookupCount);
       closeActions.push(reconciler::close);
 
       canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration));
@@ -151,9 +147,6 @@ public final class Server implements AutoCloseable {
       state.getInventory().builds().keySet().stream().findAny().ifPresent(sources::startWarmUp);
       lookupServer.listen();
       heartbeats.start();
-      if (settings.pacing() == ServerSettings.Pacing.ADAPTIVE) {
-        link.start();
-      }
       LOG.info(
           "Server {} in zone {} listens on {} and holds {}",
           identity.id(),
@@ -197,7 +190,11 @@ public final class Server implements AutoCloseable {
             addresses.getHttpAddress(),
             () -> !heartbeats.isStopping() && state.isReady(BootClock.readNanos()));
     closeActions.push(service::close);
-    new PeerUploads(transfers.volumes(), state::getInventory, transfers.statistics())
+    new PeerUploads(
+            transfers.volumes(),
+            state::getInventory,
+            transfers.statistics(),
+            transfers.pacer().getUploadLimiter())
         .addRoutes(service);
     new RecoveryRoutes(routingStore, state).addRoutes(service);
     canary.addRoutes(service);
@@ -226,10 +223,6 @@ public final class Server implements AutoCloseable {
         file.partition(),
         volume.getDisk(),
         volume.supportsDirectIo());
-  }
-
-  private List<String> findNeighborAddresses() {
-    return state.getView().assignment().findNeighborAddresses();
   }
 
   private void reportDamage(OpenPartition file, IOException failure) {

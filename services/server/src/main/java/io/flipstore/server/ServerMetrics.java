@@ -94,7 +94,7 @@ final class ServerMetrics {
     metrics.addGauge(
         "transfer_limit_bytes_per_second",
         "Present rate of the transfer budget.",
-        () -> Math.min(context.volumes().getBytesPerSecond(), context.link().getBytesPerSecond()));
+        context::getLimitBytesPerSecond);
     metrics.addCounter(
         "staged_bytes_total", "Bytes written to new partition files.", statistics.stagedBytes::sum);
   }

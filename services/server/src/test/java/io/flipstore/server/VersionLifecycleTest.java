@@ -179,12 +179,8 @@ class VersionLifecycleTest extends ServerFixture {
   }
 
   @Test
-  void fixedRateHalvesOutOfTurn() throws IOException {
+  void fixedPacingLimitsIdleServer() throws IOException {
     TestServer server = startServer("server.pacing=fixed");
-    coordinator.setTransferGroup(1);
-    waitUntil(() ->
-        assertThat(server.readMetric("transfer_limit_bytes_per_second")).isEqualTo(80_000_000));
-    coordinator.setTransferGroup(0);
     waitUntil(() ->
         assertThat(server.readMetric("transfer_limit_bytes_per_second")).isEqualTo(160_000_000));
   }

@@ -261,7 +261,7 @@ class ConsoleTest {
         index % 5,
         false,
         60_000L,
-        isUnavailable ? null : new ServerResources(0, 0, 0, 0, 0, 0, 400, List.of()),
+        isUnavailable ? null : new ServerResources(0, 0, 0, 0, 0, 0, 400, List.of(), null),
         isUnavailable ? List.of(MARKUP) : List.of(),
         List.of(),
         ProcessStatus.UNKNOWN);

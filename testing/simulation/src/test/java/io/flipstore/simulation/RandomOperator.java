@@ -79,7 +79,8 @@ final class RandomOperator {
                 false,
                 cluster.createIdempotencyKey(),
                 null,
-                cluster.findMatchingVersion(table))
+                cluster.findMatchingVersion(table),
+                false)
             .toDatasetRequest());
   }
 

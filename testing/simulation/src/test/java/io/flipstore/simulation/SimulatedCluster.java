@@ -198,7 +198,8 @@ final class SimulatedCluster {
                 false,
                 createIdempotencyKey(),
                 null,
-                findMatchingVersion(table)));
+                findMatchingVersion(table),
+                false));
     if (result.state() != PublishResult.State.PUBLISHED) {
       throw Invariant.LIVENESS.createViolation("expected a publish, got " + result);
     }

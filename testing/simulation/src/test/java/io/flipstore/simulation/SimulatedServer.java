@@ -74,6 +74,12 @@ final class SimulatedServer {
   private final SimulatedCluster cluster;
   private final long clockOriginNanos;
   private final long nanosPerMilli;
+
+  /** If set, the server downloads at this rate unless a deadline needs more. */
+  Long baseBytesPerSecond;
+
+  private Long pacedBytesPerSecond;
+
   private TransferPlanner planner = new TransferPlanner();
   private ClusterView view = ClusterView.EMPTY;
   private boolean hasPendingBuilds;
@@ -257,7 +263,8 @@ final class SimulatedServer {
             0,
             0,
             0,
-            diskReports);
+            diskReports,
+            pacedBytesPerSecond);
     return new Heartbeat(
         identity,
         sequence,
@@ -330,9 +337,14 @@ final class SimulatedServer {
     if (!hasPendingBuilds) {
       return;
     }
-    long budgetBytes =
-        (long) (cluster.transferBytesPerSecond * downloadRateFactor * elapsedMillis / 1000);
-    for (Map.Entry<BuildKey, BitSet> download : reconcileFiles().downloads().entrySet()) {
+    TransferPlan plan = reconcileFiles();
+    long bytesPerSecond = cluster.transferBytesPerSecond;
+    if (baseBytesPerSecond != null) {
+      pacedBytesPerSecond = Math.max(baseBytesPerSecond, plan.deadlineBytesPerSecond());
+      bytesPerSecond = Math.min(bytesPerSecond, pacedBytesPerSecond);
+    }
+    long budgetBytes = (long) (bytesPerSecond * downloadRateFactor * elapsedMillis / 1000);
+    for (Map.Entry<BuildKey, BitSet> download : plan.downloads().entrySet()) {
       BuildKey build = download.getKey();
       for (int partition : download.getValue().stream().toArray()) {
         PartitionFile file = new PartitionFile(build.table(), build.buildId(), partition);

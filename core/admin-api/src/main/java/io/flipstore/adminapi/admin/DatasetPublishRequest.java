@@ -21,7 +21,8 @@ public record DatasetPublishRequest(
     boolean isForced,
     String idempotencyKey,
     @Nullable Long dataTimeMillis,
-    @Nullable Long ifVersion) {
+    @Nullable Long ifVersion,
+    boolean isUrgent) {
   public DatasetPublishRequest {
     DatasetDefinition.checkNames(
         dataset, Objects.requireNonNull(builds, "builds is required").keySet());
@@ -31,14 +32,14 @@ public record DatasetPublishRequest(
     builds = Collections.unmodifiableNavigableMap(new TreeMap<>(builds));
   }
 
-  /** Creates a request without {@code ifVersion}. */
+  /** Creates a request without {@code ifVersion} that is not urgent. */
   public DatasetPublishRequest(
       String dataset,
       NavigableMap<String, BuildId> builds,
       boolean isForced,
       String idempotencyKey,
       @Nullable Long dataTimeMillis) {
-    this(dataset, builds, isForced, idempotencyKey, dataTimeMillis, null);
+    this(dataset, builds, isForced, idempotencyKey, dataTimeMillis, null, false);
   }
 
   /** Returns an answer that has no version number and no sizes. */

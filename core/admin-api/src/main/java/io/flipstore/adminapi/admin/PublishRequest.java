@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataTimeMillis the publisher's timestamp of the data, in epoch milliseconds
  * @param ifVersion the version that must be the dataset's newest, or 0 for none. Required unless
  *     the request names every live table of the dataset
+ * @param isUrgent whether servers download at full speed, which adds latency to lookups
  */
 public record PublishRequest(
     String table,
@@ -21,20 +22,21 @@ public record PublishRequest(
     boolean isForced,
     String idempotencyKey,
     @Nullable Long dataTimeMillis,
-    @Nullable Long ifVersion) {
+    @Nullable Long ifVersion,
+    boolean isUrgent) {
   public PublishRequest {
     IdempotencyKey.checkKey(table, idempotencyKey);
     Objects.requireNonNull(buildId, "build_id is required");
   }
 
-  /** Creates a request without {@code ifVersion}. */
+  /** Creates a request without {@code ifVersion} that is not urgent. */
   public PublishRequest(
       String table,
       BuildId buildId,
       boolean isForced,
       String idempotencyKey,
       @Nullable Long dataTimeMillis) {
-    this(table, buildId, isForced, idempotencyKey, dataTimeMillis, null);
+    this(table, buildId, isForced, idempotencyKey, dataTimeMillis, null, false);
   }
 
   /** Creates an unforced request with a random idempotency key and no data time. */
@@ -49,6 +51,7 @@ public record PublishRequest(
         isForced,
         idempotencyKey,
         dataTimeMillis,
-        ifVersion);
+        ifVersion,
+        isUrgent);
   }
 }

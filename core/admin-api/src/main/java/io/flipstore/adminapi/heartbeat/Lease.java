@@ -11,16 +11,19 @@ import org.jspecify.annotations.Nullable;
  *     to download its share
  * @param isIncomplete whether some partition of the dataset's version has yet to be verified by any
  *     server, so that no client may be sent to it
+ * @param slackMillis the part of {@code deadlineRemainingMillis} that the download should leave
+ *     unused; null before release 0.3.0
  */
 public record Lease(
     String table,
     long version,
     long durationMillis,
     @Nullable Long deadlineRemainingMillis,
-    boolean isIncomplete) {
+    boolean isIncomplete,
+    @Nullable Long slackMillis) {
   /** Creates a lease on a complete version. */
   public Lease(
       String table, long version, long durationMillis, @Nullable Long deadlineRemainingMillis) {
-    this(table, version, durationMillis, deadlineRemainingMillis, false);
+    this(table, version, durationMillis, deadlineRemainingMillis, false, null);
   }
 }

@@ -36,6 +36,10 @@ public record VersionRouting(
   public static final TaggedField<Boolean> IS_UNANNOUNCED =
       new TaggedField<>(11, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
 
+  /** Whether servers download the version at full speed while its swap is pending. */
+  public static final TaggedField<Boolean> IS_URGENT =
+      new TaggedField<>(17, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
+
   public VersionRouting(
       long version,
       BuildId buildId,

@@ -261,7 +261,19 @@ class BucketCleanerTest {
     BuildSummary build = new BuildChecker(store).checkBuild(TABLE, buildId).toSummary();
     Publication publication =
         new Publication(
-            TABLE, 1, build, VersionKind.PUBLISH, "", false, null, 0, null, false, null, null);
+            TABLE,
+            1,
+            build,
+            VersionKind.PUBLISH,
+            "",
+            false,
+            null,
+            0,
+            null,
+            false,
+            null,
+            null,
+            false);
     VersionRecord version =
         new VersionRecord(
             publication,

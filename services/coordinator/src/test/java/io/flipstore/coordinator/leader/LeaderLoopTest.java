@@ -137,7 +137,7 @@ class LeaderLoopTest {
         0,
         null,
         0,
-        new ServerResources(1, 1, 1, 1, 1, 1, 1, List.of()),
+        new ServerResources(1, 1, 1, 1, 1, 1, 1, List.of(), null),
         builds,
         versions,
         false,

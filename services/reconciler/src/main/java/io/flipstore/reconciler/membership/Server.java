@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One registered server: its durable record and what this leader has heard from it. */
 public final class Server {
-  private static final long ASSUMED_TRANSFER_BYTES_PER_SECOND = 100_000_000;
+  public static final long ASSUMED_TRANSFER_BYTES_PER_SECOND = 100_000_000;
 
   public final int number;
   public final String id;
@@ -208,6 +208,14 @@ public final class Server {
   public long getMaxTransferBytesPerSecond() {
     long reportedRate = heartbeat == null ? 0 : heartbeat.resources().maxTransferBytesPerSecond();
     return reportedRate > 0 ? reportedRate : ASSUMED_TRANSFER_BYTES_PER_SECOND;
+  }
+
+  /** Returns the download rate that the server aims at now, which may be far below its maximum. */
+  public long getPacedBytesPerSecond() {
+    Long pacedRate = heartbeat == null ? null : heartbeat.resources().pacedBytesPerSecond();
+    return pacedRate == null
+        ? getMaxTransferBytesPerSecond()
+        : Math.clamp(pacedRate, 1, getMaxTransferBytesPerSecond());
   }
 
   void setAvailability(Availability availability) {

@@ -50,7 +50,9 @@ public final class StragglerDetector {
       }
       if (!measuredServers.isEmpty()) {
         long medianRate = computeMedianRate(zone);
-        measuredServers.forEach(server -> classifyServer(server, medianRate));
+        // A server that keeps to its base rate is healthy, also beside idle ones at full speed.
+        measuredServers.forEach(server ->
+            classifyServer(server, Math.min(medianRate, server.getPacedBytesPerSecond())));
       }
     }
   }
@@ -92,13 +94,19 @@ public final class StragglerDetector {
         : MIN_MOVE_BACKOFF_WINDOW_COUNT * windowMillis;
   }
 
-  /** Returns the upper median. A server that finished within one window counts at its full rate. */
+  /**
+   * Returns the upper median. A server that finished within one window counts at an assumed rate.
+   */
   private static long computeMedianRate(Zone zone) {
     List<Long> rates = new ArrayList<>();
     for (Server server : zone.getServers()) {
       Long rate = server.progress.findBytesPerSecond();
       if (server.isLive() && (rate != null || server.progress.isIdle())) {
-        rates.add(rate != null ? rate : server.getMaxTransferBytesPerSecond());
+        rates.add(
+            rate != null
+                ? rate
+                : Math.min(
+                    server.getPacedBytesPerSecond(), Server.ASSUMED_TRANSFER_BYTES_PER_SECOND));
       }
     }
     Collections.sort(rates);

@@ -87,6 +87,13 @@ final class Admission {
                         ByteSize.format(bytesPerServer), aloneMillis / 1000, budgetMillis / 1000))
             : evaluatePlan(
                 request, plan, aloneMillis, needsDownload ? totalMillis : 0, earlierRequests);
+    long pacedMillis =
+        capacity.estimateTransferMillis(
+            server -> addedBytes.getOrDefault(server, 0L) * 1000 / server.getPacedBytesPerSecond());
+    long expectedMillis =
+        request.isUrgent()
+            ? totalMillis
+            : Math.max(totalMillis, Math.min(pacedMillis, cluster.timing.deadlineMillis / 2));
     return new Decision(
         new PublishResult(
             builds.firstKey(),
@@ -96,7 +103,7 @@ final class Admission {
             evaluation.reason(),
             sizes.getSum(),
             bytesPerServer,
-            (needsDownload ? totalMillis : 0) + capacity.estimateFlipMillis()),
+            (needsDownload ? expectedMillis : 0) + capacity.estimateFlipMillis()),
         plan);
   }
 

@@ -133,6 +133,12 @@ public final class DatasetVersion {
     return kind == VersionKind.ROLLBACK || kind == VersionKind.AUTOMATIC_ROLLBACK;
   }
 
+  /** Returns whether servers download it at full speed while its swap is pending. */
+  public boolean isUrgent() {
+    return isRollback()
+        || tableVersions.stream().anyMatch(version -> version.publication.isUrgent());
+  }
+
   public boolean isAnnounced() {
     return announcedRevision != 0 || hasFlag(Flag.FULLY_STAGED) || wasActivated();
   }

@@ -24,12 +24,13 @@ public final class LeaseIssuer {
     this.cluster = cluster;
   }
 
-  public List<Lease> createLeases(Heartbeat heartbeat) {
+  public List<Lease> createLeases(Heartbeat heartbeat, boolean usesTurns) {
+    long slackMillis = cluster.timing.getDownloadSlackMillis(usesTurns);
     List<Lease> leases = new ArrayList<>();
     for (Dataset dataset : cluster.datasets.values()) {
       for (DatasetVersion version : dataset.getPlacedVersions()) {
         if (version.isServed()) {
-          addLeases(version, heartbeat, leases);
+          addLeases(version, heartbeat, slackMillis, leases);
         }
       }
     }
@@ -37,7 +38,8 @@ public final class LeaseIssuer {
   }
 
   /** Adds the same lease for each table of {@code version}. */
-  private void addLeases(DatasetVersion version, Heartbeat heartbeat, List<Lease> leases) {
+  private void addLeases(
+      DatasetVersion version, Heartbeat heartbeat, long slackMillis, List<Lease> leases) {
     List<Version> tableVersions = version.getTableVersions();
     long durationMillis = getDurationMillis(tableVersions.getFirst(), heartbeat);
     // An expired lease sends clients to the successor, so none is issued before the deadline.
@@ -51,7 +53,8 @@ public final class LeaseIssuer {
                 version.number,
                 durationMillis,
                 downloadMillis,
-                isIncomplete));
+                isIncomplete,
+                downloadMillis == null ? null : slackMillis));
       }
     }
   }

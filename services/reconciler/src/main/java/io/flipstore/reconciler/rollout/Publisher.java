@@ -150,7 +150,8 @@ public final class Publisher {
                   : null,
               request.dataTimeMillis() == null
                   ? PublishChecks.findLatestDataTimeMillis(table)
-                  : null));
+                  : null,
+              request.isUrgent()));
     });
     for (Version live : dataset.getLiveVersions()) {
       if (!builds.containsKey(live.table.name)) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     publish
  * @param earlierDataTimeMillis without {@code dataTimeMillis}, the data time of the last dated
  *     version before it
+ * @param isUrgent whether the publish asked for downloads at full speed
  */
 public record Publication(
     String table,
@@ -27,7 +28,8 @@ public record Publication(
     @Nullable String dataset,
     boolean isCarried,
     @Nullable Long stagedAtMillis,
-    @Nullable Long earlierDataTimeMillis) {
+    @Nullable Long earlierDataTimeMillis,
+    boolean isUrgent) {
   /** Returns the facts of a later version with the same build and data time. */
   public Publication copyToVersion(
       @Nullable String newDataset,
@@ -47,6 +49,7 @@ public record Publication(
         newDataset,
         newKind == VersionKind.PUBLISH,
         null,
-        earlierDataTimeMillis);
+        earlierDataTimeMillis,
+        false);
   }
 }

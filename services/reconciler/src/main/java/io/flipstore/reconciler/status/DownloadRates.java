@@ -50,7 +50,7 @@ final class DownloadRates {
 
   /**
    * Returns each server's expected bytes per second: its measured rate, else the median of the
-   * measured rates, else the maximum that it reports.
+   * measured rates, else the rate that it aims at.
    */
   ToLongFunction<Server> estimateRates() {
     long[] rates =
@@ -66,7 +66,7 @@ final class DownloadRates {
       }
       return Math.min(
           rates.length == 0 ? Long.MAX_VALUE : rates[rates.length / 2],
-          server.getMaxTransferBytesPerSecond());
+          server.getPacedBytesPerSecond());
     };
   }
 

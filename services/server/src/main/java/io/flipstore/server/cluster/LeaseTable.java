@@ -26,9 +26,13 @@ public final class LeaseTable {
   // NTP slews each of the two clocks by at most 500 ppm, so a lease is shortened by 1 part in 1000.
   private static final long CLOCK_DRIFT_DIVISOR = 1000;
 
-  private record Term(long expiryNanos, @Nullable Long deadlineNanos, boolean isIncomplete) {}
+  private record Term(
+      long expiryNanos,
+      @Nullable Long deadlineNanos,
+      boolean isIncomplete,
+      @Nullable Long slackMillis) {}
 
-  private static final Term NO_TERM = new Term(NO_LEASE, null, false);
+  private static final Term NO_TERM = new Term(NO_LEASE, null, false, null);
 
   private final Map<String, NavigableMap<Long, Term>> termsByTable;
   private final long overrideExpiryNanos;
@@ -52,7 +56,8 @@ public final class LeaseTable {
           new Term(
               sentNanos + durationNanos - durationNanos / CLOCK_DRIFT_DIVISOR,
               deadlineMillis == null ? null : sentNanos + MILLISECONDS.toNanos(deadlineMillis),
-              lease.isIncomplete());
+              lease.isIncomplete(),
+              lease.slackMillis());
       termsByTable.computeIfAbsent(lease.table(), _ -> new TreeMap<>()).put(lease.version(), term);
     }
     return new LeaseTable(termsByTable, NO_LEASE);
@@ -111,6 +116,11 @@ public final class LeaseTable {
   public @Nullable Long getDeadlineRemainingMillis(String table, long version, long nowNanos) {
     Long deadlineNanos = getTerm(table, version).deadlineNanos();
     return deadlineNanos == null ? null : getRemainingMillis(deadlineNanos, nowNanos);
+  }
+
+  /** Returns {@link Lease#slackMillis()}. */
+  public @Nullable Long getSlackMillis(String table, long version) {
+    return getTerm(table, version).slackMillis();
   }
 
   /** Returns the time until the override ends, or 0 if none is in effect. */

@@ -1,5 +1,6 @@
 package io.flipstore.server.cluster;
 
+import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.ReplicaLists;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
@@ -161,22 +162,22 @@ public final class ServerAssignment {
         .orElse(0);
   }
 
-  /**
-   * Returns the HTTP addresses of the two servers that follow this one by number, its zone first.
-   */
-  public List<String> findNeighborAddresses() {
-    if (self == null) {
-      return List.of();
-    }
-    ServerInfo server = self;
-    return routing.servers().values().stream()
-        .filter(peer -> peer.number() != server.number() && peer.state() == ServerState.SERVING)
-        .sorted(
-            Comparator.comparing((ServerInfo peer) -> !peer.zone().equals(server.zone()))
-                .thenComparingLong(peer -> Integer.toUnsignedLong(peer.number() - server.number())))
-        .limit(2)
-        .map(ServerInfo::httpAddress)
-        .toList();
+  /** Returns whether one of {@code partitions} is served, but by no server of this zone. */
+  public boolean lacksReplicaInZone(BuildKey build, BitSet partitions) {
+    return getVersions(build).stream()
+        .map(AssignedVersion::routing)
+        .filter(version -> version.phase() == VersionPhase.ACTIVATED)
+        .flatMap(version -> partitions.stream().mapToObj(version.partitions()::get))
+        .anyMatch(replicas -> replicas.stream().noneMatch(this::isAvailableInZone));
+  }
+
+  private boolean isAvailableInZone(Replica replica) {
+    ServerInfo server = routing.servers().get(replica.serverNumber());
+    return replica.isReady()
+        && self != null
+        && server != null
+        && server.zone().equals(self.zone())
+        && server.state() != ServerState.UNAVAILABLE;
   }
 
   /** Returns other servers that hold {@code file}: this zone's first, otherwise in random order. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param disks one directory per disk for new partition files; if empty, the data directory
  * @param transferRate a limit on the sum of downloads, uploads to peers, scrub and deletion, or
  *     null
+ * @param baseNetworkRate the rate of downloads, and of uploads, unless a deadline needs more
+ * @param baseDiskRate the rate at which each disk is written, unless a deadline needs more
  * @param readLatencyTarget the p90 of reads that adaptive pacing allows, or null to derive it from
  *     the p90 without transfers
  * @param directIo whether transfers bypass the page cache
@@ -30,6 +32,8 @@ public record ServerSettings(
     List<Path> disks,
     @Nullable ByteSize transferRate,
     Pacing pacing,
+    ByteSize baseNetworkRate,
+    ByteSize baseDiskRate,
     @Nullable Duration readLatencyTarget,
     boolean directIo,
     ByteSize writeSize,
@@ -48,6 +52,8 @@ public record ServerSettings(
           /* disks= */ List.of(),
           /* transferRate= */ null,
           Pacing.ADAPTIVE,
+          /* baseNetworkRate= */ ByteSize.parse("100MB"),
+          /* baseDiskRate= */ ByteSize.parse("250MB"),
           /* readLatencyTarget= */ null,
           /* directIo= */ true,
           /* writeSize= */ ByteSize.parse("1MiB"),
@@ -64,10 +70,10 @@ public record ServerSettings(
           /* maxDiskUsage= */ null,
           /* drainTimeout= */ Duration.ofSeconds(5));
 
-  /**
-   * The rate of fixed pacing without {@code transferRate}, and of a server that has measured none.
-   */
-  public static final long ASSUMED_BYTES_PER_SECOND = 160_000_000;
+  /** The rate of fixed pacing without {@code transferRate}. */
+  private static final long FIXED_BYTES_PER_SECOND = 160_000_000;
+
+  private static final long MIN_BASE_BYTES_PER_SECOND = 1_000_000;
 
   /** Includes the data directory. */
   public static final int MAX_DISK_COUNT = 32;
@@ -77,7 +83,7 @@ public record ServerSettings(
 
   /** How the rate of transfers is chosen. */
   public enum Pacing {
-    /** The highest rate that adds little latency to lookups, or what the deadlines need. */
+    /** The base rates, or the rate that finishes each swap by half of its deadline. */
     ADAPTIVE,
     /**
      * Always {@code transferRate}, which makes the swap time predictable. Off because it ignores
@@ -116,6 +122,16 @@ public record ServerSettings(
         transferRate,
         "a positive size");
     checkSetting(
+        baseNetworkRate.bytes() >= MIN_BASE_BYTES_PER_SECOND,
+        "base_network_rate",
+        baseNetworkRate,
+        "at least 1MB");
+    checkSetting(
+        baseDiskRate.bytes() >= MIN_BASE_BYTES_PER_SECOND,
+        "base_disk_rate",
+        baseDiskRate,
+        "at least 1MB");
+    checkSetting(
         scrubRate == null || scrubRate.bytes() > 0, "scrub_rate", scrubRate, "a positive size");
     checkSetting(
         progressTimeout.isPositive(),
@@ -144,7 +160,7 @@ public record ServerSettings(
     if (transferRate != null) {
       return transferRate.bytes();
     }
-    return pacing == Pacing.FIXED ? ASSUMED_BYTES_PER_SECOND : Long.MAX_VALUE;
+    return pacing == Pacing.FIXED ? FIXED_BYTES_PER_SECOND : Long.MAX_VALUE;
   }
 
   private static void checkSetting(

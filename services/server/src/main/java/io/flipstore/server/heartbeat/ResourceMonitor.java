@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.adminapi.heartbeat.ServerResources;
 import io.flipstore.server.lookup.request.LookupStatistics;
+import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.transfer.TransferContext;
 
@@ -35,14 +36,16 @@ public final class ResourceMonitor {
   }
 
   ServerResources getResources(Inventory inventory) {
+    long pacedRate = transfers.pacer().getDownloadLimiter().getBytesPerSecond();
     return new ServerResources(
         inventory.usedBytes(),
         transfers.volumes().getFreeBytes(inventory.usedBytes()),
-        transfers.stagingRate().getBytesPerSecond(),
+        transfers.downloadCapacity().getBytesPerSecond(),
         transfers.statistics().downloadedBytes.sum(),
         transfers.statistics().getDownloadMillis(),
         lookups.getLookupCount(),
         getReadLatency().p99Micros(),
-        transfers.volumes().createReports(inventory));
+        transfers.volumes().createReports(inventory),
+        pacedRate == RateLimiter.UNLIMITED ? null : pacedRate);
   }
 }

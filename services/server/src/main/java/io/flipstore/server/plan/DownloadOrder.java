@@ -4,6 +4,7 @@ import io.flipstore.adminapi.heartbeat.TransferTurnRules;
 import io.flipstore.server.storage.BuildKey;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Orders the builds that a server has yet to download. */
 final class DownloadOrder {
@@ -14,12 +15,18 @@ final class DownloadOrder {
    * The incomplete share of one build.
    *
    * @param deadlineRemainingMillis {@link Long#MAX_VALUE} if no swap waits for the build
+   * @param targetRemainingMillis the time in which the download should finish
    * @param isUnpublished whether the build is only staged
    */
   record PendingBuild(
-      BuildKey build, long pendingBytes, long deadlineRemainingMillis, boolean isUnpublished) {
+      BuildKey build,
+      long pendingBytes,
+      long deadlineRemainingMillis,
+      long targetRemainingMillis,
+      boolean isUnpublished,
+      boolean isUrgent) {
     PendingBuild(BuildKey build, long pendingBytes, long deadlineRemainingMillis) {
-      this(build, pendingBytes, deadlineRemainingMillis, false);
+      this(build, pendingBytes, deadlineRemainingMillis, deadlineRemainingMillis / 2, false, false);
     }
 
     boolean isSmall() {
@@ -43,6 +50,7 @@ final class DownloadOrder {
           .thenComparingLong(PendingBuild::pendingBytes);
   private static final Comparator<PendingBuild> BY_SIZE =
       Comparator.comparing((PendingBuild build) -> build.isUnpublished() && !build.isSmall())
+          .thenComparing(build -> !build.isUrgent() && !build.isSmall())
           .thenComparingInt(PendingBuild::getSizeClass)
           .thenComparing(PendingBuild::hasDeadline)
           .thenComparing(BY_DEADLINE);
@@ -50,21 +58,22 @@ final class DownloadOrder {
   private DownloadOrder() {}
 
   /**
-   * Sorts by earliest deadline, with two exceptions if every deadline can still be met: much
-   * smaller work goes first, and a missing copy of a served version precedes a swap of similar
-   * size. A large build that is only staged goes last.
+   * Sorts by earliest deadline, with exceptions if every deadline can still be met: urgent work and
+   * then much smaller work go first, and a missing copy of a served version precedes a swap of
+   * similar size. A large build that is only staged goes last.
    *
    * @param bytesPerSecond the average rate, including the waits for turns
    */
   static List<PendingBuild> sortBuilds(List<PendingBuild> builds, long bytesPerSecond) {
     List<PendingBuild> bySize = builds.stream().sorted(BY_SIZE).toList();
-    return computeRequiredRate(bySize) <= bytesPerSecond
+    return computeRate(bySize, PendingBuild::deadlineRemainingMillis) * RATE_MARGIN
+            <= bytesPerSecond
         ? bySize
         : builds.stream().sorted(BY_DEADLINE).toList();
   }
 
-  /** Returns the average bytes per second that meet every deadline in the given order. */
-  static long computeRequiredRate(List<PendingBuild> builds) {
+  /** Returns the average bytes per second that finish each build within {@code remainingMillis}. */
+  static long computeRate(List<PendingBuild> builds, ToLongFunction<PendingBuild> remainingMillis) {
     double requiredRate = 0;
     long cumulativeBytes = 0;
     for (PendingBuild build : builds) {
@@ -72,8 +81,8 @@ final class DownloadOrder {
       requiredRate =
           Math.max(
               requiredRate,
-              cumulativeBytes * 1000.0 / Math.max(1, build.deadlineRemainingMillis()));
+              cumulativeBytes * 1000.0 / Math.max(1, remainingMillis.applyAsLong(build)));
     }
-    return (long) (requiredRate * RATE_MARGIN);
+    return (long) requiredRate;
   }
 }

@@ -12,10 +12,11 @@ import java.util.Set;
  * @param unassignedPartitions the held partitions to delete, for each local build; no entry while
  *     the routing is too old to delete by
  * @param pendingBuilds the builds that lack a file
- * @param downloads the missing partitions of those pending builds that may be downloaded now, most
- *     urgent build first
- * @param isOutOfTurn whether clients expect this server to be idle
- * @param requiredBytesPerSecond the rate that the deadlines need while transfers run
+ * @param downloads the missing partitions of those pending builds that may be downloaded now, in
+ *     the order of their priority
+ * @param urgentBuilds the pending builds that are downloaded at full speed
+ * @param deadlineBytesPerSecond the rate, while transfers run, that finishes each swap by half of
+ *     its deadline
  */
 public record TransferPlan(
     Map<BuildKey, BitSet> unassignedPartitions,
@@ -23,5 +24,5 @@ public record TransferPlan(
     SequencedMap<BuildKey, BitSet> downloads,
     boolean hasTurn,
     boolean isScrubPermitted,
-    boolean isOutOfTurn,
-    long requiredBytesPerSecond) {}
+    Set<BuildKey> urgentBuilds,
+    long deadlineBytesPerSecond) {}

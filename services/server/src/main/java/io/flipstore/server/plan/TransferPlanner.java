@@ -1,5 +1,6 @@
 package io.flipstore.server.plan;
 
+import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.plan.DownloadOrder.PendingBuild;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a server's files with the routing. It does no I/O and reads no clock, so the simulation
@@ -22,7 +25,7 @@ import java.util.Set;
 public final class TransferPlanner {
   private final TransferTurns turns = new TransferTurns();
 
-  /** {@code bytesPerSecond} is the rate that the server is expected to reach during its turns. */
+  /** {@code bytesPerSecond} is the rate that the server can reach during its turns. */
   public TransferPlan createPlan(
       ClusterView view,
       Map<BuildKey, ? extends BuildProgress> builds,
@@ -62,8 +65,13 @@ public final class TransferPlanner {
         downloads,
         hasTurn,
         permission != TransferTurns.Permission.NONE,
-        view.usesTransferTurns() && !(hasTurn && view.isCurrent(nowNanos)),
-        hasTurn ? DownloadOrder.computeRequiredRate(ordered) * groupCount : 0);
+        ordered.stream()
+            .filter(PendingBuild::isUrgent)
+            .map(PendingBuild::build)
+            .collect(Collectors.toSet()),
+        hasTurn
+            ? DownloadOrder.computeRate(ordered, PendingBuild::targetRemainingMillis) * groupCount
+            : 0);
   }
 
   private static Map<BuildKey, BitSet> findUnassignedPartitions(
@@ -81,19 +89,42 @@ public final class TransferPlanner {
       ClusterView view, BuildKey key, BuildProgress build, BitSet missing, long nowNanos) {
     long missingBytes = missing.stream().mapToLong(build::getPartitionBytes).sum();
     long earliestMillis = Long.MAX_VALUE;
+    long targetMillis = Long.MAX_VALUE;
+    boolean isUrgent = view.assignment().lacksReplicaInZone(key, missing);
     for (ServerAssignment.AssignedVersion version : view.assignment().getVersions(key)) {
       Long remainingMillis =
           view.leases()
               .getDeadlineRemainingMillis(key.table(), version.routing().version(), nowNanos);
       if (remainingMillis != null) {
         earliestMillis = Math.min(earliestMillis, remainingMillis);
+        targetMillis =
+            Math.min(
+                targetMillis,
+                computeTargetMillis(
+                    remainingMillis,
+                    view.leases().getSlackMillis(key.table(), version.routing().version())));
+        isUrgent |= version.routing().fields().getValue(VersionRouting.IS_URGENT);
       }
     }
     return new PendingBuild(
         key,
         Math.max(0, missingBytes - build.getPartialBytes()),
         earliestMillis,
+        targetMillis,
         view.assignment().getVersions(key).stream()
-            .noneMatch(version -> version.routing().isPublished()));
+            .noneMatch(version -> version.routing().isPublished()),
+        isUrgent);
+  }
+
+  /**
+   * Returns the time until half of the deadline. After that, it grows with the delay, so the last
+   * bytes of a download do not slow down and a download that is stuck does not hold the rate high.
+   */
+  private static long computeTargetMillis(long remainingMillis, @Nullable Long slackMillis) {
+    if (slackMillis == null) {
+      return remainingMillis / 2;
+    }
+    long targetMillis = remainingMillis - slackMillis;
+    return targetMillis > 0 ? targetMillis : Math.min(-targetMillis / 8, remainingMillis / 2);
   }
 }

@@ -34,7 +34,7 @@ final class TransferTurns {
     if (self == null || !view.isMember()) {
       return Permission.SCRUB_ONLY;
     }
-    // Without coordinators no turn ever ends, but deadlines still pass. TransferPacer slows down.
+    // Without coordinators no turn ever ends, but deadlines still pass.
     if (!view.usesTransferTurns() || !view.isCurrent(nowNanos)) {
       return Permission.ALL;
     }

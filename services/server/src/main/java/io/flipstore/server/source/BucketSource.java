@@ -2,13 +2,16 @@ package io.flipstore.server.source;
 
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.pacing.LinkPacer;
+import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.FileKey;
 import java.io.IOException;
 
 /** Reads files from the blob store. Thread-safe. */
 record BucketSource(
-    BlobStore blobStore, ServerSettings settings, TransferStatistics statistics, LinkPacer link)
+    BlobStore blobStore,
+    ServerSettings settings,
+    TransferStatistics statistics,
+    RateLimiter downloadLimiter)
     implements PartitionSource {
   @Override
   public String getName() {
@@ -25,7 +28,7 @@ record BucketSource(
       return new SourceStream(
           blobStore.openRange(key, offset, Long.MAX_VALUE, settings.progressTimeout()),
           settings,
-          link,
+          downloadLimiter,
           statistics.downloadedBytes::add);
     } catch (IOException e) {
       throw new SourceException(e);

@@ -11,7 +11,7 @@ import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.pacing.LinkPacer;
+import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
@@ -54,7 +54,7 @@ public final class FileSources {
   private final ServiceClient peerClient;
   private final ServerSettings settings;
   private final TransferStatistics statistics;
-  private final LinkPacer link;
+  private final RateLimiter downloadLimiter;
   private final Supplier<ClusterView> view;
   private final Volumes volumes;
   private final Supplier<Inventory> inventory;
@@ -64,17 +64,17 @@ public final class FileSources {
       ServiceClient peerClient,
       ServerSettings settings,
       TransferStatistics statistics,
-      LinkPacer link,
+      RateLimiter downloadLimiter,
       Supplier<ClusterView> view,
       Volumes volumes,
       Supplier<Inventory> inventory) {
     this.volumes = volumes;
     this.inventory = inventory;
-    bucket = new BucketSource(blobStore, settings, statistics, link);
+    bucket = new BucketSource(blobStore, settings, statistics, downloadLimiter);
     this.peerClient = peerClient;
     this.settings = settings;
     this.statistics = statistics;
-    this.link = link;
+    this.downloadLimiter = downloadLimiter;
     this.view = view;
   }
 
@@ -164,7 +164,7 @@ public final class FileSources {
     private List<PartitionSource> rankSources() {
       List<PartitionSource> sources = new ArrayList<>();
       for (ServerInfo peer : view.get().assignment().findPeers(file)) {
-        sources.add(new PeerSource(peer, peerClient, settings, statistics, link));
+        sources.add(new PeerSource(peer, peerClient, settings, statistics, downloadLimiter));
       }
       sources.add(settings.preferPeers() ? sources.size() : 0, bucket);
       Set<String> penalized = findPenalizedSources();

@@ -4,7 +4,7 @@ import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.pacing.LinkPacer;
+import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.FileKey;
 import java.io.IOException;
 import java.util.Map;
@@ -16,7 +16,7 @@ record PeerSource(
     ServiceClient client,
     ServerSettings settings,
     TransferStatistics statistics,
-    LinkPacer link)
+    RateLimiter downloadLimiter)
     implements PartitionSource {
   @Override
   public String getName() {
@@ -33,7 +33,7 @@ record PeerSource(
               Map.of(),
               settings.progressTimeout()),
           settings,
-          link,
+          downloadLimiter,
           byteCount -> {
             statistics.downloadedBytes.add(byteCount);
             statistics.peerDownloadedBytes.add(byteCount);

@@ -9,6 +9,7 @@ import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.HttpService;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
@@ -43,12 +44,17 @@ public final class PeerUploads {
   private final Volumes volumes;
   private final Supplier<Inventory> inventory;
   private final TransferStatistics statistics;
+  private final RateLimiter uploadLimiter;
 
   public PeerUploads(
-      Volumes volumes, Supplier<Inventory> inventory, TransferStatistics statistics) {
+      Volumes volumes,
+      Supplier<Inventory> inventory,
+      TransferStatistics statistics,
+      RateLimiter uploadLimiter) {
     this.volumes = volumes;
     this.inventory = inventory;
     this.statistics = statistics;
+    this.uploadLimiter = uploadLimiter;
   }
 
   static String formatPath(FileKey file, long offset) {
@@ -116,6 +122,7 @@ public final class PeerUploads {
         while (chunk.hasRemaining()) {
           int length = Math.min(bytes.length, chunk.remaining());
           chunk.get(bytes, 0, length);
+          uploadLimiter.acquireBytes(length);
           output.write(bytes, 0, length);
         }
         offset += byteCount;

@@ -2,7 +2,7 @@ package io.flipstore.server.source;
 
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.server.config.ServerSettings;
-import io.flipstore.server.pacing.LinkPacer;
+import io.flipstore.server.pacing.RateLimiter;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +16,7 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   private static final int MAX_READ_BYTES = 128 << 10;
 
   private final ServerSettings settings;
-  private final LinkPacer link;
+  private final RateLimiter downloadLimiter;
   private final LongConsumer byteCounter;
   private byte[] heapBuffer = new byte[0];
   private boolean isOpen = true;
@@ -26,10 +26,13 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   private long windowBytes;
 
   public SourceStream(
-      InputStream input, ServerSettings settings, LinkPacer link, LongConsumer byteCounter) {
+      InputStream input,
+      ServerSettings settings,
+      RateLimiter downloadLimiter,
+      LongConsumer byteCounter) {
     super(input);
     this.settings = settings;
-    this.link = link;
+    this.downloadLimiter = downloadLimiter;
     this.byteCounter = byteCounter;
   }
 
@@ -73,7 +76,7 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
     if (byteCount > 0) {
       windowBytes += byteCount;
       byteCounter.accept(byteCount);
-      link.acquireBytes(byteCount);
+      downloadLimiter.acquireBytes(byteCount);
     }
     return byteCount;
   }

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * disks.json                                 see DiskRegistry
  * write-probe                                one block, see Volume
  * routing.bin                                see RoutingStore
- * staging-rate.json                          see StagingRate
+ * staging-rate.json                          see DownloadCapacity
  * tables/TABLE/BUILD_ID/manifest.json
  * tables/TABLE/BUILD_ID/00000.partition      verified and synced before it got this name
  * tables/TABLE/BUILD_ID/*.partial, *.deleted being downloaded or deleted
@@ -100,7 +100,7 @@ public final class DataDirectory {
     return root.resolve("write-probe");
   }
 
-  public Path getStagingRateFile() {
+  public Path getDownloadCapacityFile() {
     return root.resolve("staging-rate.json");
   }
 

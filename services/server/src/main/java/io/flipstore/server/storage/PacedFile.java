@@ -2,7 +2,7 @@ package io.flipstore.server.storage;
 
 import io.flipstore.format.PartitionIndex;
 import io.flipstore.server.lookup.system.Libc;
-import io.flipstore.server.pacing.TransferPacer;
+import io.flipstore.server.pacing.DiskPacer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -20,7 +20,7 @@ public final class PacedFile implements Closeable {
 
   private final Arena arena = Arena.ofConfined();
   private final FileChannel channel;
-  private final TransferPacer pacer;
+  private final DiskPacer pacer;
   private final DiskHealth health;
   private final ByteBuffer buffer;
   private final long maxUnsyncedBytes;
@@ -28,7 +28,7 @@ public final class PacedFile implements Closeable {
 
   PacedFile(
       FileChannel channel,
-      TransferPacer pacer,
+      DiskPacer pacer,
       DiskHealth health,
       long fileBytes,
       long maxChunkBytes,

@@ -8,8 +8,8 @@ import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.system.DirectFiles;
 import io.flipstore.server.lookup.system.Libc;
+import io.flipstore.server.pacing.DiskPacer;
 import io.flipstore.server.pacing.RateLimiter;
-import io.flipstore.server.pacing.TransferPacer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
@@ -71,7 +71,7 @@ public final class Volume implements AutoCloseable {
   private final Initializer initializer;
   private final Disk disk;
   private final ServerSettings settings;
-  private final TransferPacer pacer;
+  private final DiskPacer pacer;
   private final DiskHealth health;
 
   private volatile @Nullable Mount mount;
@@ -88,7 +88,7 @@ public final class Volume implements AutoCloseable {
     this.initializer = initializer;
     this.disk = disk;
     this.settings = settings;
-    pacer = new TransferPacer(settings, disk.getReadLatencies(), serverBudget);
+    pacer = new DiskPacer(RateLimiter.UNLIMITED, serverBudget);
     health = new DiskHealth(directory.getRoot());
   }
 
@@ -114,7 +114,7 @@ public final class Volume implements AutoCloseable {
     return disk;
   }
 
-  public TransferPacer getPacer() {
+  public DiskPacer getPacer() {
     return pacer;
   }
 
@@ -160,7 +160,7 @@ public final class Volume implements AutoCloseable {
   }
 
   /** Opens {@code file} for reads at the pace of {@code readPacer}. */
-  public PacedFile openForReading(Path file, TransferPacer readPacer) throws IOException {
+  public PacedFile openForReading(Path file, DiskPacer readPacer) throws IOException {
     return openFile(file, readPacer, Files.size(file), StandardOpenOption.READ);
   }
 
@@ -186,7 +186,7 @@ public final class Volume implements AutoCloseable {
   }
 
   /** Runs a change of names on the volume's thread, after all earlier ones. */
-  public Future<?> submitChange(TransferPacer.DiskOperation change) {
+  public Future<?> submitChange(DiskPacer.DiskOperation change) {
     return writeThread.submit(() -> {
       try (var _ = health.writes.beginOperation()) {
         change.run();
@@ -252,8 +252,7 @@ public final class Volume implements AutoCloseable {
   }
 
   private PacedFile openFile(
-      Path file, TransferPacer filePacer, long sizeBytes, StandardOpenOption mode)
-      throws IOException {
+      Path file, DiskPacer filePacer, long sizeBytes, StandardOpenOption mode) throws IOException {
     boolean isDirect = settings.directIo() && supportsDirectIo();
     return new PacedFile(
         isDirect ? FileChannel.open(file, mode, DirectFiles.DIRECT) : FileChannel.open(file, mode),
@@ -268,7 +267,7 @@ public final class Volume implements AutoCloseable {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
   }
 
-  private static void runProbe(DiskHealth.Monitor monitor, TransferPacer.DiskOperation probe) {
+  private static void runProbe(DiskHealth.Monitor monitor, DiskPacer.DiskOperation probe) {
     try (var _ = monitor.beginOperation()) {
       try {
         probe.run();

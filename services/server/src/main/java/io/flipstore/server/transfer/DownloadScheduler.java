@@ -46,6 +46,7 @@ final class DownloadScheduler {
   private List<Volume> targets = List.of();
   private List<Volume> healthyVolumes = List.of();
   private long nextStartNanos = Long.MIN_VALUE;
+  private boolean hasUrgentDownload;
 
   DownloadScheduler(
       TransferContext context,
@@ -68,6 +69,7 @@ final class DownloadScheduler {
     abandonBlockedDownloads();
     Set<Transfer> previous = selected;
     selected = new HashSet<>();
+    hasUrgentDownload = false;
     plan.downloads()
         .forEach((key, missing) -> {
           LocalBuild build = files.getOrCreateBuild(key);
@@ -77,11 +79,19 @@ final class DownloadScheduler {
           if (build.manifest == null) {
             selectManifest(build, nowNanos);
           } else {
+            int previousCount = selected.size();
             selectPartitions(build, (BitSet) missing.clone(), nowNanos);
+            hasUrgentDownload |=
+                selected.size() > previousCount && plan.urgentBuilds().contains(key);
           }
         });
     previous.removeAll(selected);
     previous.forEach(Transfer::requestPause);
+  }
+
+  /** An urgent build whose downloads all wait for a retry does not speed up the other builds. */
+  boolean hasUrgentDownload() {
+    return hasUrgentDownload;
   }
 
   /** When a disk stops being healthy, the downloads that may hang on it start again elsewhere. */

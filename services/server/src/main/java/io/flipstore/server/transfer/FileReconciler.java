@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class FileReconciler implements AutoCloseable {
   private final TransferPlanner planner = new TransferPlanner();
   private final TransferContext context;
   private final ServingState state;
+  private final LongSupplier lookupCount;
 
   private final LocalFiles files;
   private final TransferPool pool;
@@ -58,8 +60,12 @@ public final class FileReconciler implements AutoCloseable {
   private volatile boolean isClosed;
 
   public FileReconciler(
-      TransferContext context, ServingState state, FileSources sources, PartitionOpener opener) {
-
+      TransferContext context,
+      ServingState state,
+      FileSources sources,
+      PartitionOpener opener,
+      LongSupplier lookupCount) {
+    this.lookupCount = lookupCount;
     this.context = context;
     this.state = state;
 
@@ -147,11 +153,14 @@ public final class FileReconciler implements AutoCloseable {
     volumes.checkVolumes(nowNanos);
     TransferStatistics statistics = context.statistics();
     context
-        .stagingRate()
-        .recordTotals(statistics.stagedBytes.sum(), statistics.getDownloadMillis());
+        .downloadCapacity()
+        .recordTotals(
+            statistics.stagedBytes.sum(),
+            statistics.getDownloadMillis(),
+            context.getLimitBytesPerSecond());
     TransferPlan plan =
         planner.createPlan(
-            view, files.getBuilds(), context.stagingRate().getBytesPerSecond(), nowNanos);
+            view, files.getBuilds(), context.downloadCapacity().getBytesPerSecond(), nowNanos);
     files.discardUnassignedFiles(plan, view.assignment());
     for (BuildKey build : pendingBuilds) {
       if (!plan.pendingBuilds().contains(build)) {
@@ -168,8 +177,11 @@ public final class FileReconciler implements AutoCloseable {
     publishInventory(nowNanos);
 
     List<Volume> targets = volumes.findTargets();
-    updateRates(plan, targets.size());
     downloads.scheduleDownloads(plan, targets, nowNanos);
+    context.pacer().sampleLookups(lookupCount.getAsLong(), System.nanoTime());
+    context
+        .pacer()
+        .updateRates(plan.deadlineBytesPerSecond(), downloads.hasUrgentDownload(), targets.size());
     deletions.scheduleDeletions(plan.hasTurn(), nowNanos);
     scrubs.scheduleScrub(plan.isScrubPermitted(), nowNanos);
   }
@@ -183,23 +195,6 @@ public final class FileReconciler implements AutoCloseable {
       if (files.publishInventory()) {
         reportListener.run();
       }
-    }
-  }
-
-  /** Out of its turn, a server with a limit uses half of it, or what the deadlines need. */
-  private void updateRates(TransferPlan plan, int targetCount) {
-    long requiredRate = plan.requiredBytesPerSecond();
-    context.link().setRequiredRate(requiredRate);
-    long maxRate = context.settings().computeMaxBytesPerSecond();
-    context
-        .volumes()
-        .getBudget()
-        .setBytesPerSecond(
-            plan.isOutOfTurn()
-                ? Math.clamp(requiredRate, Math.ceilDiv(maxRate, 2), maxRate)
-                : maxRate);
-    for (Volume volume : context.volumes().getAll()) {
-      volume.getPacer().setRequiredRate(requiredRate / Math.max(1, targetCount));
     }
   }
 }

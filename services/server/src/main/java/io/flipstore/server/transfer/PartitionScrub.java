@@ -3,7 +3,7 @@ package io.flipstore.server.transfer;
 import io.flipstore.format.FileVerifier;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.server.lookup.disk.OpenPartition;
-import io.flipstore.server.pacing.TransferPacer;
+import io.flipstore.server.pacing.DiskPacer;
 import io.flipstore.server.storage.PacedFile;
 import io.flipstore.server.storage.Volume;
 import java.io.IOException;
@@ -19,13 +19,13 @@ import java.time.Instant;
 final class PartitionScrub extends Transfer {
   private final OpenPartition file;
   private final FileVerifier verifier;
-  private final TransferPacer pacer;
+  private final DiskPacer pacer;
   private final TransferContext context;
   private long offset;
   private boolean isComplete;
 
   PartitionScrub(
-      OpenPartition file, PartitionInfo expected, TransferPacer pacer, TransferContext context) {
+      OpenPartition file, PartitionInfo expected, DiskPacer pacer, TransferContext context) {
     this.file = file;
     this.pacer = pacer;
     this.context = context;

@@ -3,7 +3,7 @@ package io.flipstore.server.transfer;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.OpenPartition;
-import io.flipstore.server.pacing.TransferPacer;
+import io.flipstore.server.pacing.DiskPacer;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +85,9 @@ final class ScrubScheduler {
   }
 
   private Target createTarget(LocalBuild build, LocalBuild.HeldFile held) {
-    TransferPacer pacer =
+    DiskPacer pacer =
         held.isVerified()
-            ? TransferPacer.createFixed(
+            ? new DiskPacer(
                 computeBytesPerSecond(context.settings(), files.getUsedBytes()),
                 context.volumes().getBudget())
             : context.volumes().getVolume(held.file()).getPacer();

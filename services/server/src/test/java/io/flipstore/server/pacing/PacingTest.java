@@ -1,46 +1,58 @@
 package io.flipstore.server.pacing;
 
+import static io.flipstore.server.pacing.RateLimiter.UNLIMITED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.flipstore.runtime.Configuration;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.LatencyHistogram;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.function.DoubleUnaryOperator;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PacingTest {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(2);
-  private static final long SOURCE_BYTES_PER_SECOND = 3_000_000_000L;
+  private static final long NETWORK_RATE = ServerSettings.DEFAULTS.baseNetworkRate().bytes();
+  private static final long DISK_RATE = ServerSettings.DEFAULTS.baseDiskRate().bytes();
 
-  private RateController controller = new RateController(null);
+  private final LatencyHistogram reads = new LatencyHistogram();
+  private LatencyBackoff backoff = new LatencyBackoff(reads, null);
+  private ServerPacer pacer;
+  private DiskPacer disk;
 
-  private static long[] countReads(double latencyMicros) {
-    LatencyHistogram histogram = new LatencyHistogram();
-    for (int read = 0; read < 50; read++) {
-      histogram.recordLatency((long) (latencyMicros * 1000));
-    }
-    return IntStream.range(0, LatencyHistogram.BUCKET_COUNT)
-        .mapToLong(histogram::getCount)
-        .toArray();
+  private void createBusyServer(String... overrides) {
+    ServerSettings settings =
+        Configuration.createEmpty()
+            .withOverrides(List.of(overrides))
+            .getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
+    pacer = new ServerPacer(settings);
+    disk = new DiskPacer(UNLIMITED, new RateLimiter(settings.computeMaxBytesPerSecond()));
+    pacer.addDisk(disk, reads);
+    pacer.sampleLookups(1000, System.nanoTime());
   }
 
-  /** Runs a disk whose read latency in microseconds is a function of the MB/s that are written. */
-  private long runTransfer(int intervalCount, DoubleUnaryOperator latencyMicros) {
-    for (int interval = 0; interval < intervalCount; interval++) {
-      long rate = Math.min(controller.getBytesPerSecond(), SOURCE_BYTES_PER_SECOND);
-      controller.addTransferInterval(
-          countReads(latencyMicros.applyAsDouble(rate / 1e6)), rate / 500, INTERVAL_NANOS);
+  /** Returns the rates of the network and of the disk. */
+  private List<Long> updateRates(long deadlineRate, boolean isUrgent, int diskCount) {
+    pacer.updateRates(deadlineRate, isUrgent, diskCount);
+    return List.of(pacer.getDownloadLimiter().getBytesPerSecond(), disk.getBytesPerSecond());
+  }
+
+  private void recordReads(int readCount, long latencyMicros) {
+    IntStream.range(0, readCount).forEach(_ -> reads.recordLatency(latencyMicros * 1000));
+  }
+
+  private double runBackoff(int seconds, boolean hasTransfer, long latencyMicros) {
+    double fraction = 0;
+    for (int sample = 0; sample < seconds * 4; sample++) {
+      recordReads(100, latencyMicros);
+      fraction = backoff.updateFraction(hasTransfer, 0.25);
     }
-    return controller.getBytesPerSecond();
+    return fraction;
   }
 
   @Test
@@ -56,81 +68,80 @@ class PacingTest {
   }
 
   @Test
-  void rateSettlesWhereTheTransferAddsTheAllowedLatency() {
-    controller.addIdleInterval(countReads(100), INTERVAL_NANOS);
-    long expectedRate = RateController.MAX_ADDED_NANOS * 1000;
-    assertThat(runTransfer(1000, megabytes -> 100 + megabytes))
-        .isBetween(expectedRate * 3 / 4, expectedRate * 21 / 20);
+  void eachRateIsTheLargerOfItsBaseRateAndTheDeadlineRate() {
+    createBusyServer();
+    assertThat(updateRates(1_000_000, false, 1)).containsExactly(NETWORK_RATE, DISK_RATE);
+    assertThat(updateRates(150_000_000, false, 1)).containsExactly(150_000_000L, DISK_RATE);
+    assertThat(updateRates(780_000_000, false, 2)).containsExactly(780_000_000L, 390_000_000L);
   }
 
   @Test
-  void slownessWithAnotherCauseDoesNotLowerTheRate() {
-    controller.addIdleInterval(countReads(9000), INTERVAL_NANOS);
-    assertThat(runTransfer(1000, _ -> 9000))
-        .isBetween(SOURCE_BYTES_PER_SECOND, 2 * SOURCE_BYTES_PER_SECOND);
-  }
-
-  @Test
-  void rateHalvesWithinTwentyMillisecondsAndRecoversWithNewBaseline() {
-    controller.addIdleInterval(countReads(100), INTERVAL_NANOS);
-    long fullRate = runTransfer(1000, _ -> 100);
-    assertThat(runTransfer(10, _ -> 5000)).isLessThan(fullRate / 2);
-    assertThat(runTransfer(500, _ -> 5000)).isEqualTo(RateController.MIN_BYTES_PER_SECOND);
-    controller.addIdleInterval(countReads(5000), INTERVAL_NANOS);
-    assertThat(runTransfer(1000, _ -> 5000)).isGreaterThan(SOURCE_BYTES_PER_SECOND);
-  }
-
-  @Test
-  void configuredTargetReplacesTheBaseline() {
-    controller = new RateController(Duration.ofMillis(2));
-    controller.addIdleInterval(countReads(9000), INTERVAL_NANOS);
-    assertThat(runTransfer(500, _ -> 9000)).isEqualTo(RateController.MIN_BYTES_PER_SECOND);
+  void urgentDownloadAndIdleServerRunAtFullSpeed() {
+    createBusyServer();
+    assertThat(updateRates(0, true, 1)).containsOnly(UNLIMITED);
+    long laterNanos = System.nanoTime() + SECONDS.toNanos(2);
+    pacer.sampleLookups(1001, laterNanos);
+    assertThat(updateRates(0, false, 1)).containsOnly(UNLIMITED);
+    pacer.sampleLookups(1100, laterNanos + 1);
+    assertThat(updateRates(0, false, 1)).containsExactly(NETWORK_RATE, DISK_RATE);
   }
 
   @Test
   void deadlineRaisesTheRateAndTheOperationSizeUpToTheServerBudget() {
-    TransferPacer pacer =
-        new TransferPacer(
-            ServerSettings.DEFAULTS, new LatencyHistogram(), new RateLimiter(2_000_000_000));
-    assertThat(pacer.getOperationBytes()).isEqualTo(TransferPacer.MIN_OPERATION_BYTES);
-    pacer.setRequiredRate(900_000_000);
-    assertThat(pacer.getBytesPerSecond()).isEqualTo(900_000_000);
-    pacer.setRequiredRate(9_000_000_000L);
-    assertThat(pacer.getBytesPerSecond()).isEqualTo(2_000_000_000);
-    assertThat(pacer.getOperationBytes()).isGreaterThan(TransferPacer.MIN_OPERATION_BYTES);
+    createBusyServer("server.transfer_rate=2GB");
+    updateRates(0, false, 1);
+    assertThat(disk.getOperationBytes()).isEqualTo(DiskPacer.MIN_OPERATION_BYTES);
+    assertThat(updateRates(9_000_000_000L, false, 1)).endsWith(2_000_000_000L);
+    assertThat(disk.getOperationBytes()).isGreaterThan(DiskPacer.MIN_OPERATION_BYTES);
   }
 
   @Test
-  void adaptiveRateIgnoresSmallSamples() {
-    long[] readCounts = new long[LatencyHistogram.BUCKET_COUNT];
-    readCounts[readCounts.length - 1] = 5;
-    controller.addTransferInterval(readCounts, 0, INTERVAL_NANOS);
-    assertThat(controller.getBytesPerSecond()).isEqualTo(160_000_000);
+  void slowLookupsLowerOnlyAdaptivePacingAndNeverBelowTheDeadlineRate() throws IOException {
+    assertThat(measureRatesAfterSlowReads("fixed")).containsExactly(UNLIMITED, 160_000_000L);
+    assertThat(measureRatesAfterSlowReads("adaptive")).containsOnly(90_000_000L);
+  }
+
+  private List<Long> measureRatesAfterSlowReads(String pacing) throws IOException {
+    createBusyServer("server.pacing=" + pacing);
+    disk.runOperation(0, () -> recordReads(1000, 9000));
+    pacer.sampleLookups(2000, System.nanoTime() + SECONDS.toNanos(5));
+    return updateRates(90_000_000, false, 1);
   }
 
   @Test
-  void onlyAdaptivePacingReactsToSlowReads() throws IOException {
-    assertThat(measureRateAfterSlowReads("fixed")).isEqualTo(160_000_000);
-    assertThat(measureRateAfterSlowReads("adaptive")).isLessThan(150_000_000);
+  void hungOperationDoesNotBlockOthers() throws IOException {
+    createBusyServer();
+    AtomicBoolean hasRun = new AtomicBoolean();
+    disk.runOperation(0, () -> disk.runOperation(0, () -> hasRun.set(true)));
+    assertThat(hasRun).isTrue();
   }
 
-  private static long measureRateAfterSlowReads(String pacing) throws IOException {
-    ServerSettings settings =
-        Configuration.createEmpty()
-            .withOverrides(List.of("server.pacing=" + pacing))
-            .getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
-    LatencyHistogram reads = new LatencyHistogram();
-    TransferPacer pacer =
-        new TransferPacer(settings, reads, new RateLimiter(settings.computeMaxBytesPerSecond()));
-    pacer.runOperation(
-        0,
-        () -> {
-          IntStream.range(0, 1000).forEach(_ -> reads.recordLatency(MILLISECONDS.toNanos(9)));
-          long sampleDueNanos = System.nanoTime() + INTERVAL_NANOS;
-          await().until(() -> System.nanoTime() > sampleDueNanos);
-          pacer.setRequiredRate(0);
-        });
-    return pacer.getBytesPerSecond();
+  @Test
+  void baselineDoesNotRiseDuringLongTransferAndTheRateRecovers() {
+    runBackoff(5, false, 100);
+    assertThat(runBackoff(600, true, 100)).isEqualTo(1);
+    assertThat(runBackoff(1, true, 5000)).isLessThan(0.51);
+    assertThat(runBackoff(600, true, 5000)).isEqualTo(LatencyBackoff.MIN_FRACTION);
+    assertThat(runBackoff(3, true, 100)).isEqualTo(1);
+  }
+
+  @Test
+  void slownessWithAnotherCauseDoesNotLowerTheRate() {
+    runBackoff(1, false, 9000);
+    assertThat(runBackoff(10, true, 9000)).isEqualTo(1);
+  }
+
+  @Test
+  void configuredTargetReplacesTheBaseline() {
+    backoff = new LatencyBackoff(reads, Duration.ofMillis(2));
+    runBackoff(1, false, 9000);
+    assertThat(runBackoff(10, true, 9000)).isEqualTo(LatencyBackoff.MIN_FRACTION);
+  }
+
+  @Test
+  void backoffIgnoresSmallSamples() {
+    recordReads(5, 100_000);
+    assertThat(backoff.updateFraction(true, 0.25)).isEqualTo(1);
   }
 
   /**
@@ -138,30 +149,18 @@ class PacingTest {
    */
   @Test
   void stallsOfTheMachineLeaveMostOfTheRate() {
-    long sourceRate = 300_000_000;
     Random random = new Random(1);
-    long totalNanos = 0;
-    long totalBytes = 0;
-    long unpacedBytes = 0;
-    while (totalNanos < SECONDS.toNanos(60)) {
-      int stalledIntervals = random.nextInt(10) == 0 ? (int) (4.5 * random.nextExponential()) : 0;
-      long[] readCounts = countReads(300);
-      for (int interval = 1; interval <= stalledIntervals; interval++) {
-        long[] delayedCounts = countReads(2000 * interval);
-        Arrays.setAll(readCounts, bucket -> readCounts[bucket] + delayedCounts[bucket]);
+    double fractionSum = 0;
+    for (int sample = -8; sample < 240; sample++) {
+      for (int millis = 0; millis < 250; millis += 2) {
+        int stalledIntervals = random.nextInt(10) == 0 ? (int) (4.5 * random.nextExponential()) : 0;
+        recordReads(50, 300);
+        IntStream.rangeClosed(1, stalledIntervals).forEach(index -> recordReads(50, 2000L * index));
+        millis += 2 * stalledIntervals;
       }
-      long durationNanos = (1 + stalledIntervals) * INTERVAL_NANOS;
-      if (totalNanos < SECONDS.toNanos(2)
-          || totalNanos % SECONDS.toNanos(1) < MILLISECONDS.toNanos(20)) {
-        controller.addIdleInterval(readCounts, durationNanos);
-      } else {
-        long byteCount = Math.min(controller.getBytesPerSecond(), sourceRate) / 500;
-        controller.addTransferInterval(readCounts, byteCount, durationNanos);
-        totalBytes += byteCount;
-        unpacedBytes += sourceRate / 500;
-      }
-      totalNanos += durationNanos;
+      double fraction = backoff.updateFraction(sample >= 0, 0.25);
+      fractionSum += sample >= 0 ? fraction : 0;
     }
-    assertThat(totalBytes).isGreaterThan(unpacedBytes * 8 / 10);
+    assertThat(fractionSum / 240).isGreaterThan(0.8);
   }
 }

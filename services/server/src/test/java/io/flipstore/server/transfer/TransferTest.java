@@ -46,19 +46,34 @@ class TransferTest {
   }
 
   @Test
-  void stagingRateIsMeasuredIgnoresOutagesAndOutlastsRestart(@TempDir Path root)
-      throws IOException {
+  void capacityIsMeasuredIgnoresOutagesAndOutlastsRestart(@TempDir Path root) throws IOException {
     try (Volumes volumes =
         new Volumes(new DataDirectory(root, "cluster", "server"), ServerSettings.DEFAULTS)) {
       Volume volume = volumes.getPrimary();
-      StagingRate rate = new StagingRate(volume, RateLimiter.UNLIMITED);
-      assertThat(rate.getBytesPerSecond()).isEqualTo(ServerSettings.ASSUMED_BYTES_PER_SECOND);
-      rate.recordTotals(3_000_000_000L, 2_000);
-      rate.recordTotals(3_000_000_000L, 600_000);
+      DownloadCapacity rate = new DownloadCapacity(volume, RateLimiter.UNLIMITED);
+      assertThat(rate.getBytesPerSecond()).isEqualTo(DownloadCapacity.ASSUMED_BYTES_PER_SECOND);
+      rate.recordTotals(3_000_000_000L, 2_000, RateLimiter.UNLIMITED);
+      rate.recordTotals(3_000_000_000L, 600_000, RateLimiter.UNLIMITED);
       Volume.awaitOperation(volume.submitChange(() -> {}));
-      assertThat(new StagingRate(volume, RateLimiter.UNLIMITED).getBytesPerSecond())
+      assertThat(new DownloadCapacity(volume, RateLimiter.UNLIMITED).getBytesPerSecond())
           .isEqualTo(1_500_000_000);
-      assertThat(new StagingRate(volume, 100).getBytesPerSecond()).isEqualTo(100);
+      assertThat(new DownloadCapacity(volume, 100).getBytesPerSecond()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void capacityFallsOnlyWhenDownloadsMissHighLimit(@TempDir Path root) throws IOException {
+    try (Volumes volumes =
+        new Volumes(new DataDirectory(root, "cluster", "server"), ServerSettings.DEFAULTS)) {
+      DownloadCapacity capacity = new DownloadCapacity(volumes.getPrimary(), RateLimiter.UNLIMITED);
+      capacity.recordTotals(5_000_000_000L, 100_000, 100_000_000);
+      capacity.recordTotals(83_000_000_000L, 200_000, 780_000_000);
+      assertThat(capacity.getBytesPerSecond()).isEqualTo(DownloadCapacity.ASSUMED_BYTES_PER_SECOND);
+      capacity.recordTotals(123_000_000_000L, 300_000, 780_000_000);
+      assertThat(capacity.getBytesPerSecond()).isEqualTo(400_000_000);
+      capacity.recordTotals(903_000_000_000L, 1_300_000, 780_000_000);
+      assertThat(capacity.getBytesPerSecond()).isBetween(779_000_000L, 780_000_000L);
+      Volume.awaitOperation(volumes.getPrimary().submitChange(() -> {}));
     }
   }
 }

@@ -31,15 +31,32 @@ final class PublishOptions {
           "Publish only if N is the newest version (0: none). Required to leave out a live table of a dataset.")
   private @Nullable Long ifVersion;
 
+  @Option(
+      names = "--urgent",
+      description = "Download at full speed, which adds latency to lookups.")
+  private boolean isUrgent;
+
   PublishRequest createRequest(IdempotencyKey key, BuildId buildId) {
     return new PublishRequest(
-        key.table(), buildId, isForced, key.idempotencyKey(), findDataTimeMillis(), ifVersion);
+        key.table(),
+        buildId,
+        isForced,
+        key.idempotencyKey(),
+        findDataTimeMillis(),
+        ifVersion,
+        isUrgent);
   }
 
   DatasetPublishRequest createDatasetRequest(
       IdempotencyKey key, NavigableMap<String, BuildId> builds) {
     return new DatasetPublishRequest(
-        key.table(), builds, isForced, key.idempotencyKey(), findDataTimeMillis(), ifVersion);
+        key.table(),
+        builds,
+        isForced,
+        key.idempotencyKey(),
+        findDataTimeMillis(),
+        ifVersion,
+        isUrgent);
   }
 
   private @Nullable Long findDataTimeMillis() {

@@ -3,7 +3,6 @@ package io.flipstore.server.transfer;
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.RepeatedErrorLog;
-import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.Volume;
 import java.io.IOException;
@@ -12,17 +11,26 @@ import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /**
- * The rate at which this server last staged files, for admission. It is stored, so that a restart
- * does not make the coordinators refuse a swap that fits. Thread-safe.
+ * The rate at which this server can write new files, for admission. It is stored, so that a restart
+ * does not lose it. Thread-safe.
  *
- * <p>A measurement is a lower bound: the pacer goes faster when a deadline needs it, and one slow
- * server is a straggler, not a reason to refuse a publish. So the assumed rate is the minimum.
+ * <p>A download that keeps up with its pacer shows only a lower bound. So the estimate falls only
+ * when the server was allowed a high rate and did not reach it.
  */
-public final class StagingRate {
+public final class DownloadCapacity {
+  /** High, because a refused publish would never lead to a measurement. */
+  static final long ASSUMED_BYTES_PER_SECOND = 1_000_000_000;
+
+  /** One slow server is a straggler, not a reason to refuse a publish. */
+  static final long MIN_BYTES_PER_SECOND = 160_000_000;
+
+  /** A download below this fraction of its limit was limited by the source or the hardware. */
+  private static final double SATURATED_FRACTION = 0.8;
+
   private static final long MIN_SAMPLE_MILLIS = 2_000;
   private static final double AVERAGING_MILLIS = 60_000;
   private static final RepeatedErrorLog ERRORS =
-      new RepeatedErrorLog(LoggerFactory.getLogger(StagingRate.class));
+      new RepeatedErrorLog(LoggerFactory.getLogger(DownloadCapacity.class));
 
   /** Sums in which older samples have exponentially less weight. */
   record Measurement(double stagedBytes, double downloadMillis) {}
@@ -33,11 +41,13 @@ public final class StagingRate {
   private Measurement measurement = new Measurement(0, 0);
   private long sampledBytes;
   private long sampledMillis;
+  private long previousMillis;
+  private long sampleLimit = RateLimiter.UNLIMITED;
 
-  StagingRate(Volume volume, long maxBytesPerSecond) {
+  DownloadCapacity(Volume volume, long maxBytesPerSecond) {
     this.volume = volume;
     this.maxBytesPerSecond = maxBytesPerSecond;
-    file = volume.getDirectory().getStagingRateFile();
+    file = volume.getDirectory().getDownloadCapacityFile();
     try {
       if (Files.exists(file)) {
         measurement = Json.parse(Files.readAllBytes(file), Measurement.class);
@@ -52,15 +62,23 @@ public final class StagingRate {
     if (measurement.downloadMillis() == 0 && maxBytesPerSecond != RateLimiter.UNLIMITED) {
       return maxBytesPerSecond;
     }
-    long measured =
-        (long) (measurement.stagedBytes() * 1000 / Math.max(1, measurement.downloadMillis()));
-    return Math.min(maxBytesPerSecond, Math.max(measured, ServerSettings.ASSUMED_BYTES_PER_SECOND));
+    return Math.min(maxBytesPerSecond, Math.max(getMeasuredBytesPerSecond(), MIN_BYTES_PER_SECOND));
   }
 
-  /** Takes the totals since the process started. */
+  private long getMeasuredBytesPerSecond() {
+    return measurement.downloadMillis() == 0
+        ? ASSUMED_BYTES_PER_SECOND
+        : (long) (measurement.stagedBytes() * 1000 / measurement.downloadMillis());
+  }
+
+  /** Takes the totals since the process started, and the rate limit since the previous call. */
   @SuppressWarnings(
       "FutureReturnValueIgnored") // Without the file, a restart uses the assumed rate.
-  synchronized void recordTotals(long stagedBytes, long downloadMillis) {
+  synchronized void recordTotals(long stagedBytes, long downloadMillis, long limitBytesPerSecond) {
+    if (downloadMillis > previousMillis) {
+      sampleLimit = Math.min(sampleLimit, limitBytesPerSecond);
+    }
+    previousMillis = downloadMillis;
     long millis = downloadMillis - sampledMillis;
     long byteCount = stagedBytes - sampledBytes;
     if (millis < MIN_SAMPLE_MILLIS) {
@@ -68,8 +86,12 @@ public final class StagingRate {
     }
     sampledMillis = downloadMillis;
     sampledBytes = stagedBytes;
+    double bytesPerSecond = byteCount * 1000.0 / millis;
+    boolean isSaturated =
+        Math.max(bytesPerSecond, (double) MIN_BYTES_PER_SECOND) < SATURATED_FRACTION * sampleLimit;
+    sampleLimit = RateLimiter.UNLIMITED;
     // Without any bytes, the sample is an outage of the sources.
-    if (byteCount > 0) {
+    if (byteCount > 0 && (isSaturated || (long) bytesPerSecond > getMeasuredBytesPerSecond())) {
       double weight = Math.exp(-millis / AVERAGING_MILLIS);
       measurement =
           new Measurement(

@@ -20,4 +20,7 @@ The decoders of 0.2.0 were read to find what they tolerate:
 CI has no old installation. It therefore compares the JSON records with a list generated from the jars of 0.2.0, and opens a fixture that 0.2.0 wrote.
 `UpgradeOrderScenarios` runs the mixed releases themselves.
 
+**What the first scenarios missed.** `--if-version` and `--no-replace` were added as fields of existing requests, so a 0.2.0 leader ignored the conditions. The scenarios passed, because they
+used only commands that both releases have. Such requests now use a path that 0.2.0 lacks, and a scenario requires that they change nothing.
+
 0.1.0 still needs its order. Supporting any order from it would mean writing state version 1 and speaking protocol version 1 again.

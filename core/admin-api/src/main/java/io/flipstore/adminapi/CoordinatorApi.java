@@ -35,6 +35,12 @@ public final class CoordinatorApi {
   public static final String TABLES_PATH = "/v1/tables/";
   public static final String SERVERS_PATH = "/v1/servers/";
 
+  /**
+   * Follows the path of a publish, dry run or stage request that has a condition. A leader of
+   * release 0.2.0 would ignore the condition, but lacks this path.
+   */
+  public static final String CONDITIONAL_SUFFIX = "/conditional";
+
   private CoordinatorApi() {}
 
   /** Returns {@code path} with the query that states this release's API version. */

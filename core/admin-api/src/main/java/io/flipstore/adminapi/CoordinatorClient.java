@@ -162,12 +162,18 @@ public final class CoordinatorClient {
 
   /** Sends the request once. {@link SwapWaiter#publish} repeats it until it is decided. */
   public PublishResult requestPublish(PublishRequest request) {
-    return callLeader(CoordinatorApi.PUBLISH_PATH, request, PublishResult.class);
+    return callLeader(
+        selectPath(CoordinatorApi.PUBLISH_PATH, request.ifVersion() != null),
+        request,
+        PublishResult.class);
   }
 
   /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
   public PublishResult requestDatasetPublish(DatasetPublishRequest request) {
-    return callLeader(CoordinatorApi.PUBLISH_DATASET_PATH, request, PublishResult.class);
+    return callLeader(
+        selectPath(CoordinatorApi.PUBLISH_DATASET_PATH, request.ifVersion() != null),
+        request,
+        PublishResult.class);
   }
 
   /** Creates or extends a dataset. Repeat the call while the result has a wait reason. */
@@ -177,7 +183,10 @@ public final class CoordinatorClient {
 
   /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
   public PublishResult requestStage(StageRequest request) {
-    return callLeader(CoordinatorApi.STAGE_PATH, request, PublishResult.class);
+    return callLeader(
+        selectPath(CoordinatorApi.STAGE_PATH, request.keepsOtherBuild()),
+        request,
+        PublishResult.class);
   }
 
   /** Removes the build from the servers if it is the table's staged build. */
@@ -195,8 +204,8 @@ public final class CoordinatorClient {
               null,
               DatasetDefinition.class));
     } catch (AdminException e) {
-      // Release 0.2.0 lacks the route, and answers INVALID_REQUEST.
-      if (e.getCode() == Code.NOT_FOUND || e.getCode() == Code.INVALID_REQUEST) {
+      // Release 0.2.0 lacks the route.
+      if (e.getCode() == Code.NOT_FOUND || e.getCode() == Code.API_VERSION_MISMATCH) {
         return Optional.empty();
       }
       throw e;
@@ -210,7 +219,8 @@ public final class CoordinatorClient {
 
   /** Returns what {@link #requestPublish} would answer, or empty while the bucket is being read. */
   public Optional<PublishResult> requestDryRun(PublishRequest request) {
-    return findResult(CoordinatorApi.DRY_RUN_PATH, request);
+    return findResult(
+        selectPath(CoordinatorApi.DRY_RUN_PATH, request.ifVersion() != null), request);
   }
 
   /** Sends the request once. {@link SwapWaiter#rollBack} repeats it until it is decided. */
@@ -324,6 +334,10 @@ public final class CoordinatorClient {
     return new AdminException(
         Code.INTERNAL_ERROR,
         "The coordinator sent an invalid " + type.getSimpleName() + ": " + Errors.describe(cause));
+  }
+
+  private static String selectPath(String path, boolean hasCondition) {
+    return hasCondition ? path + CoordinatorApi.CONDITIONAL_SUFFIX : path;
   }
 
   private static String getTablePath(String table) {

@@ -51,6 +51,12 @@ public final class ApiRouter {
         });
   }
 
+  /** Adds a POST route with and without {@link CoordinatorApi#CONDITIONAL_SUFFIX}. */
+  void addConditionalRoute(String path, HttpService.JsonHandler handler) {
+    addRoute("POST", path, handler);
+    addRoute("POST", path + CoordinatorApi.CONDITIONAL_SUFFIX, handler);
+  }
+
   /** Adds a route whose handler sends its own response. */
   void addRawRoute(String method, String path, HttpService.Handler handler) {
     http.addRoute(

@@ -31,13 +31,12 @@ final class PublishRoutes {
   }
 
   void addTo(ApiRouter router) {
-    router.addRoute("POST", CoordinatorApi.PUBLISH_PATH, this::publishBuild);
+    router.addConditionalRoute(CoordinatorApi.PUBLISH_PATH, this::publishBuild);
     router.addRoute("POST", CoordinatorApi.ROLLBACK_PATH, this::rollBackTable);
-    router.addRoute("POST", CoordinatorApi.PUBLISH_DATASET_PATH, this::publishDataset);
-    router.addRoute("POST", CoordinatorApi.STAGE_PATH, this::stageBuild);
+    router.addConditionalRoute(CoordinatorApi.PUBLISH_DATASET_PATH, this::publishDataset);
+    router.addConditionalRoute(CoordinatorApi.STAGE_PATH, this::stageBuild);
     router.addRoute("POST", CoordinatorApi.TABLES_PATH + "{table}/unstage", this::unstageBuild);
-    router.addRoute(
-        "POST",
+    router.addConditionalRoute(
         CoordinatorApi.DRY_RUN_PATH,
         exchange ->
             planPublish(exchange, exchange.readJson(PublishRequest.class).toDatasetRequest()));

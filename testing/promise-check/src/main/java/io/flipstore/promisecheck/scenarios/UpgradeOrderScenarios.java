@@ -99,6 +99,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
   void upgradeCommandsFirst() {
     cluster.upgradeCommands();
     runCommands(2);
+    expectFailedConditionsToChangeNothing(getSimilarContent(2));
     runServerAndDatasetCommands();
   }
 
@@ -132,6 +133,24 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     runTextCommand("get", TABLE, Content.getKey(0));
     runTextCommand("purge", TABLE, "--yes", "--wait");
     runTextCommand("doctor");
+  }
+
+  /** A leader that does not know a condition must not act as if it held. */
+  private void expectFailedConditionsToChangeNothing(Content live) {
+    Content staged = getSimilarContent(4);
+    runTextCommand("stage", TABLE, operator.buildContent(staged));
+    operator.tryPublish(staged, "--if-version=1").expectFailure();
+    operator
+        .startCommand("stage", TABLE, operator.buildContent(getSimilarContent(5)), "--no-replace")
+        .expectFailure();
+    expectTrue(
+        operator
+            .getTableStatus(TABLE)
+            .at("/staged_build/build_id")
+            .asText()
+            .equals(operator.getBuildId(staged)),
+        "the first build to stay staged");
+    load.expectServed(live);
   }
 
   private void runServerAndDatasetCommands() {

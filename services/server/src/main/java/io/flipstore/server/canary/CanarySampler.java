@@ -107,7 +107,7 @@ public final class CanarySampler implements AutoCloseable {
       Set<Long> keyHashes = previous.keyHashes;
       KeyHasher hasher = new KeyHasher(pair.version.hashSeed());
       List<byte[]> keys =
-          traffic.takeSample(
+          traffic.requestedKeys.takeSample(
               keyHashes.size() < MAX_KEY_COUNT ? Math.ceilDiv(KEYS_PER_ROUND, pairs.size()) : 0);
       keys.removeIf(key -> keyHashes.contains(hasher.hashKey(key)));
       report =

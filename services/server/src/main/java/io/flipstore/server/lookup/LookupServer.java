@@ -94,7 +94,13 @@ public final class LookupServer implements AutoCloseable {
             new RoutingRelay(routingLog),
             new RecordCache(settings.cacheSize().bytes()),
             damageListener);
-    cacheWarmer = new CacheWarmer(shared.cache, () -> shared.catalog);
+    cacheWarmer =
+        new CacheWarmer(
+            shared.cache,
+            () -> shared.catalog,
+            () ->
+                new CacheWarmer.LookupCounts(
+                    shared.statistics.getLookupCount(), shared.statistics.getSlowReadCount()));
     cacheEraser = new CacheEraser(shared::eraseEntries);
     loops = new LookupLoops(settings, shared, ringOpener);
     getFallbacks().forEach(LOGGER::warn);

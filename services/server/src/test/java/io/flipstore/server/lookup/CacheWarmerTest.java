@@ -8,12 +8,13 @@ import static org.awaitility.Awaitility.await;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.runtime.ByteSize;
-import io.flipstore.server.lookup.catalog.RateMeter;
+import io.flipstore.server.lookup.cache.RecordCache;
 import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
@@ -83,16 +84,77 @@ class CacheWarmerTest {
     assertThat(isWarming(second)).isFalse();
   }
 
-  private void assertWarmAfterFlip(ServedVersion live, ServedVersion next) throws IOException {
+  @Test
+  void eachFileIsWarmedFromItsArrival() throws IOException {
+    ServedVersion live = createVersion(1, 1);
+    startBusyVersion(live);
+    OpenPartition first = createFile(2, 0, 2);
+    ServedVersion partial = createVersion(2, 2, 2, Map.of(0, first));
+    ServedVersion complete = createVersion(2, 2, 2, Map.of(0, first, 1, createFile(2, 1, 2)));
+    server.setCatalog(List.of(live, partial));
+    lookUpUntilWarm(live, partial);
+
+    // No further hit is sampled, so only the second file's keys can need a read.
+    server.setCatalog(List.of(complete));
+    long readCount = server.getStatistics().getDiskReadCount();
+    lookUpHotKeys(complete);
+
+    KeyHasher hasher = new KeyHasher(2);
+    assertThat(server.getStatistics().getDiskReadCount() - readCount)
+        .isEqualTo(
+            IntStream.range(0, HOT_KEY_COUNT)
+                .filter(index -> KeyHasher.getPartition(hasher.hashKey(createKey(index)), 2) == 1)
+                .count())
+        .isLessThan(HOT_KEY_COUNT);
+  }
+
+  @Test
+  void flipWaitsAgainWhenAFurtherFileArrives() throws IOException {
+    ServedVersion live = createVersion(1, 1);
+    ServedVersion empty = createVersion(2, 2, 1, Map.of());
+    ServedVersion complete = createVersion(2, 2);
+    startBusyVersion(live);
+
+    server.setCatalog(List.of(live, empty));
+    await().atMost(Duration.ofMinutes(1)).until(() -> !isWarming(empty));
+    server.setCatalog(List.of(live, complete));
+
+    assertThat(isWarming(complete)).isTrue();
+  }
+
+  private void startBusyVersion(ServedVersion live) throws IOException {
     server.setCatalog(List.of(live));
     lookUpHotKeys(live);
-    RateMeter hits = server.getTraffic("table", live.version(), live.buildId()).cacheHits;
-    IntStream.range(0, 10_000_000).forEach(_ -> hits.recordEvent());
+    server.getTraffic("table", live.version(), live.buildId()).cacheHits.recordEvents(10_000_000);
+  }
+
+  private void lookUpUntilWarm(ServedVersion live, ServedVersion next) {
+    KeyHasher hasher = new KeyHasher(next.hashSeed());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          lookUpHotKeys(live);
+          return !isWarming(next)
+              && IntStream.range(0, HOT_KEY_COUNT)
+                  .allMatch(index -> isCachedIfHeld(next, hasher, createKey(index)));
+        });
+  }
+
+  private boolean isCachedIfHeld(ServedVersion version, KeyHasher hasher, byte[] key) {
+    long hash = hasher.hashKey(key);
+    OpenPartition file =
+        version.partitions().get(KeyHasher.getPartition(hash, version.partitionCount()));
+    return file == null
+        || server.createProber().findCachedValue(file, hash, key) != RecordCache.NOT_CACHED;
+  }
+
+  private void assertWarmAfterFlip(ServedVersion live, ServedVersion next) throws IOException {
+    startBusyVersion(live);
 
     server.setCatalog(List.of(live, next));
 
     assertThat(isWarming(next)).isTrue();
-    await().atMost(Duration.ofMinutes(1)).until(() -> !isWarming(next));
+    lookUpUntilWarm(live, next);
     long readCount = server.getStatistics().getDiskReadCount();
     lookUpHotKeys(next);
     lookUpHotKeys(live);
@@ -119,20 +181,42 @@ class CacheWarmerTest {
     }
   }
 
-  /** Builds differ in their hash seed, their values and the keys that they lack. */
   private ServedVersion createVersion(long version, long build) throws IOException {
-    Path path = directory.resolve("version-" + version);
+    return createVersion(version, build, 1, Map.of(0, createFile(build, 0, 1)));
+  }
+
+  private static ServedVersion createVersion(
+      long version, long build, int partitionCount, Map<Integer, OpenPartition> partitions) {
+    return new ServedVersion(
+        "table",
+        version,
+        new BuildId(build),
+        build,
+        partitionCount,
+        partitions,
+        Long.MAX_VALUE,
+        0,
+        false);
+  }
+
+  /** Builds differ in their hash seed, their values and the keys that they lack. */
+  private OpenPartition createFile(long build, int partition, int partitionCount)
+      throws IOException {
+    Path path = directory.resolve("file-" + files.size());
     BuildId buildId = new BuildId(build);
+    KeyHasher hasher = new KeyHasher(build);
     PartitionFiles.write(
         path,
-        new PartitionSpec(buildId, build, 0, 1),
+        new PartitionSpec(buildId, build, partition, partitionCount),
         IntStream.range(0, 1000)
+            .filter(index ->
+                KeyHasher.getPartition(hasher.hashKey(createKey(index)), partitionCount)
+                    == partition)
             .filter(index -> isPresent(build, index))
             .mapToObj(index -> Map.entry(createKey(index), (build + "-" + index).getBytes(UTF_8)))
             .toList());
-    files.add(server.openPartition(path, buildId, 0, new Disk(0), true));
-    return new ServedVersion(
-        "table", version, buildId, build, 1, Map.of(0, files.getLast()), Long.MAX_VALUE, 0, false);
+    files.add(server.openPartition(path, buildId, partition, new Disk(0), true));
+    return files.getLast();
   }
 
   private static boolean isPresent(long build, int index) {

@@ -144,11 +144,11 @@ class LookupServerTest {
   void samplesOnlyTheRequestedNumberOfKeys() throws IOException {
     VersionTraffic traffic = server.getTraffic("table", 1, BUILD_ID);
     lookUpKey("key-1");
-    assertThat(traffic.takeSample(2)).isEmpty();
+    assertThat(traffic.requestedKeys.takeSample(2)).isEmpty();
     for (String key : List.of("key-1", "absent", "key-3")) {
       lookUpKey(key);
     }
-    assertThat(traffic.takeSample(0))
+    assertThat(traffic.requestedKeys.takeSample(0))
         .map(key -> new String(key, UTF_8))
         .containsExactly("key-1", "absent");
   }

@@ -1,178 +1,170 @@
 package io.flipstore.server.lookup.cache;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import io.flipstore.server.lookup.cache.RecordCache.CachedKey;
 import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
+import io.flipstore.server.lookup.catalog.VersionTraffic;
+import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.system.BackgroundLoop;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
- * Loads the cached keys of a table's older versions from its newest one, so that a flip does not
- * send the cache's share of the load to the disk. It also marks the entries of versions that are no
- * longer served as the first to evict. Thread-safe.
+ * Repeats the cache hits of a table's older versions in its newest one, for each file from the time
+ * that it arrives. Hot keys recur most often, so they are loaded first.
+ *
+ * <p>The repeated lookups need the same disk reads as a flip would add, and end with the flip. So
+ * once the warmer keeps up with them, the disk is known to carry the flip.
+ *
+ * <p>It also marks the entries of files that are no longer served as the first to evict.
+ * Thread-safe.
  */
 public final class CacheWarmer implements AutoCloseable {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final long MIN_REFRESH_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
 
-  /** With a lower share of hits, a cold cache adds too few reads to matter. */
-  private static final double MIN_HIT_SHARE = 0.1;
-
-  /** From this share of hits on, a key that was requested only once is worth a read too. */
-  private static final double MIN_HIT_SHARE_FOR_UNUSED_KEYS = 0.5;
-
-  /** Any disk absorbs fewer extra reads than this, so a flip does not wait for them. */
-  private static final double MIN_AWAITED_HITS_PER_SECOND = 1000;
-
-  /** The lowest frequency that each scan of a pass loads: the hottest keys go first. */
-  private static final int[] MIN_FREQUENCIES = {RecordCache.MAX_FREQUENCY, 0};
-
-  /** The blocking reads that one thread can make. */
-  private static final double READS_PER_THREAD_SECOND = 5000;
-
-  private static final int MAX_THREAD_COUNT = 4;
-
-  /** The version into which a file's keys of at least {@code minFrequency} are loaded. */
-  private record Target(CatalogEntry version, int minFrequency) {}
+  /** The totals of the server's lookups, and of those that waited long for a disk read. */
+  public record LookupCounts(long lookupCount, long slowReadCount) {}
 
   private final RecordCache cache;
   private final Supplier<Catalog> catalog;
+  private final Supplier<LookupCounts> counts;
+  private final KeyLoader loader;
+  private final BackgroundLoop loop = new BackgroundLoop("cache-warmer", this::runRound);
 
-  private final BackgroundLoop loop = new BackgroundLoop("cache-warmer", this::runStep);
-
-  /** The served files at the start of the last finished pass, by file id. */
-  private volatile LongObjectMap<CatalogEntry> warmedFiles = new LongObjectHashMap<>();
+  /** By the traffic of the older version. */
+  private final Map<VersionTraffic, HitMirror> mirrors = new ConcurrentHashMap<>();
 
   // Confined to the loop's thread.
+  private final WarmingRate rate = new WarmingRate();
   private Catalog checkedCatalog;
-  private long nextRefreshNanos = System.nanoTime();
+  private Set<Long> servedFileIds = Set.of();
+  private LookupCounts lastCounts = new LookupCounts(0, 0);
+  private long lastRoundEndNanos = System.nanoTime();
 
-  public CacheWarmer(RecordCache cache, Supplier<Catalog> catalog) {
+  public CacheWarmer(RecordCache cache, Supplier<Catalog> catalog, Supplier<LookupCounts> counts) {
     this.cache = cache;
     this.catalog = catalog;
-
+    this.counts = counts;
+    loader = new KeyLoader(cache, catalog);
     checkedCatalog = catalog.get();
     loop.start();
   }
 
-  /** Returns whether a flip to {@code version} should wait for a pass. */
+  /** Returns whether a flip to {@code version} needs more reads than the disk is known to carry. */
   public boolean isWarming(CatalogEntry version) {
-    double hitsPerSecond =
-        catalog.get().getServedVersions(version.served.table()).stream()
-            .filter(older -> older.version < version.version && isWorthWarming(older))
-            .mapToDouble(older -> older.traffic.cacheHits.measureEventsPerSecond())
-            .sum();
-    return hitsPerSecond >= MIN_AWAITED_HITS_PER_SECOND
-        && !version.served.partitions().values().stream()
-            .allMatch(file -> warmedFiles.containsKey(file.getFileId()));
+    List<CatalogEntry> versions = catalog.get().getServedVersions(version.served.table());
+    if (versions.isEmpty() || versions.getLast().version != version.version) {
+      return false; // Only the newest version is warmed, so waiting would gain nothing.
+    }
+    double readDeficit = 0;
+    for (CatalogEntry older : versions.subList(0, versions.size() - 1)) {
+      HitMirror mirror = mirrors.get(older.traffic);
+      readDeficit +=
+          mirror == null
+              ? older.traffic.cacheHits.measureEventsPerSecond()
+              : mirror.measureReadDeficit(version);
+    }
+    // Tables may flip together, so they share the allowance.
+    return readDeficit > WarmingRate.MIN_READS_PER_SECOND / Math.max(1, mirrors.size());
   }
 
   @Override
   public void close() {
     loop.close();
+    loader.close();
   }
 
   @SuppressWarnings("ReferenceEquality") // Each change creates a new catalog.
-  private Duration runStep() {
+  private Duration runRound() {
+    if (catalog.get() != checkedCatalog) {
+      checkedCatalog = catalog.get();
+      demoteUnservedFiles();
+    }
     long startNanos = System.nanoTime();
-    boolean isRefreshDue = startNanos >= nextRefreshNanos;
-    if (catalog.get() == checkedCatalog && !isRefreshDue) {
-      return POLL_INTERVAL;
+    Map<VersionTraffic, CatalogEntry> successors = findSuccessors();
+    Map<HitMirror, KeyLoader.Batch> samples = new HashMap<>();
+    mirrors.forEach((source, mirror) -> {
+      CatalogEntry successor = successors.get(source);
+      if (successor == null) {
+        mirror.stopSampling();
+        mirrors.remove(source);
+      } else {
+        samples.put(mirror, mirror.takeSample(successor, startNanos));
+      }
+    });
+    for (VersionTraffic source : successors.keySet()) {
+      mirrors.computeIfAbsent(source, _ -> new HitMirror(source, startNanos));
     }
-    checkedCatalog = catalog.get();
-    LongObjectMap<CatalogEntry> servedFiles = new LongObjectHashMap<>();
-    LongObjectMap<Target> targets = new LongObjectHashMap<>();
-    double hitsPerSecond = 0;
+    loadSamples(new ArrayList<>(samples.values()));
+    samples.forEach(HitMirror::recordResult);
+    updateRate(samples.values());
+    return mirrors.isEmpty()
+        ? IDLE_INTERVAL
+        : ROUND_INTERVAL.minusNanos(System.nanoTime() - startNanos);
+  }
+
+  private Map<VersionTraffic, CatalogEntry> findSuccessors() {
+    Map<VersionTraffic, CatalogEntry> successors = new HashMap<>();
     for (List<CatalogEntry> versions : checkedCatalog.getServedVersionsByTable()) {
-      for (CatalogEntry version : versions) {
-        version
-            .served
-            .partitions()
-            .values()
-            .forEach(file -> servedFiles.put(file.getFileId(), version));
-        if (version != versions.getLast() && isWorthWarming(version)) {
-          Target target =
-              new Target(
-                  versions.getLast(),
-                  version.traffic.measureCacheHitShare() >= MIN_HIT_SHARE_FOR_UNUSED_KEYS ? 0 : 1);
-          version
-              .served
-              .partitions()
-              .values()
-              .forEach(file -> targets.put(file.getFileId(), target));
-          hitsPerSecond += version.traffic.cacheHits.measureEventsPerSecond();
-        }
+      for (CatalogEntry older : versions.subList(0, versions.size() - 1)) {
+        successors.put(older.traffic, versions.getLast());
       }
     }
-    long readNanos = 0;
-    boolean needsPass =
-        !servedFiles.keySet().equals(warmedFiles.keySet()) || (isRefreshDue && !targets.isEmpty());
-    if (needsPass) {
-      // Without warming, the flip itself would cause hitsPerSecond extra reads.
-      readNanos = runPass(servedFiles, targets, hitsPerSecond / 2);
-      warmedFiles = servedFiles;
-    }
-    long endNanos = System.nanoTime();
-    long scanNanos = endNanos - startNanos - readNanos;
-    if (needsPass || isRefreshDue) {
-      nextRefreshNanos = endNanos + Math.max(MIN_REFRESH_INTERVAL_NANOS, 50 * scanNanos);
-    }
-    return POLL_INTERVAL.plusNanos(10 * scanNanos);
+    return successors;
   }
 
-  private static boolean isWorthWarming(CatalogEntry source) {
-    return source.traffic.measureCacheHitShare() >= MIN_HIT_SHARE;
+  private void loadSamples(List<KeyLoader.Batch> samples) {
+    samples.removeIf(sample -> sample.keys.isEmpty());
+    // A busy table must not use up the reads of the others.
+    samples.sort(Comparator.comparingInt(sample -> sample.keys.size()));
+    if (!samples.isEmpty()) {
+      loader.loadBatches(samples, rate.getReadsPerSecond(), ROUND_INTERVAL);
+    }
   }
 
-  /** Returns the longest time that one thread spent on reads. */
-  private long runPass(
-      LongObjectMap<CatalogEntry> servedFiles,
-      LongObjectMap<Target> targets,
-      double readsPerSecond) {
-    if (!servedFiles.keySet().containsAll(warmedFiles.keySet())) {
-      cache.demoteEntries(fileId -> !servedFiles.containsKey(fileId));
+  private void updateRate(Collection<KeyLoader.Batch> samples) {
+    long nowNanos = System.nanoTime();
+    LookupCounts current = counts.get();
+    double seconds = (nowNanos - lastRoundEndNanos) / 1e9;
+    double slowShare =
+        (double) (current.slowReadCount - lastCounts.slowReadCount)
+            / Math.max(1, current.lookupCount - lastCounts.lookupCount);
+    if (samples.isEmpty()) {
+      rate.recordIdlePeriod(seconds, slowShare);
+    } else {
+      rate.recordWarmingPeriod(
+          seconds, slowShare, samples.stream().anyMatch(KeyLoader.Batch::hasOmittedReads));
     }
-    if (targets.isEmpty()) {
-      return 0;
-    }
-    int threadCount =
-        Math.clamp((long) (readsPerSecond / READS_PER_THREAD_SECOND), 1, MAX_THREAD_COUNT);
-    Executor executor = task -> Thread.ofPlatform().name("cache-loader").daemon().start(task);
-    List<CompletableFuture<Long>> results =
-        IntStream.range(0, threadCount)
-            .mapToObj(index ->
-                CompletableFuture.supplyAsync(
-                    () -> scanBuckets(index, threadCount, targets, readsPerSecond / threadCount),
-                    executor))
-            .toList();
-    return results.stream().mapToLong(CompletableFuture::join).max().orElseThrow();
+    lastCounts = current;
+    lastRoundEndNanos = nowNanos;
   }
 
-  private long scanBuckets(
-      int firstIndex, int step, LongObjectMap<Target> targets, double readsPerSecond) {
-    KeyLoader loader = new KeyLoader(cache, new KeyProber(cache, catalog), readsPerSecond);
-    for (int minFrequency : MIN_FREQUENCIES) {
-      for (long index = firstIndex;
-          index < cache.getBucketCount() && !loop.isClosed();
-          index += step) {
-        for (CachedKey source : cache.readKeys(index, minFrequency, targets::containsKey)) {
-          Target target = Objects.requireNonNull(targets.get(source.fileId()));
-          if (source.frequency() >= target.minFrequency) {
-            loader.loadKey(source, target.version);
-          }
-        }
-      }
+  private void demoteUnservedFiles() {
+    Set<Long> fileIds =
+        checkedCatalog.getServedVersionsByTable().stream()
+            .flatMap(List::stream)
+            .flatMap(version -> version.served.partitions().values().stream())
+            .map(OpenPartition::getFileId)
+            .collect(Collectors.toSet());
+    long[] unservedIds =
+        servedFileIds.stream()
+            .filter(fileId -> !fileIds.contains(fileId))
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
+    if (unservedIds.length > 0) {
+      cache.demoteEntries(fileId -> Arrays.binarySearch(unservedIds, fileId) >= 0);
     }
-    return loader.getWaitNanos();
+    servedFileIds = fileIds;
   }
 }

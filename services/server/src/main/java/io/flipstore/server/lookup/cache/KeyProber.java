@@ -36,12 +36,16 @@ public final class KeyProber {
     if (partition == null) {
       return ProbeResult.NOT_HELD;
     }
-    return switch (cache.findValue(
-        partition.getFileId(), hash, key, 0, key.length, cachedValue, 0)) {
+    return switch (findCachedValue(partition, hash, key)) {
       case RecordCache.NOT_CACHED -> loadRecord(partition, hash, key);
       case RecordCache.ABSENT -> ProbeResult.ABSENT;
       default -> ProbeResult.PRESENT;
     };
+  }
+
+  /** Returns the result of {@link RecordCache#findValue}, which counts as a use of the entry. */
+  public int findCachedValue(OpenPartition partition, long hash, byte[] key) {
+    return cache.findValue(partition.getFileId(), hash, key, 0, key.length, cachedValue, 0);
   }
 
   /** Reads the answer for {@code key} from the disk into the record cache. */

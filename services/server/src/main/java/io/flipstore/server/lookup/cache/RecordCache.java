@@ -13,8 +13,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
@@ -60,19 +58,13 @@ public final class RecordCache implements AutoCloseable {
   private static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int CACHE_LINE_BYTES = 64;
   private static final long LOW_BIT_OF_EACH_BYTE = 0x0101_0101_0101_0101L;
-  static final int MAX_FREQUENCY = 7;
+  private static final int MAX_FREQUENCY = 7;
   private static final byte DEMOTED_FREQUENCY = -1;
   private static final int INSERTIONS_PER_AGING = 64;
   private static final byte[] ZEROS = new byte[ENTRIES_BYTES];
   private static final VarHandle SEQUENCE = JAVA_LONG.varHandle();
   private static final VarHandle ARRAY_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-
-  /**
-   * The key of an entry, with the entry's size and its recent hits up to {@link #MAX_FREQUENCY}.
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record CachedKey(long fileId, byte[] key, int entryBytes, int frequency) {}
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment memory;
@@ -208,53 +200,19 @@ public final class RecordCache implements AutoCloseable {
     return sum;
   }
 
-  long getBucketCount() {
-    return bucketCount;
-  }
-
-  /** Returns the matching keys of one bucket, or none if a writer changes it meanwhile. */
-  List<CachedKey> readKeys(long bucketIndex, int minFrequency, LongPredicate fileIdFilter) {
-    long bucket = bucketIndex * BUCKET_BYTES;
-    long sequence = (long) SEQUENCE.getAcquire(memory, bucket) & ~1L;
-    List<CachedKey> keys = new ArrayList<>();
-    for (int index = 0; index < getEntryCount(bucket); index++) {
-      int frequency = getFrequency(bucket, index);
-      if (frequency >= minFrequency && fileIdFilter.test(getFileId(bucket, index))) {
-        int start = Math.min(getEntryStart(bucket, index), ENTRIES_BYTES - KEY_OFFSET);
-        long entry = bucket + ENTRIES_OFFSET + start;
-        int keyLength = memory.get(JAVA_SHORT, entry + KEY_LENGTH_OFFSET);
-        byte[] key = new byte[Math.clamp(keyLength, 0, ENTRIES_BYTES - KEY_OFFSET - start)];
-        MemorySegment.copy(memory, JAVA_BYTE, entry + KEY_OFFSET, key, 0, key.length);
-        keys.add(
-            new CachedKey(
-                getFileId(bucket, index), key, getEntryEnd(bucket, index) - start, frequency));
-      }
-    }
-    return hasChanged(bucket, sequence) ? List.of() : keys;
-  }
-
-  /** Raises a cached key of {@code fileId} to the frequency of {@code source}, or returns false. */
-  boolean copyFrequency(CachedKey source, long fileId, long hash) {
-    long bucket = getBucketOffset(hash);
-    int index = findIndex(bucket, fileId, hash, source.key, 0, source.key.length);
-    if (index >= 0 && getFrequency(bucket, index) < source.frequency) {
-      memory.set(JAVA_BYTE, bucket + FREQUENCIES_OFFSET + index, (byte) source.frequency);
-    }
-    return index >= 0;
-  }
-
-  /** Returns whether an entry like {@code source} would evict only less frequent ones. */
-  boolean canAdmit(CachedKey source, long hash) {
+  /** Returns whether an entry of the bucket's mean size would evict none that has recent hits. */
+  boolean canAdmit(long hash) {
     long bucket = getBucketOffset(hash);
     int keptCount = 0;
     int keptBytes = 0;
     for (int index = 0; index < getEntryCount(bucket); index++) {
-      if (getFrequency(bucket, index) >= source.frequency) {
+      if (getFrequency(bucket, index) > 0) {
         keptCount++;
         keptBytes += getEntryEnd(bucket, index) - getEntryStart(bucket, index);
       }
     }
-    return keptCount < MAX_ENTRY_COUNT && keptBytes + source.entryBytes <= ENTRIES_BYTES;
+    return keptCount < MAX_ENTRY_COUNT
+        && keptBytes + keptBytes / Math.max(1, keptCount) <= ENTRIES_BYTES;
   }
 
   /** Makes the entries of the matching files the first to be evicted. */

@@ -15,7 +15,11 @@ public final class RateMeter {
     count.increment();
   }
 
-  long getCount() {
+  public void recordEvents(long eventCount) {
+    count.add(eventCount);
+  }
+
+  public long getCount() {
     return count.sum();
   }
 

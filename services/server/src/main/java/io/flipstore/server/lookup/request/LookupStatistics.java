@@ -10,6 +10,8 @@ import org.HdrHistogram.Recorder;
 
 /** Counts of a {@code LookupServer} since its start. Thread-safe. */
 public final class LookupStatistics {
+  private static final long SLOW_READ_NANOS = 2_000_000;
+
   private static final long MIN_STALL_NANOS = 1_000_000;
   private static final long MAX_LATENCY_MICROS = 60_000_000;
 
@@ -19,6 +21,7 @@ public final class LookupStatistics {
   final LongAdder lookups = new LongAdder();
   final LongAdder cacheHits = new LongAdder();
   final LongAdder diskReads = new LongAdder();
+  private final LongAdder slowReads = new LongAdder();
   final LongAdder connections = new LongAdder();
   private final LongAdder loopStalls = new LongAdder();
   private final LongAdder loopStallNanos = new LongAdder();
@@ -85,7 +88,15 @@ public final class LookupStatistics {
     Objects.requireNonNull(errors.get(code)).increment();
   }
 
+  /** Returns the count of lookups that waited more than 2 ms for their block read. */
+  public long getSlowReadCount() {
+    return slowReads.sum();
+  }
+
   void recordReadLatency(long nanos) {
+    if (nanos > SLOW_READ_NANOS) {
+      slowReads.increment();
+    }
     readLatencies.recordValue(Math.clamp(nanos / 1000, 0, MAX_LATENCY_MICROS));
   }
 }

@@ -64,19 +64,17 @@ class RecordCacheTest {
   }
 
   @Test
-  void warmingDisplacesOnlyLessFrequentOrDemotedEntries() {
+  void warmingDisplacesOnlyUnusedOrDemotedEntries() {
     try (RecordCache cache = new RecordCache(RecordCache.BUCKET_BYTES)) {
       for (int number = 0; number < 2; number++) {
         cache.putValue(1, number, createKey(number), 4, ByteBuffer.allocate(400), 0, 400);
         cache.findValue(1, number, createKey(number), 0, 4, destination, 0);
       }
-      RecordCache.CachedKey source = cache.readKeys(0, 1, fileId -> fileId == 1).getFirst();
-      assertThat(source.key()).isEqualTo(createKey(0));
-      assertThat(cache.canAdmit(source, 0)).isFalse();
+      assertThat(cache.canAdmit(0)).isFalse();
 
       cache.demoteEntries(fileId -> fileId == 1);
 
-      assertThat(cache.canAdmit(source, 0)).isTrue();
+      assertThat(cache.canAdmit(0)).isTrue();
       assertThat(cache.findValue(1, 0, createKey(0), 0, 4, destination, 0)).isEqualTo(400);
     }
   }

@@ -90,7 +90,7 @@ public final class SwapWaiter {
         result.state() != PublishResult.State.WAITING
             && result.state() != PublishResult.State.RESERVED;
     if (!isDecided && result.reason() != null) {
-      onWaitReason.accept(result.reason());
+      onWaitReason.accept(result.describeWait());
     }
     return isDecided;
   }

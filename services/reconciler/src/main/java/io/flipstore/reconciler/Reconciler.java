@@ -411,7 +411,8 @@ public final class Reconciler {
     DatasetVersion active = dataset.findNewest(VersionState.ACTIVE);
     if (active != null) {
       rollout.advanceRollout(active);
-      if (!rollout.isObserving(active)) {
+      // The drain runs during the last zone's canary check.
+      if (retirement.hasDrained(dataset) && !rollout.isObserving(active)) {
         retirement.retireOlderVersions(active);
       }
     }

@@ -14,6 +14,7 @@ import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.adminapi.status.SwapBlocker;
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionKind;
@@ -208,6 +209,7 @@ class ConsoleTest {
             VersionKind.PUBLISH,
             VersionState.ACTIVE,
             SwapOutcome.PENDING,
+            SwapPhase.DOWNLOAD,
             MARKUP + " tables/cookies/builds/0000000000000002/partition".repeat(3),
             null,
             100,

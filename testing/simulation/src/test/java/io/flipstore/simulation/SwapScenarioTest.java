@@ -13,6 +13,7 @@ import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.ArrayList;
@@ -269,6 +270,45 @@ class SwapScenarioTest extends ScenarioFixture {
     long startMillis = cluster.getNowMillis();
     rollBack(null);
     assertThat(cluster.getNowMillis() - startMillis).isBetween(2_000L, 5_000L);
+  }
+
+  @Test
+  void statusNamesEachPhaseOfASwap() {
+    swapTo(createSmallBuild());
+    startTraffic(60, 0, 0);
+    cluster.servers.forEach(server ->
+        server.cacheWarmUpEndMillis =
+            cluster.getNowMillis() + (server.zone.equals("c") ? 12_000 : 4_000));
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+
+    List<String> phases = new ArrayList<>();
+    for (String phase;
+        (phase = getReconciler().getVersionStatus(TABLE, version).phase()) != null; ) {
+      if (phases.isEmpty() || !phases.getLast().equals(phase)) {
+        phases.add(phase);
+      }
+      cluster.scheduler.runFor(10);
+    }
+
+    // Between two zones, the flip may end before or after the canary results arrive.
+    assertThat(phases).contains("flip");
+    assertThat(phases)
+        .filteredOn(phase -> !phase.equals("flip"))
+        .startsWith("download", "warming", "canary")
+        .endsWith("canary", "warming", "canary", "drain");
+    assertOutcome(version, SwapOutcome.LIVE);
+  }
+
+  @Test
+  void drainRunsDuringTheLastCanaryCheck() {
+    swapTo(createSmallBuild());
+    startTraffic(60, 0, 2_000);
+
+    VersionTimings timings =
+        assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.LIVE).timings();
+
+    assertThat(timings.finishedAtMillis() - timings.activatedAtMillis().get("c"))
+        .isBetween(2_000L, 2_499L);
   }
 
   private static long getActiveVersion(SimulatedServer server) {

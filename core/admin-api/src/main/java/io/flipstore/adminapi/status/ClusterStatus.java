@@ -1,6 +1,7 @@
 package io.flipstore.adminapi.status;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,4 +23,17 @@ public record ClusterStatus(
     List<ServerStatus> servers,
     List<PublishResult> waitingPublishes,
     List<ClusterEvent> events,
-    @Nullable String bucketProblem) {}
+    @Nullable String bucketProblem) {
+  public ClusterStatus addWaitingPublishes(List<PublishResult> publishes) {
+    return new ClusterStatus(
+        clusterId,
+        revision,
+        isRepairSuspended,
+        zones,
+        tables,
+        servers,
+        Stream.concat(waitingPublishes.stream(), publishes.stream()).toList(),
+        events,
+        bucketProblem);
+  }
+}

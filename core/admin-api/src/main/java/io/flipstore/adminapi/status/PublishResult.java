@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredBytes the disk space that the build takes over all replicas
  * @param requiredBytesPerServer the largest share of one server
  * @param estimatedMillis the estimated duration of the swap
+ * @param phase a {@link SwapPhase} when {@code state} is WAITING; null from releases before 0.3.0
  */
 public record PublishResult(
     String table,
@@ -21,7 +22,8 @@ public record PublishResult(
     @Nullable String reason,
     long requiredBytes,
     long requiredBytesPerServer,
-    long estimatedMillis) {
+    long estimatedMillis,
+    @Nullable String phase) {
   /** How far the request has come. */
   public enum State {
     /** Dry run only: the publish would be accepted now. */
@@ -37,10 +39,44 @@ public record PublishResult(
     STAGED
   }
 
+  /** Creates the answer to a request whose builds have been checked. */
+  public PublishResult(
+      String table,
+      BuildId buildId,
+      State state,
+      @Nullable Long version,
+      @Nullable String reason,
+      long requiredBytes,
+      long requiredBytesPerServer,
+      long estimatedMillis) {
+    this(
+        table,
+        buildId,
+        state,
+        version,
+        reason,
+        requiredBytes,
+        requiredBytesPerServer,
+        estimatedMillis,
+        state == State.WAITING ? SwapPhase.ADMISSION : null);
+  }
+
+  /** Returns the answer to a request whose builds are still being checked. */
+  public static PublishResult createUnchecked(String table, BuildId buildId) {
+    String reason = "the build's files are being checked";
+    return new PublishResult(
+        table, buildId, State.WAITING, null, reason, 0, 0, 0, SwapPhase.CHECKS);
+  }
+
   /** Returns an answer that has no version number and no sizes. */
   public static PublishResult create(
       String table, BuildId buildId, State state, @Nullable String reason) {
     return new PublishResult(table, buildId, state, null, reason, 0, 0, 0);
+  }
+
+  /** Returns the reason together with the phase, if the leader names one. */
+  public String describeWait() {
+    return reason + (phase == null ? "" : " (phase: " + phase + ")");
   }
 
   public PublishResult withBuild(String newTable, BuildId newBuildId) {
@@ -52,6 +88,7 @@ public record PublishResult(
         reason,
         requiredBytes,
         requiredBytesPerServer,
-        estimatedMillis);
+        estimatedMillis,
+        phase);
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataset the dataset that issued the version; null for a lone table
  * @param datasetBuilds the build of every table in the version; empty for a lone table
+ * @param phase a {@link SwapPhase} while the outcome is pending; null from releases before 0.3.0
  * @param reason what a pending swap waits for, or why a finished one did not go live
  * @param replacement null unless the outcome is LIVE and the builds are no longer the published
  *     ones
@@ -30,6 +31,7 @@ public record VersionStatus(
     VersionKind kind,
     VersionState stage,
     SwapOutcome outcome,
+    @Nullable String phase,
     @Nullable String reason,
     @Nullable Replacement replacement,
     long recordCount,

@@ -46,8 +46,14 @@ final class StatusRoutes {
   private ClusterStatus getClusterStatus(Exchange exchange) throws IOException {
     Principal principal = exchange.authenticate();
     ClusterStatus status =
-        queryLeader(
-            exchange, CoordinatorApi.STATUS_PATH, ClusterStatus.class, Reconciler::getStatus);
+        queryTerm(
+            exchange,
+            CoordinatorApi.STATUS_PATH,
+            ClusterStatus.class,
+            term ->
+                term.loop()
+                    .callReconciler(Reconciler::getStatus)
+                    .addWaitingPublishes(term.publishes().getUncheckedPublishes()));
     return StatusVisibility.filterStatus(status, StatusVisibility.getVisibleTables(principal));
   }
 
@@ -113,10 +119,16 @@ final class StatusRoutes {
   private <T> T queryLeader(
       Exchange exchange, String path, Class<T> type, Function<Reconciler, T> query)
       throws IOException {
+    return queryTerm(exchange, path, type, term -> term.loop().callReconciler(query));
+  }
+
+  private <T> T queryTerm(
+      Exchange exchange, String path, Class<T> type, Function<LeaderTerm, T> query)
+      throws IOException {
     Optional<byte[]> relayed = leader.relayRequest(exchange, path, null);
     return relayed.isPresent()
         ? Json.parse(relayed.get(), type)
-        : leader.requireTerm().loop().callReconciler(query);
+        : query.apply(leader.requireTerm());
   }
 
   private static String getVisibleTable(Exchange exchange) {

@@ -3,6 +3,7 @@ package io.flipstore.coordinator.bucket;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.runtime.Errors;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -61,6 +62,13 @@ public final class BackgroundCalls<K, V> {
           ? error
           : new AdminException(AdminException.Code.BLOB_STORE_ERROR, Errors.describe(e));
     }
+  }
+
+  List<K> getRunningKeys() {
+    return calls.entrySet().stream()
+        .filter(entry -> !entry.getValue().task().isDone())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public void discardResult(K key) {

@@ -17,6 +17,7 @@ import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -33,7 +34,9 @@ public final class PublishService {
   private static final Duration CHECK_LIFETIME = Duration.ofSeconds(30);
   private static final Duration ROLLBACK_RECORD_TIMEOUT = Duration.ofMillis(500);
 
-  private record CheckKey(NavigableMap<String, BuildId> builds, String idempotencyKey) {}
+  /** {@code startsSwap} is false for a stage request and a dry run. */
+  private record CheckKey(
+      NavigableMap<String, BuildId> builds, String idempotencyKey, boolean startsSwap) {}
 
   private record CheckedBuilds(long claimSequence, Map<String, BuildDescription> descriptions) {}
 
@@ -54,7 +57,7 @@ public final class PublishService {
   }
 
   public PublishResult publishBuilds(DatasetPublishRequest request) {
-    CheckKey key = new CheckKey(request.builds(), request.idempotencyKey());
+    CheckKey key = new CheckKey(request.builds(), request.idempotencyKey(), true);
     return findDecision(request.builds().keySet(), request.idempotencyKey())
         .or(() ->
             decideAfterCheck(
@@ -70,8 +73,17 @@ public final class PublishService {
         .orElseGet(() -> createWaitingResult(key));
   }
 
+  /** Returns the publishes whose builds are being checked, which the reconciler has yet to see. */
+  public List<PublishResult> getUncheckedPublishes() {
+    return checks.getRunningKeys().stream()
+        .filter(CheckKey::startsSwap)
+        .map(PublishService::createWaitingResult)
+        .toList();
+  }
+
   public PublishResult stageBuild(StageRequest request) {
-    CheckKey key = new CheckKey(new TreeMap<>(Map.of(request.table(), request.buildId())), "");
+    CheckKey key =
+        new CheckKey(new TreeMap<>(Map.of(request.table(), request.buildId())), "", false);
     return decideAfterCheck(
             key,
             (reconciler, builds) ->
@@ -102,7 +114,7 @@ public final class PublishService {
     return findDecision(request.builds().keySet(), request.idempotencyKey())
         .or(() ->
             decideAfterCheck(
-                new CheckKey(request.builds(), request.idempotencyKey()),
+                new CheckKey(request.builds(), request.idempotencyKey(), false),
                 (reconciler, builds) -> reconciler.dryRunPublish(request, builds),
                 _ -> {}));
   }
@@ -156,7 +168,8 @@ public final class PublishService {
     CheckKey key =
         new CheckKey(
             loop.callReconciler(reconciler -> reconciler.getRollbackBuildsToLoad(request)),
-            request.idempotencyKey());
+            request.idempotencyKey(),
+            true);
     if (key.builds().isEmpty()) {
       return loop.callReconciler(reconciler -> reconciler.rollBack(request, Map.of()));
     }
@@ -202,7 +215,8 @@ public final class PublishService {
   }
 
   private static PublishResult createWaitingResult(CheckKey key) {
-    return createResult(key, PublishResult.State.WAITING, "the build's files are being checked");
+    return PublishResult.createUnchecked(
+        key.builds().firstKey(), key.builds().firstEntry().getValue());
   }
 
   private static PublishResult createResult(

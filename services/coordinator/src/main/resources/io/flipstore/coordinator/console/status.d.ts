@@ -14,7 +14,7 @@ interface ClusterStatus {
   zones: ZoneStatus[];
   tables: TableStatus[];
   servers: ServerStatus[];
-  waiting_publishes: { table: string; reason: string | null }[];
+  waiting_publishes: { table: string; phase?: string | null; reason: string | null }[];
   events: ClusterEvent[];
 }
 
@@ -77,6 +77,7 @@ interface VersionStatus {
   kind: string;
   stage: "reserved" | "staging" | "active" | "retained" | "removed";
   outcome: "pending" | "live" | "rejected" | "rolled_back" | "superseded";
+  phase?: string | null;
   reason: string | null;
   record_count: number;
   size_bytes: number;

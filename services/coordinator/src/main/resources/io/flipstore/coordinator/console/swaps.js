@@ -33,21 +33,30 @@ export function renderSwaps(status, ageMillis) {
           )
         : [],
     ),
-    ...status.waiting_publishes.map(({ table, reason }) =>
-      createElement("p", { class: "panel" }, `A publish of ${table} is waiting: ${reason}`),
+    ...status.waiting_publishes.map(({ table, phase, reason }) =>
+      createElement(
+        "p",
+        { class: "panel" },
+        `A publish of ${table} is waiting: ${reason}${formatPhase(phase)}`,
+      ),
     ),
   ]);
+}
+
+/** @param {string | null | undefined} phase */
+function formatPhase(phase) {
+  return phase ? ` · phase: ${phase}` : "";
 }
 
 /**
  * @param {VersionStatus} version
  * @param {number} ageMillis
  */
-function describeSwap({ stall, timings, reason, stage }, ageMillis) {
+function describeSwap({ stall, timings, phase, reason, stage }, ageMillis) {
   const { estimated_remaining_millis: estimatedMillis, deadline_remaining_millis: deadlineMillis } =
     timings;
   if (deadlineMillis === null) {
-    return createElement("p", { class: "muted" }, reason ?? stage);
+    return createElement("p", { class: "muted" }, `${reason ?? stage}${formatPhase(phase)}`);
   }
   const deadline = `deadline in ${formatDuration(deadlineMillis - ageMillis)}`;
   if (stall) {
@@ -56,7 +65,7 @@ function describeSwap({ stall, timings, reason, stage }, ageMillis) {
       "p",
       {},
       createBadge("error", "stalled"),
-      ` ${[stall.reason, action, deadline].join(" · ")}`,
+      ` ${[stall.reason, action, deadline].join(" · ")}${formatPhase(phase)}`,
     );
   }
   const estimate =
@@ -67,7 +76,7 @@ function describeSwap({ stall, timings, reason, stage }, ageMillis) {
     "p",
     { class: "muted" },
     createElement("span", { class: "estimate" }, `${estimate} · `),
-    `${deadline} · ${reason ?? stage}`,
+    `${deadline}${formatPhase(phase)} · ${reason ?? stage}`,
   );
 }
 

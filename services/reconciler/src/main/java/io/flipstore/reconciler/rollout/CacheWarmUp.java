@@ -4,7 +4,7 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 
-/** Delays a flip while servers load the previous version's hot keys from the new one. */
+/** Delays a flip while a server's disk is not known to carry the cache misses that would follow. */
 final class CacheWarmUp {
   /** The limit for all zones together. The hottest keys are loaded first. */
   private static final long MAX_WAIT_MILLIS = 30_000;
@@ -17,7 +17,7 @@ final class CacheWarmUp {
    * Returns whether {@code zone}, which is otherwise ready to flip, must wait. Starts the limit.
    */
   static boolean delaysFlip(Cluster cluster, DatasetVersion version, Zone zone) {
-    if (zone.getServers().stream().noneMatch(server -> isWarming(server, version))) {
+    if (!isWarming(zone, version)) {
       return false;
     }
     if (version.cacheWaitStartMillis == null) {
@@ -28,6 +28,10 @@ final class CacheWarmUp {
             < (version.isRollback() ? MAX_ROLLBACK_WAIT_MILLIS : MAX_WAIT_MILLIS)
         && cluster.nowMillis
             < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.downloadMarginMillis;
+  }
+
+  static boolean isWarming(Zone zone, DatasetVersion version) {
+    return zone.getServers().stream().anyMatch(server -> isWarming(server, version));
   }
 
   private static boolean isWarming(Server server, DatasetVersion version) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
@@ -35,6 +36,9 @@ public final class DatasetVersion {
 
   /** When a flip first waited for {@link CacheWarmUp}. */
   @Nullable Long cacheWaitStartMillis;
+
+  /** The {@link SwapPhase} in which the last tick left the swap; null before the first. */
+  @Nullable String phase;
 
   /** The routing revision in which this leader announced the version, or 0. */
   long announcedRevision;
@@ -146,6 +150,18 @@ public final class DatasetVersion {
   /** Returns whether the first flip waits for more servers to receive the announcement. */
   public boolean isAwaitingAcknowledgements() {
     return announcedRevision != 0 && !isDeliverable;
+  }
+
+  /** Returns the {@link SwapPhase} of a pending version. */
+  public String getPhase() {
+    if (phase != null) {
+      return phase;
+    }
+    return switch (state) {
+      case RESERVED -> SwapPhase.ADMISSION;
+      case STAGING -> SwapPhase.DOWNLOAD;
+      case ACTIVE, RETAINED, REMOVED -> SwapPhase.FLIP;
+    };
   }
 
   public boolean wasPublished() {

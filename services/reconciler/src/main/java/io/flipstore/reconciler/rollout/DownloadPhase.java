@@ -1,6 +1,7 @@
 package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
@@ -38,7 +39,7 @@ public final class DownloadPhase {
   }
 
   public void advanceVersion(DatasetVersion version) {
-
+    version.phase = SwapPhase.DOWNLOAD;
     DatasetVersion live = version.getDataset().findNewest(VersionState.ACTIVE);
     long remainingMillis =
         (live == null ? version.initialDeadlineMillis : live.expiry.getSafeMillis())
@@ -61,6 +62,7 @@ public final class DownloadPhase {
       Zone firstZone = coveredZones.getFirst();
       if (remainingMillis > cluster.timing.downloadMarginMillis
           && CacheWarmUp.delaysFlip(cluster, version, firstZone)) {
+        version.phase = SwapPhase.WARMING;
         return;
       }
       flipFirstZones(version, live == null ? cluster.fleet.getZones() : List.of(firstZone));
@@ -105,6 +107,7 @@ public final class DownloadPhase {
   }
 
   private void flipFirstZones(DatasetVersion version, Collection<Zone> zones) {
+    version.phase = SwapPhase.FLIP;
     if (announcements.announceVersion(version)) {
       zones.forEach(zone -> rollout.flipZone(version, zone));
     }

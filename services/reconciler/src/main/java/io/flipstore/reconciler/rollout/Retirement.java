@@ -21,10 +21,11 @@ public final class Retirement {
     this.cluster = cluster;
   }
 
+  /** Requires {@link #hasDrained}. */
   public void retireOlderVersions(DatasetVersion newest) {
     Dataset dataset = newest.getDataset();
     List<DatasetVersion> activeVersions = dataset.getVersionsInState(VersionState.ACTIVE);
-    if ((activeVersions.size() == 1 && !newest.isPending()) || !hasDrained(dataset)) {
+    if (activeVersions.size() == 1 && !newest.isPending()) {
       return;
     }
     for (DatasetVersion version : activeVersions) {
@@ -43,7 +44,7 @@ public final class Retirement {
   }
 
   /** Clients get routing from servers, so the drain starts once every live server has the flip. */
-  boolean hasDrained(Dataset dataset) {
+  public boolean hasDrained(Dataset dataset) {
     if (dataset.flipAcknowledgedMillis == Timing.DISTANT_FUTURE
         && cluster.fleet.getServers().stream()
             .noneMatch(server ->

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.rollout;
 
+import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
@@ -64,6 +65,30 @@ public final class Rollout {
         flipZone(version, zone);
       }
     }
+    if (version.isPending()) {
+      version.phase = findPhase(version);
+    }
+  }
+
+  private String findPhase(DatasetVersion version) {
+    if (isObserving(version)) {
+      return version.getTableVersions().stream().anyMatch(this::isSoaking)
+          ? SwapPhase.CANARY
+          : SwapPhase.FLIP;
+    }
+    List<Zone> laggingZones =
+        cluster.fleet.getZones().stream()
+            .filter(zone ->
+                !version.isActiveIn(zone)
+                    && !version.getDataset().getActiveVersions(zone).isEmpty())
+            .toList();
+    if (laggingZones.isEmpty()) {
+      return SwapPhase.DRAIN;
+    }
+    return laggingZones.stream()
+            .anyMatch(zone -> CacheWarmUp.isWarming(zone, version) && isCovered(version, zone))
+        ? SwapPhase.WARMING
+        : SwapPhase.DOWNLOAD;
   }
 
   /** Returns whether the effect of the last flip to {@code version} is still being measured. */

@@ -129,6 +129,7 @@ public final class StatusReporter {
         version.publication.kind(),
         record.stage(),
         record.outcome(),
+        isPending ? version.datasetVersion.getPhase() : null,
         isPending ? progress.describeWait(version.datasetVersion, blockers) : record.reason(),
         record.outcome() == SwapOutcome.LIVE ? findReplacement(version) : null,
         build.recordCount(),

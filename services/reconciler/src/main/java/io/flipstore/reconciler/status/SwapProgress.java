@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.adminapi.status.SwapBlocker;
+import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.ZoneProgress;
 import io.flipstore.protocol.routing.ServerQuorum;
@@ -151,6 +152,9 @@ public final class SwapProgress {
             cluster.fleet.getServers(), server -> server.zone.name, server -> !server.isLive())) {
       return "most servers of most zones are unresponsive and may still serve the previous version; start or decommission them";
     }
+    if (version.getPhase().equals(SwapPhase.WARMING)) {
+      return "loading hot keys into the record caches until the disks can carry the misses";
+    }
     if (!blockers.isEmpty()) {
       return "server " + blockers.getFirst().serverId() + ": " + blockers.getFirst().reason();
     }
@@ -164,9 +168,11 @@ public final class SwapProgress {
         }
       }
     }
-    return cluster.fleet.getZones().stream().allMatch(version::isActiveIn)
-        ? "draining the previous version"
-        : "checking error and hit rates before the next zone flips";
+    return switch (version.getPhase()) {
+      case SwapPhase.CANARY -> "checking the error and hit rates of the flipped zones";
+      case SwapPhase.DRAIN -> "draining the previous version";
+      default -> "waiting for the servers to receive the new routing";
+    };
   }
 
   /** Returns null unless the version is pending and its deadline has started. */

@@ -56,8 +56,9 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
     driver.publishGeneration(2);
     CommandResult pending = runWait("2", "--timeout", "300ms");
     assertThat(pending.parseJson().get("outcome").asText()).isEqualTo("pending");
-    assertThat(pending.stderr()).contains("zone a 0%", "deadline in", "server-");
-    assertThat(cluster.testCluster.runCommand("status").stdout()).contains("version 2: zone a 0%");
+    assertThat(pending.stderr()).contains("zone a 0%", "phase: download", "deadline in", "server-");
+    assertThat(cluster.testCluster.runCommand("status").stdout())
+        .contains("version 2: zone a 0%", "phase: download");
     assertThat(
             cluster.testCluster.fetchMetric(
                 cluster.waitForFullQuorum(), "flipstore_coordinator_deadline_slack_seconds"))
@@ -68,6 +69,21 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
 
     assertThat(runWait("2").parseJson().get("outcome").asText()).isEqualTo("superseded");
     assertThat(waitForOutcome(3)).isEqualTo(SwapOutcome.LIVE);
+  }
+
+  @Test
+  void statusListsAPublishWhoseBuildIsBeingChecked() throws Exception {
+    PublishRequest request = createRequest(2);
+    cluster.network.blockLink(cluster.waitForFullQuorum(), BLOB_SERVICE);
+
+    assertThat(cluster.client.requestPublish(request).phase()).isEqualTo("checks");
+    assertThat(cluster.testCluster.runCommand("status").stdout())
+        .containsPattern(request.buildId() + " waits: .*phase: checks");
+
+    cluster.network.unblockAllLinks();
+    assertThat(createWaiter().publish(request).phase()).isNull();
+    assertThat(cluster.client.getStatus().waitingPublishes()).isEmpty();
+    assertThat(waitForOutcome(2)).isEqualTo(SwapOutcome.LIVE);
   }
 
   @Test

@@ -172,7 +172,8 @@ final class StatusFormatter {
     }
     for (PublishResult publish : status.waitingPublishes()) {
       lines.add(
-          "%s build %s waits: %s".formatted(publish.table(), publish.buildId(), publish.reason()));
+          "%s build %s waits: %s"
+              .formatted(publish.table(), publish.buildId(), publish.describeWait()));
     }
     return String.join("\n", lines);
   }

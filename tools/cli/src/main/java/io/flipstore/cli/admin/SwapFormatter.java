@@ -24,6 +24,9 @@ final class SwapFormatter {
     if (!version.zones().isEmpty()) {
       parts.add(formatZones(version.zones()));
     }
+    if (version.phase() != null) {
+      parts.add("phase: " + version.phase());
+    }
     SwapStall stall = version.stall();
     if (stall != null) {
       parts.add("stalled: " + stall.reason());

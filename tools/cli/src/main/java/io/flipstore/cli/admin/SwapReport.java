@@ -63,9 +63,7 @@ record SwapReport(
   /** Waits, with progress messages, until the version's outcome is decided or the timeout ends. */
   static SwapReport waitForOutcome(
       SwapWaiter waiter, TimeoutOption timeout, String table, long version) {
-    return fromStatus(
-        waiter.waitForOutcome(
-            table, version, status -> timeout.printProgress(SwapFormatter.formatProgress(status))));
+    return fromStatus(waiter.waitForOutcome(table, version, timeout::printSwapProgress));
   }
 
   /** Prints the report, and throws unless the swap succeeded or is allowed to be pending. */

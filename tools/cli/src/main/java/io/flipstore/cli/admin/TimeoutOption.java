@@ -2,9 +2,12 @@ package io.flipstore.cli.admin;
 
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.SwapWaiter;
+import io.flipstore.adminapi.status.VersionStatus;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -25,12 +28,22 @@ final class TimeoutOption {
 
   private long startNanos;
   private long nextMessageNanos;
+  private @Nullable String printedPhase;
 
   /** Starts the timeout. */
   SwapWaiter createWaiter(CoordinatorClient client) {
     startNanos = System.nanoTime();
     nextMessageNanos = startNanos;
     return new SwapWaiter(client, timeout, reason -> printProgress("Waiting: " + reason));
+  }
+
+  /** Prints every change of phase at once. */
+  void printSwapProgress(VersionStatus status) {
+    if (!Objects.equals(status.phase(), printedPhase)) {
+      printedPhase = status.phase();
+      nextMessageNanos = System.nanoTime();
+    }
+    printProgress(SwapFormatter.formatProgress(status));
   }
 
   /** Prints {@code message} unless another was printed recently. A long wait prints less often. */

@@ -66,22 +66,31 @@ public final class CacheWarmer implements AutoCloseable {
     if (versions.isEmpty() || versions.getLast().version != version.version) {
       return false; // Only the newest version is warmed, so waiting would gain nothing.
     }
-    double readDeficit = 0;
-    for (CatalogEntry older : versions.subList(0, versions.size() - 1)) {
-      HitMirror mirror = mirrors.get(older.traffic);
-      readDeficit +=
-          mirror == null
-              ? older.traffic.cacheHits.measureEventsPerSecond()
-              : mirror.measureReadDeficit(version);
-    }
-    // Tables may flip together, so they share the allowance.
-    return readDeficit > WarmingRate.MIN_READS_PER_SECOND / Math.max(1, mirrors.size());
+    // Tables may flip together, so they share the allowance. Those below an even share never wait.
+    double allowance = WarmingRate.MIN_READS_PER_SECOND;
+    return measureReadDeficit(versions) > allowance / Math.max(1, mirrors.size())
+        && catalog.get().getServedVersionsByTable().stream()
+                .mapToDouble(this::measureReadDeficit)
+                .sum()
+            > allowance;
   }
 
   @Override
   public void close() {
     loop.close();
     loader.close();
+  }
+
+  private double measureReadDeficit(List<CatalogEntry> versions) {
+    double readDeficit = 0;
+    for (CatalogEntry older : versions.subList(0, versions.size() - 1)) {
+      HitMirror mirror = mirrors.get(older.traffic);
+      readDeficit +=
+          mirror == null
+              ? older.traffic.cacheHits.measureEventsPerSecond()
+              : mirror.measureReadDeficit(versions.getLast());
+    }
+    return readDeficit;
   }
 
   @SuppressWarnings("ReferenceEquality") // Each change creates a new catalog.

@@ -147,11 +147,12 @@ public final class SimulatedFleet {
     }
 
     private void advanceDownloads(long nowMillis) {
+      long remainingCount = nowMillis * partitionsPerSecond / 1000 - lastDownloadMillis * partitionsPerSecond / 1000;
       if (number < 0) {
+        remainingCount = Long.MAX_VALUE; // A restarted server still has its files.
         number = view.routing().servers().values().stream()
             .filter(server -> server.id().equals(identity.id())).mapToInt(ServerInfo::number).findAny().orElse(-1);
       }
-      long remainingCount = nowMillis * partitionsPerSecond / 1000 - lastDownloadMillis * partitionsPerSecond / 1000;
       lastDownloadMillis = nowMillis;
       Map<BuildId, Build> nextBuilds = new LinkedHashMap<>();
       for (TableRouting table : view.routing().tables().values()) {
@@ -183,7 +184,7 @@ public final class SimulatedFleet {
       }
       long revision = view.routing().revision();
       return new Heartbeat(identity, ++sequence, false, revision, view.digests(), revision,
-          new ServerResources(0, 1L << 40, 1L << 30, 0, 0, 0, 0, List.of()),
+          new ServerResources(0, 1L << 40, 1L << 30, 0, 0, 0, 0, List.of(), null),
           builds.values().stream().map(Build::report).toList(), versions, false, false, ProcessStatus.UNKNOWN);
     }
   }

@@ -72,6 +72,8 @@ check_status() { find_leader "${2:-}" && [[ $(call_coordinator "$leader" v1/stat
 
 are_all_live() { check_status "[.zones[].live_server_count] | add == $server_count" "${1:-}"; }
 
+wait_until_downloaded() { poll_seconds=1 wait_until check_status '[.servers[].pending_bytes] | add == 0'; }
+
 # Prints the CPU time of a process, of its JIT compiler threads and of its garbage collector threads.
 read_cpu_millis() {
   local pid
@@ -109,10 +111,10 @@ publish_generation() { "$flipstore" bench publish "$1" "${dataset[@]}" --partiti
 
 build_generations() { "$flipstore" bench generate "${dataset[@]}" --partitions "$partition_count" --generation "$@"; }
 
-stage_generation() {
-  build_generations "$1" --json | jq -r '.. | objects | select(.build_id) | "\(.table) \(.build_id)"' |
-    xargs -L 1 -P 4 "$flipstore" stage
-  poll_seconds=1 wait_until check_status '[.servers[].pending_bytes] | add == 0'
+# Usage: stage_builds JSON
+stage_builds() {
+  jq -r '.. | objects | select(.build_id) | "\(.table) \(.build_id)"' <<<"$1" | xargs -L 1 -P 4 "$flipstore" stage
+  wait_until_downloaded
 }
 
 print_resources() {
@@ -125,7 +127,8 @@ print_resources() {
 
 run_probe() {
   "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
-    -Dslf4j.internal.verbosity=ERROR -cp "$data_directory/classes:$("$flipstore" classpath)" RoutingProbe "$@"
+    ${probe_option:+"$probe_option"} -Dslf4j.internal.verbosity=ERROR \
+    -cp "$data_directory/probe.jar:$("$flipstore" classpath)" RoutingProbe "$@"
 }
 
 # Usage: measure_failover SIGNAL
@@ -185,7 +188,7 @@ run_build() {
     wait_until curl --silent --fail --noproxy '*' "http://$worker:$((base_port + 1))/health/ready"
   done
   for shard in "${!workers[@]}"; do
-    [[ ${workers[shard]} != "$host" ]] || build_generations 1,2,3 --shards "${#workers[@]}" --shard "$shard" \
+    [[ ${workers[shard]} != "$host" ]] || build_generations 1,2 --shards "${#workers[@]}" --shard "$shard" \
       >"$data_directory/logs/build.log" 2>&1
   done
 }
@@ -216,16 +219,26 @@ run_swap() {
   echo "Swap with a failover: $(($(read_millis) - start_millis)) ms"
 }
 
-run_stage() { measure_leader "Staging of a third version" stage_generation 3; }
+run_stage() {
+  local builds
+  builds=$(build_generations 3 --json 2>>"$data_directory/logs/build.log")
+  measure_leader "Staging of a third version" stage_builds "$builds"
+}
 
 run_steady() {
+  poll_seconds=1 wait_until are_all_live
+  wait_until_downloaded
   measure_leader "Steady" sleep 10
   print_resources "coordinator-$leader"
 }
 
 run_clients() {
   "$JAVA_HOME/bin/javac" -d "$data_directory/classes" -cp "$("$flipstore" classpath)" "$run_directory/RoutingProbe.java"
+  "$JAVA_HOME/bin/jar" --create --file "$data_directory/probe.jar" -C "$data_directory/classes" .
   for _ in 1 2 3; do run_probe start "$FLIPSTORE_CONFIG"; done
+  echo "With an AOT cache:"
+  probe_option=-XX:AOTCacheOutput=$data_directory/probe.aot run_probe start "$FLIPSTORE_CONFIG" &>"$data_directory/logs/probe.log"
+  for _ in 1 2 3; do probe_option=-XX:AOTCache=$data_directory/probe.aot run_probe start "$FLIPSTORE_CONFIG"; done
   run_probe ping "$(get_server_address 0)" "$run_directory/config/admin.token"
 }
 

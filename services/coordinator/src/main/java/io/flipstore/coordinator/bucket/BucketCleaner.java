@@ -27,7 +27,11 @@ public final class BucketCleaner {
   private static final Logger LOG = LoggerFactory.getLogger(BucketCleaner.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
-  private static final Duration SCAN_RETRY_DELAY = Duration.ofSeconds(30);
+  /**
+   * The delay of a term's first scan, and of the retry of a failed one. A scan lists every file of
+   * every build, so it waits until the servers have reported to the new leader.
+   */
+  private static final Duration SCAN_DELAY = Duration.ofSeconds(30);
 
   /** How long a build may wait for its publish, however many newer builds its table has. */
   private static final Duration MIN_AGE_FOR_COUNT_LIMIT = Duration.ofDays(1);
@@ -52,7 +56,9 @@ public final class BucketCleaner {
    */
   public void runUntilTermEnds(
       TableRecorder recorder, Duration scanInterval, Duration unpublishedRetention) {
-    long nextScanNanos = System.nanoTime();
+    Duration shortDelay = Collections.min(List.of(scanInterval, SCAN_DELAY));
+    long nextScanNanos = System.nanoTime() + shortDelay.toNanos();
+    boolean isMarkerWritten = false;
     boolean isStateChecked = false;
     while (!loop.isEnded()) {
       // A state that is older than the bucket's records does not know which builds are in use.
@@ -61,11 +67,11 @@ public final class BucketCleaner {
               || tryStep(() -> loop.checkRecordedVersions(witness.readHighestVersions()));
       if (isStateChecked) {
         tryStep(recorder::recordTables);
+        isMarkerWritten =
+            isMarkerWritten || tryStep(() -> witness.writeMarker(loop.getCommittedZxid()));
         if (System.nanoTime() - nextScanNanos >= 0) {
           boolean isScanned = tryStep(() -> deleteUnpublishedBuilds(unpublishedRetention));
-          Duration delay =
-              isScanned ? scanInterval : Collections.min(List.of(scanInterval, SCAN_RETRY_DELAY));
-          nextScanNanos = System.nanoTime() + delay.toNanos();
+          nextScanNanos = System.nanoTime() + (isScanned ? scanInterval : shortDelay).toNanos();
         }
         tryStep(() -> deleter.deleteExpiredBuilds(_ -> true));
       }

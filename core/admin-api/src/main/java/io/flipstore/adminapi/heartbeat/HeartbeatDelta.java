@@ -36,13 +36,17 @@ public record HeartbeatDelta(long baseSequence, Heartbeat changes) {
         || base.identity().incarnation() != changes.identity().incarnation()) {
       return null;
     }
-    Map<BuildKey, BuildReport> builds = indexBuilds(base);
-    builds.putAll(indexBuilds(changes));
     return changes.withInventory(
         changes.routingRevision() == base.routingRevision()
             ? base.routingDigests()
             : changes.routingDigests(),
-        List.copyOf(builds.values()));
+        changes.builds().isEmpty() ? base.builds() : mergeBuilds(base));
+  }
+
+  private List<BuildReport> mergeBuilds(Heartbeat base) {
+    Map<BuildKey, BuildReport> builds = indexBuilds(base);
+    builds.putAll(indexBuilds(changes));
+    return List.copyOf(builds.values());
   }
 
   private static Map<BuildKey, BuildReport> indexBuilds(Heartbeat heartbeat) {

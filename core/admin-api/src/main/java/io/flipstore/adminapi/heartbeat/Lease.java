@@ -1,5 +1,9 @@
 package io.flipstore.adminapi.heartbeat;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param slackMillis the part of {@code deadlineRemainingMillis} that the download should leave
  *     unused; null before release 0.3.0
  */
+@JsonInclude(NON_NULL)
 public record Lease(
     String table,
     long version,
     long durationMillis,
     @Nullable Long deadlineRemainingMillis,
-    boolean isIncomplete,
+    @JsonInclude(NON_DEFAULT) boolean isIncomplete,
     @Nullable Long slackMillis) {
   /** Creates a lease on a complete version. */
   public Lease(

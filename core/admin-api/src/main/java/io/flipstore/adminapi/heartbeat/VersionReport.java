@@ -1,5 +1,9 @@
 package io.flipstore.adminapi.heartbeat;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param isWarmingCache whether the server is still loading the hot keys of the previous version
  * @param canary null unless the version is replacing another and the server has compared them
  */
+@JsonInclude(NON_NULL)
 public record VersionReport(
     String table,
     long version,
     long leaseRemainingMillis,
     @Nullable Long deadlineRemainingMillis,
     double lookupsPerSecond,
-    boolean isWarmingCache,
+    @JsonInclude(NON_DEFAULT) boolean isWarmingCache,
     @Nullable CanaryReport canary) {}

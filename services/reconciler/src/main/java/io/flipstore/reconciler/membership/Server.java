@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.membership;
 
+import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.DiskReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One registered server: its durable record and what this leader has heard from it. */
@@ -70,6 +72,8 @@ public final class Server {
 
   private final Consumer<ServerRecord> recordListener;
   private ServerRecord record;
+  private List<BuildReport> indexedBuildReports = List.of();
+  private Map<String, List<BuildReport>> buildReportsByTable = Map.of();
 
   Server(
       ServerRecord record,
@@ -154,6 +158,16 @@ public final class Server {
   /** Returns whether the server may be given more partitions. */
   public boolean isEligible() {
     return isServing() && !isDraining();
+  }
+
+  /** Returns the builds of {@code table} in its last heartbeat. A status asks for every table. */
+  public List<BuildReport> getBuildReports(String table) {
+    List<BuildReport> reports = heartbeat == null ? List.of() : heartbeat.builds();
+    if (!reports.equals(indexedBuildReports)) {
+      buildReportsByTable = reports.stream().collect(Collectors.groupingBy(BuildReport::table));
+    }
+    indexedBuildReports = reports;
+    return buildReportsByTable.getOrDefault(table, List.of());
   }
 
   /** Returns whether a lease of {@code leaseMillis} from its last heartbeat may still be valid. */

@@ -166,9 +166,7 @@ public final class Retention {
     boolean mayHaveObsoleteFiles = !purgedBuilds.isEmpty() || table.hasDiscardedStagedBuild();
     Predicate<BuildReport> isObsolete =
         report ->
-            report.table().equals(table.name)
-                && (purgedBuilds.contains(report.buildId())
-                    || !isPlaced(table.name, report.buildId()));
+            purgedBuilds.contains(report.buildId()) || !isPlaced(table.name, report.buildId());
     Stream<String> memberIds =
         cluster.fleet.getServers().stream()
             .filter(server -> {
@@ -176,7 +174,7 @@ public final class Retention {
                 return mayHaveObsoleteFiles;
               }
               Heartbeat heartbeat = requireNonNull(server.heartbeat);
-              return heartbeat.builds().stream().anyMatch(isObsolete)
+              return server.getBuildReports(table.name).stream().anyMatch(isObsolete)
                   || (heartbeat.hasUnscannedDisk() && mayHaveObsoleteFiles);
             })
             .map(server -> server.id);

@@ -14,12 +14,6 @@ public final class Measurements {
   /** The default of {@link ServerCapacity#stagingBytesPerSecond()}. */
   public static final long MAX_STAGING_BYTES_PER_SECOND = 450_000_000;
 
-  /** The rate at which a server downloads when no deadline needs more. */
-  static final long BASE_DOWNLOAD_BYTES_PER_SECOND = 160_000_000;
-
-  /** The rate at which a server writes files when no deadline needs more. */
-  static final long BASE_STAGING_BYTES_PER_SECOND = 320_000_000;
-
   /** The highest ratio in docs/internals/format.md, that of incompressible 9-byte records. */
   static final double FILE_BYTES_PER_RAW_BYTE = 1.025;
 

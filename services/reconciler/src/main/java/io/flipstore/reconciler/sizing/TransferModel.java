@@ -47,8 +47,8 @@ final class TransferModel {
         Math.min(
             maxBytesPerSecond,
             combineRates(
-                Measurements.BASE_DOWNLOAD_BYTES_PER_SECOND,
-                Measurements.BASE_STAGING_BYTES_PER_SECOND));
+                input.server().baseDownloadBytesPerSecond(),
+                input.server().baseStagingBytesPerSecond()));
   }
 
   /** Returns which of the network and the disk limits the rate. */

@@ -10,6 +10,7 @@ import io.flipstore.reconciler.sizing.SizingInput;
 import io.flipstore.reconciler.sizing.Workload;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.runtime.Json;
+import io.flipstore.server.config.ServerSettings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -217,7 +218,9 @@ final class PlanCommand implements Callable<Integer> {
         checkPositive("--server-disk", serverDisk.bytes()),
         checkPositive("--server-rate", serverRate),
         downloadBytesPerSecond,
-        stagingBytesPerSecond);
+        stagingBytesPerSecond,
+        ServerSettings.DEFAULTS.baseNetworkRate().bytes(),
+        ServerSettings.DEFAULTS.baseDiskRate().bytes());
   }
 
   private long getRawBytes() {

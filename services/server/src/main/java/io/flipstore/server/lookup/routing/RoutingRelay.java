@@ -15,6 +15,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Passes a server's routing on to the clients that subscribe to it. Thread-safe. */
 public final class RoutingRelay {
+  /**
+   * Pushes to thousands of clients at once would occupy every lookup loop for tens of milliseconds.
+   */
+  private static final long PUSH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
+
+  private static final long MAX_PUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final Executor encoder =
       new ThreadPoolExecutor(
@@ -53,9 +59,11 @@ public final class RoutingRelay {
     confirmedAtNanos = heartbeatSentAtNanos;
     expiryNanos = newExpiryNanos;
     long revision = getRevision();
+    long delayNanos = 0;
     for (RoutingSubscriber subscriber : subscribers) {
       if (subscriber.getPushedRevision() < revision) {
-        subscriber.schedulePush();
+        subscriber.scheduleUpdate(delayNanos % MAX_PUSH_DELAY_NANOS);
+        delayNanos += PUSH_INTERVAL_NANOS;
       }
     }
   }

@@ -50,6 +50,18 @@ final class RoutingSubscriber {
     relay.removeSubscriber(this);
   }
 
+  /** Pushes the routing after {@code delayNanos}, unless the client has it by then. Thread-safe. */
+  void scheduleUpdate(long delayNanos) {
+    eventLoop.schedule(
+        () -> {
+          if (pushedRevision < relay.getRevision()) {
+            startPush();
+          }
+        },
+        delayNanos,
+        TimeUnit.NANOSECONDS);
+  }
+
   /** Returns the newest revision that this client has or was sent. Thread-safe. */
   long getPushedRevision() {
     return pushedRevision;

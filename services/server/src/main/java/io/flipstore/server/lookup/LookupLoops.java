@@ -7,6 +7,7 @@ import io.flipstore.protocol.net.Transport;
 import io.flipstore.server.lookup.loop.LookupLoop;
 import io.flipstore.server.lookup.request.SharedState;
 import io.flipstore.server.lookup.system.IoUring;
+import io.flipstore.server.lookup.system.Libc;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -37,6 +38,11 @@ final class LookupLoops implements AutoCloseable {
   /** With io_uring it reads only large values. The read slots bound its size. */
   private final ExecutorService readPool =
       Executors.newCachedThreadPool(new DefaultThreadFactory("disk-read", true));
+
+  private final ExecutorService handshakePool =
+      Executors.newFixedThreadPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() - 1),
+          new DefaultThreadFactory("tls-handshake", true));
 
   private final BitSet connectionNumbers = new BitSet();
 
@@ -69,6 +75,19 @@ final class LookupLoops implements AutoCloseable {
     return lookupLoops.stream().map(loop -> loop.ringFailure).filter(Objects::nonNull).findFirst();
   }
 
+  /** Runs {@code task} on a thread that never preempts a lookup loop, and that yields after it. */
+  @SuppressWarnings(
+      "ThreadPriorityCheck") // Without the yield, a waiting loop runs at the next timer tick.
+  void runHandshakeTask(Runnable task) {
+    handshakePool.execute(() -> {
+      if (Libc.IS_AVAILABLE) {
+        Libc.setThreadScheduling(Libc.SCHED_BATCH, /* timeSliceNanos= */ 0);
+      }
+      task.run();
+      Thread.yield();
+    });
+  }
+
   /** Returns the loop for {@code channel}. Open channels are spread evenly over the loops. */
   synchronized LookupLoop assignChannel(Channel channel) {
     int number = connectionNumbers.nextClearBit(0);
@@ -91,6 +110,7 @@ final class LookupLoops implements AutoCloseable {
       }
     }
     readPool.close();
+    handshakePool.shutdownNow();
     loops.forEach(loop -> loop.shutdownGracefully(0, 1, SECONDS));
     loops.forEach(loop -> loop.terminationFuture().awaitUninterruptibly());
   }

@@ -42,7 +42,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -242,7 +241,7 @@ public final class LookupServer implements AutoCloseable {
     if (sslContext != null) {
       // A handshake takes milliseconds of CPU, so one event loop could run only a few hundred a
       // second.
-      channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), ForkJoinPool.commonPool()));
+      channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), loops::runHandshakeTask));
     }
     channel
         .pipeline()

@@ -43,6 +43,8 @@ and raised p99 from 3.6 to 5.3 ms; at saturation it lost a tenth of the throughp
 delay before the next, up to 32 s. With it, a still noisier host cost 67 to 95 right after saturation; there was no
 alternating comparison.
 
+The scaler was later deleted; see [lookup-loops.md](lookup-loops.md).
+
 ## A stall with deferred task work
 
 On Linux 6.18, a closed loop fell below 600 lookups/s, with 1 s latencies, in six of six runs of `e10d9ec`. A completion deferred by
@@ -60,6 +62,10 @@ The loop and the disk then took turns, at 53,000 lookups/s against 83,000 before
 Medians of three rounds of `compare-peers`, on a noisy host: 25.1 at saturation, against 19.6 for echo plus fio and 50.2 for Kvrocks.
 The quarter of the profile outside the kernel is flat; its largest parts are cache misses in the block index and the record cache.
 Cached lookups equal Valkey's (12.8 against 13.0), and the echo's 10.6 leaves little room.
+
+With fixed loops, on a quiet 32-core host, with 10 million records and 32 MiB caches, three rounds gave 19.3 (17.9 to 21.0) at saturation. The echo took 8.7, fio 8.5 and Kvrocks
+22.6 (20.1 to 25.9). That is 89% of the roofline and 1.2 times Kvrocks. Twice Kvrocks would be 11.3 there, which is below an echo plus one disk read.
+A profile on a loaded machine had 34% in sending, 20% in `io_uring_enter`, 7% in receiving, 6% in epoll, 6% in checking and searching the block, and 5% in the record cache. Nothing was changed.
 
 ## The record cache against Caffeine
 

@@ -35,7 +35,7 @@ final class FloorStore implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final long WRITE_TIMEOUT_SECONDS = 10;
 
-  /** Far below the time for which servers still answer from the previous version. */
+  /** Below the default {@code drain_time}, after which servers refuse the previous version. */
   private static final long MAX_ROUTING_DELAY_MILLIS = 100;
 
   record Document(

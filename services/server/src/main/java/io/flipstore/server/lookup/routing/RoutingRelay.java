@@ -20,6 +20,7 @@ public final class RoutingRelay {
    */
   private static final long PUSH_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
 
+  /** Below the default {@code drain_time}, after which servers refuse the previous version. */
   private static final long MAX_PUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final Executor encoder =

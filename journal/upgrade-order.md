@@ -23,4 +23,7 @@ CI has no old installation. It therefore compares the JSON records with a list g
 **What the first scenarios missed.** `--if-version` and `--no-replace` were added as fields of existing requests, so a 0.2.0 leader ignored the conditions. The scenarios passed, because they
 used only commands that both releases have. Such requests now use a path that 0.2.0 lacks, and a scenario requires that they change nothing.
 
+**Whose 404 counts.** An old follower answers 404 for a path that the leader has. The first rule blamed the leader if all coordinators answered 404, or if a redirect named one that did.
+`upgrade-with-alternating-leaders` failed with it: with the only upgraded coordinator down, neither holds, and `wait` found no leader. A command now asks the coordinator that answered 404 for its role.
+
 0.1.0 still needs its order. Supporting any order from it would mean writing state version 1 and speaking protocol version 1 again.

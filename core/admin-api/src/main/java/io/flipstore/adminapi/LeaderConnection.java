@@ -2,6 +2,8 @@ package io.flipstore.adminapi;
 
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.AdminException.Code;
+import io.flipstore.adminapi.admin.CoordinatorRole;
+import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.http.HttpException;
@@ -56,6 +58,12 @@ final class LeaderConnection {
           failureNanosById.put(coordinator.id(), System.nanoTime());
           failures.put(coordinator.id() + " at " + coordinator.address(), e);
         } catch (HttpException e) {
+          // An older follower also lacks a route that the leader may have.
+          if (lacksRoute(e) && isLeader(coordinator)) {
+            throw new AdminException(
+                Code.API_VERSION_MISMATCH,
+                "The leader runs an older release without " + path + ". Upgrade the coordinators");
+          }
           AdminException error = AdminException.fromHttpException(e);
           if (error.getCode() != Code.UNAVAILABLE && findLeaderId(e) == null && !lacksRoute(e)) {
             throw error;
@@ -63,11 +71,7 @@ final class LeaderConnection {
           failures.put(coordinator.id(), e);
         }
       }
-      if (leaderLacksRoute(failures)) {
-        throw new AdminException(
-            Code.API_VERSION_MISMATCH,
-            "The leader runs an older release without " + path + ". Upgrade the coordinators");
-      }
+
       if (System.nanoTime() - startNanos >= retryTimeout.toNanos()
           || failures.values().stream().allMatch(ConnectException.class::isInstance)) {
         throw createUnavailableError(failures);
@@ -126,17 +130,19 @@ final class LeaderConnection {
     return failureNanos != null && System.nanoTime() - failureNanos < SUSPICION_PERIOD.toNanos();
   }
 
-  /** An older follower lacks the route too, so its answer alone decides nothing. */
-  private static boolean leaderLacksRoute(Map<String, Exception> failures) {
-    return (!failures.isEmpty()
-            && failures.values().stream().allMatch(LeaderConnection::lacksRoute))
-        || failures.values().stream()
-            .map(failure ->
-                failure instanceof HttpException redirect ? findLeaderId(redirect) : null)
-            .anyMatch(leaderId -> leaderId != null && lacksRoute(failures.get(leaderId)));
+  private boolean isLeader(CoordinatorAddress coordinator) {
+    String path = CoordinatorApi.addVersion(CoordinatorApi.COORDINATOR_PATH);
+    try {
+      return client
+              .getJson(coordinator.address(), path, CoordinatorStatus.class, REQUEST_TIMEOUT)
+              .role()
+          == CoordinatorRole.LEADER;
+    } catch (IOException | HttpException e) {
+      return false; // The next attempt asks again.
+    }
   }
 
-  private static boolean lacksRoute(@Nullable Exception failure) {
+  private static boolean lacksRoute(Exception failure) {
     return failure instanceof HttpException error
         && error.getCode().equals(HttpService.UNKNOWN_PATH_CODE);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.auth.TokenStore;
@@ -88,23 +89,30 @@ class LeaderConnectionTest {
   }
 
   @Test
-  void olderFollowerIsSkippedAndOlderLeaderIsReported() throws IOException {
-    CoordinatorAddress older =
-        startCoordinator(
-            "older",
-            _ -> {
-              throw new HttpException(404, HttpService.UNKNOWN_PATH_CODE, "");
-            });
+  void olderFollowerIsSkipped() throws IOException {
+    sendRequest(
+        createConnection(startOlderRelease(CoordinatorRole.FOLLOWER), startLeader("leader")));
 
-    sendRequest(createConnection(older, startLeader("leader")));
-    assertThat(calledIds).containsExactly("older", "leader");
+    assertThat(calledIds).containsExactly("leader");
+  }
 
-    for (LeaderConnection connection :
-        List.of(
-            createConnection(older), createConnection(older, startFollower("newer", "older")))) {
-      assertThatThrownBy(() -> sendRequest(connection))
-          .hasMessageEndingWith("Upgrade the coordinators");
-    }
+  @Test
+  void olderLeaderIsReportedWithoutARedirectToIt() throws IOException {
+    LeaderConnection connection =
+        createConnection(
+            startFailing("newer", AdminException.Code.UNAVAILABLE, "gated"),
+            startOlderRelease(CoordinatorRole.LEADER));
+
+    assertThatThrownBy(() -> sendRequest(connection))
+        .hasMessageEndingWith("Upgrade the coordinators");
+  }
+
+  /** Starts a coordinator without the route that {@link #sendRequest} calls. */
+  private CoordinatorAddress startOlderRelease(CoordinatorRole role) throws IOException {
+    return startService(
+        "older",
+        CoordinatorApi.COORDINATOR_PATH,
+        exchange -> exchange.sendJson(200, Map.of("role", role)));
   }
 
   private static void sendRequest(LeaderConnection connection) {
@@ -142,17 +150,22 @@ class LeaderConnectionTest {
 
   private CoordinatorAddress startCoordinator(String id, HttpService.Handler handler)
       throws IOException {
-    TokenStore tokens = TokenStore.open(CONFIGURATION);
-    HttpService service =
-        new HttpService(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, tokens);
-    resources.addAll(List.of(service, tokens));
-    service.addRoute(
-        "GET",
+    return startService(
+        id,
         CoordinatorApi.STATUS_PATH,
         exchange -> {
           calledIds.add(id);
           handler.handle(exchange);
         });
+  }
+
+  private CoordinatorAddress startService(String id, String path, HttpService.Handler handler)
+      throws IOException {
+    TokenStore tokens = TokenStore.open(CONFIGURATION);
+    HttpService service =
+        new HttpService(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, tokens);
+    resources.addAll(List.of(service, tokens));
+    service.addRoute("GET", path, handler);
     service.start();
     return new CoordinatorAddress(id, "127.0.0.1:" + service.getAddress().getPort());
   }

@@ -50,3 +50,8 @@ A 0.2.0 cluster published a manifest with the new fields, and started from coord
 
 170 further variants gave no crash. The only silent misread is still the `Total` row. A column that becomes all zeros is not detected, because a
 constant column is often correct.
+
+**Converted keys with nothing to compare.** A first build, or one that follows a build of 0.2.0, had no forms to be compared with. Sampling the live build's keys
+would not help a first build, and refusing all fractional keys would refuse release numbers. Keys now have the form `integer_as_float`, and a publish is refused if
+it occurs among mostly whole numbers with no true fraction. A table whose keys are really `1.0` and `2.0` needs `--force` once. Converted values are still detected only
+by comparison, because a column of whole floating-point values is ordinary.

@@ -25,7 +25,7 @@ class ColumnChecksTest {
     assertRefused(
         "people",
         "key,person\n1001.0,1\n100000.0,7\n3.0,8\n",
-        "the key changed from (integer: 3) in version 1 to (fractional: 3)");
+        "the key changed from (integer: 3) in version 1 to (integer_as_float: 3)");
     assertRefused("people", "key,person\n1001,1\n1e+05,7\n3,8\n", "the type of the key");
     assertRefused("people", "key,person\nu1001,1\nu100000,7\nu3,8\n", "the type of the key");
     assertRefused(
@@ -40,6 +40,22 @@ class ColumnChecksTest {
     pushFile("people", "a.json", "{\"key\":1001,\"person\":424242}\n{\"key\":3,\"person\":8}\n")
         .assertSuccess();
     assertThat(getValue("people", "1001")).contains("424242");
+  }
+
+  @Test
+  void refusesFirstBuildWithIntegerKeysInFloatingPointNotationUntilForced() throws IOException {
+    assertRefused("first", "key\n1001.0\n1002.0\n", "2 of 2 keys are whole numbers");
+    assertRefused("first", "key\n7\n8\n1.23457E+15\n", "1 of 3 keys are whole numbers");
+
+    Path input = Files.writeString(directory.resolve("forced.csv"), "key\n1.0\n2.0\n");
+    CLUSTER.runInProcess("push --wait --force first", input).assertSuccess();
+    pushFile("first", "a.csv", "key\n1.0\n2.0\n3.0\n").assertSuccess();
+  }
+
+  @Test
+  void acceptsFirstBuildWithDecimalOrTextKeys() throws IOException {
+    pushFile("releases", "a.csv", "key\n1.0\n1.1\n2.0\n").assertSuccess();
+    pushFile("queries", "a.csv", "key\nweb\n2.0\n1e+5\nnews\n12e4\n").assertSuccess();
   }
 
   @Test

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.runtime.Json;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,29 @@ class PublishCheckScenarioTest extends ScenarioFixture {
 
     swapTo(createBuild(3, 0, "unknown", 500));
     assertThat(getTableStatus().lastRejection()).isNull();
+  }
+
+  @Test
+  void convertedKeysDoNotReplaceABuildWithoutFormCounts() {
+    swapTo(createBuild(1, 0, "string", 0));
+    BuildDescription converted =
+        cluster.blobStore.addBuild(
+            new BuildDescription(
+                new BuildId(7),
+                0,
+                1,
+                1_000,
+                0,
+                "key",
+                List.of("value"),
+                List.of(100L),
+                2L,
+                Map.of("integer_as_float", 1_000L),
+                List.of(),
+                0));
+
+    assertThat(publishBuild(converted, null).reason())
+        .contains("floating-point notation", "--force");
   }
 
   @Test

@@ -24,8 +24,12 @@ public final class RowStatistics implements Serializable {
     private final long[] formCounts = new long[ValueForm.values().length];
     private long nullCount;
 
+    void addForm(ValueForm form) {
+      formCounts[form.ordinal()]++;
+    }
+
     void addField(Field field, boolean isEmptyNull) {
-      formCounts[ValueForm.classifyField(field).ordinal()]++;
+      addForm(ValueForm.classifyField(field));
       if (field.length == 0 && (isEmptyNull || field.type == Field.Type.NULL)) {
         nullCount++;
       }
@@ -63,7 +67,7 @@ public final class RowStatistics implements Serializable {
 
   void addRow(Field key, Field[] values, boolean isEmptyNull) {
     rowCount++;
-    keyCounts.addField(key, false);
+    keyCounts.addForm(ValueForm.classifyKey(key));
     for (int index = 0; index < values.length; index++) {
       valueCounts[index].addField(values[index], isEmptyNull);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,8 @@ enum ValueForm {
   ZERO_PADDED_INTEGER,
   /** A number with a decimal point or a signed exponent. */
   FRACTIONAL,
+  /** A key such as {@code 1001.0} or {@code 1.2E+15}. In a value column it is FRACTIONAL. */
+  INTEGER_AS_FLOAT,
   DATE,
   TIMESTAMP,
   /** A list, struct or map. */
@@ -28,6 +31,8 @@ enum ValueForm {
   private static final int MAX_INSPECTED_BYTES = 48;
   private static final int MAX_MISSING_TEXT_BYTES = 4;
   private static final int DATE_BYTES = "2000-01-01".length();
+  private static final Pattern INTEGER_AS_FLOAT_PATTERN =
+      Pattern.compile("-?(\\d+\\.0+|\\d([.,]\\d+)?[eE]\\+?\\d+)");
   private static final byte[][] MISSING_TEXTS =
       Stream.of(
               "", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "#N/A", "NULL", "null", "None", "\\N",
@@ -37,6 +42,17 @@ enum ValueForm {
 
   String getStoredName() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  static ValueForm classifyKey(Field key) {
+    ValueForm form = classifyField(key);
+    return form == FRACTIONAL
+            && key.length <= MAX_INSPECTED_BYTES
+            && INTEGER_AS_FLOAT_PATTERN
+                .matcher(new String(key.array, key.offset, key.length, US_ASCII))
+                .matches()
+        ? INTEGER_AS_FLOAT
+        : form;
   }
 
   static ValueForm classifyField(Field field) {

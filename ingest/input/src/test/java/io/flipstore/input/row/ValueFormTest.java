@@ -24,6 +24,20 @@ class ValueFormTest {
         .containsOnly(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "INTEGER_AS_FLOAT, '1001.0 -7.00 1e+05 9.0E15 1.23457E+15 1,23E+15'",
+    "FRACTIONAL, 1.5 1.10 1. 1e-05",
+    "TEXT, 1e4 1.0.0"
+  })
+  void classifiesKeys(ValueForm expected, String texts) {
+    for (String text : texts.split(" ", -1)) {
+      Field key = new Field();
+      key.setObject(text);
+      assertThat(ValueForm.classifyKey(key)).as(text).isEqualTo(expected);
+    }
+  }
+
   @Test
   void classifiesTypedValuesByTheirStoredText() {
     assertThat(new Object[] {null, "", Double.NaN, Float.NaN, List.of()})

@@ -56,6 +56,20 @@ final class BuildComparison {
     return difference;
   }
 
+  /** Describes integer keys in floating-point notation, unless {@code reference} has such keys. */
+  static @Nullable String findConvertedKeys(@Nullable Version reference, BuildDescription build) {
+    FormCounts keys = new FormCounts(build.keyFormCounts());
+    if (!keys.hasConvertedIntegers()
+        || (reference != null
+            && new FormCounts(reference.publication.build().keyFormCounts())
+                .hasFloatingPointText())) {
+      return null;
+    }
+    return "%d of %d keys are whole numbers in floating-point notation, such as 1001.0 or 1.2E+15, so a lookup of their digits finds nothing; export column '%s' as an integer or as text"
+        .formatted(
+            keys.getCount(FormCounts.INTEGER_AS_FLOAT), keys.getRowCount(), build.keyColumn());
+  }
+
   /** Compares the keys' text, not their declared type, because readers look up the text. */
   private static @Nullable String findKeyDifference(
       Version reference, FormCounts before, FormCounts after) {
@@ -78,7 +92,7 @@ final class BuildComparison {
 
   /** One row is enough, because some writers convert only large or round numbers. */
   private static boolean hasBecomeFractional(FormCounts before, FormCounts after) {
-    return before.isIntegral() && after.getCount(FormCounts.FRACTIONAL) > 0;
+    return before.isIntegral() && after.hasFloatingPointText();
   }
 
   private static @Nullable String findColumnDifference(

@@ -10,6 +10,7 @@ record FormCounts(Map<String, Long> countsByForm) {
   static final String INTEGER = "integer";
   static final String ZERO_PADDED_INTEGER = "zero_padded_integer";
   static final String FRACTIONAL = "fractional";
+  static final String INTEGER_AS_FLOAT = "integer_as_float";
 
   boolean isKnown() {
     return !countsByForm.isEmpty();
@@ -29,9 +30,21 @@ record FormCounts(Map<String, Long> countsByForm) {
 
   /** Returns whether most values are integers and none is a fractional number. */
   boolean isIntegral() {
-    return getCount(FRACTIONAL) == 0
-        && 2 * (getCount(INTEGER) + getCount(ZERO_PADDED_INTEGER))
-            > getRowCount() - getCount(MISSING);
+    return !hasFloatingPointText() && hasMostlyWholeNumbers();
+  }
+
+  boolean hasFloatingPointText() {
+    return getCount(FRACTIONAL) + getCount(INTEGER_AS_FLOAT) > 0;
+  }
+
+  /** Returns whether a column of whole numbers has some in floating-point notation. */
+  boolean hasConvertedIntegers() {
+    return getCount(INTEGER_AS_FLOAT) > 0 && getCount(FRACTIONAL) == 0 && hasMostlyWholeNumbers();
+  }
+
+  private boolean hasMostlyWholeNumbers() {
+    return 2 * (getCount(INTEGER) + getCount(ZERO_PADDED_INTEGER) + getCount(INTEGER_AS_FLOAT))
+        > getRowCount() - getCount(MISSING);
   }
 
   @Override

@@ -49,6 +49,12 @@ final class PublishChecks {
       if (rejection == null && build.recordCount() == 0 && !request.isForced()) {
         rejection = "the build is empty (0 records)" + FORCE_HINT;
       }
+      if (rejection == null && !request.isForced()) {
+        rejection =
+            addForceHint(
+                BuildComparison.findConvertedKeys(
+                    table == null ? null : table.findCurrentVersion(), build));
+      }
       if (rejection != null) {
         return table == null ? rejection : table.qualifyReason(rejection);
       }
@@ -133,10 +139,12 @@ final class PublishChecks {
       }
     }
     Version reference = table.findCurrentVersion();
-    String difference =
-        reference == null || request.isForced()
-            ? null
-            : BuildComparison.findDifference(reference, build);
+    return reference == null || request.isForced()
+        ? null
+        : addForceHint(BuildComparison.findDifference(reference, build));
+  }
+
+  private static @Nullable String addForceHint(@Nullable String difference) {
     return difference == null ? null : PrintableText.escapeControls(difference) + FORCE_HINT;
   }
 

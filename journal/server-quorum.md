@@ -34,5 +34,40 @@ is still missing. A failover before that forgets the skip, and can reuse a numbe
 
 **Costs.** A publish flips one heartbeat round trip later. With two of three zones cut off from a working quorum of coordinators, nothing flips until their leases end.
 
-**Open.** Of the further seeds 4,000,500 to 4,005,499, seed 4,004,301 fails the gateway restart check, after a restore of the coordinators. The cause is not isolated.
-One suspect is that a restore clears `is_new`. Another is that the simulation restores from any reachable servers, as `--force` does.
+## Second pass: restores, takeovers and lost commits
+
+`8b89bc5` left seed 4,004,301 failing and the cases above open. Its code also failed seeds 4,101,705 and 4,103,810. Printing every committed routing
+and each server's revision showed the causes.
+
+| Case | Cause | Rejected | Chosen |
+|---|---|---|---|
+| Seed 4,004,301 | A restore cleared `is_new`, so a server that the stale ones had never seen counted against them | Marking every restored server new: one dead server would then stop flips for a lease | The routing carries the flag |
+| Takeover of an id | The new process acknowledged for the old one | Waiting after each change of address | Wait for the old process's lease only if both the address and the data directory changed. A running process holds both |
+| Seed 4,204,286 | A rollback cancelled an announced version. A stale zone still sent clients to it, and the newest routing announced nothing | Keeping cancelled versions in the routing, and so their files | The successor inherits the announcement |
+| Seed 4,209,780 | A drained server was decommissioned while its responses were lost, so it kept its leases | Counting it for a lease: `decommission` is how an operator releases blocked flips | Refuse it while such heartbeats arrive |
+| Forgotten skip | It lived in the leader's memory. It also ended when the zone that had seen the lost number returned | Raising the highest version at once, which hides a lost publish from the bucket check | Each table stores the gap in revisions. The term's first write holds it until then |
+| A zone returns with a lease on a lost rollback | One report stopped the leader for its whole term | Ignoring such reports: with `start_without_witnesses` they can be the only evidence | Refuse calls until a majority and a server quorum have reported without the version |
+
+With the flags in place and no exclusion in the check, 6 of 30,000 new seeds failed. Three of those were fixed by the third and fourth rows.
+The inherited announcement then stalled seeds 4,412,459 and 13,003,934: announcing changed nothing in the routing, so the revision that the leader waited for never came.
+An announcement now always creates a revision. After that, 30,000 further seeds passed: 18,000 from 4,500,000, 5,000 from 3,200,000, 3,000 from 6,200,000 and 4,000 from 14,000,000.
+
+**One new exclusion.** In seeds 4,201,627, 4,206,986 and 3,003,039, the simulation restored without any server's routing, which the product does only with `--force`,
+while an unreachable server still held leases. The restored leader cannot know of that server. The only remedy is to serve nothing for a lease, 29 minutes by default,
+after every disaster recovery. `--force` now says that the missing servers must be stopped, and the restart check leaves out routings from before such a restore.
+No seed, fault or other invariant changed. This exclusion has had no independent review.
+
+**Not covered.** By reading: a restore from servers that were all cut off before the fleet grew cannot count the servers that joined later. No seed has reached this.
+
+### Review of the tests that `8b89bc5` changed
+
+The verdicts are model-labelled, by a model that did not write that commit.
+
+| Change | Verdict |
+|---|---|
+| The restart check leaves out a process whose id was taken over | Rejected. The check was right, and was narrowed after it failed. The exclusion is removed and the system is fixed |
+| `RollbackScenarioTest`, stalled zone | The replacement was needed, since the old case required the flip of an uncovered zone, against P4. It was less strict: it dropped the limit of 7 s, the clients with no zone, and the end of the old version. All three are back, for the covered zones and after the stall |
+| `FloorRecoveryTest`, downloading version | The replacement was needed, and its refusal is stricter, since every lookup in 2.5 s must fail. Its recovery was less strict: it ignored any exception and any wrong version before the right one. It now checks the first answer |
+
+`SparkExportTest` did need a download, since it waits until no server has the target's files. It killed a server only after the first flip. It now also keeps
+another zone dead during the download, so that one zone alone must cover the rollback.

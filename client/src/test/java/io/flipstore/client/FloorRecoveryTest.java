@@ -78,10 +78,12 @@ class FloorRecoveryTest {
                 .hasMessageContaining("may be out of date"));
 
     cluster.servers.get(1).routingAgeMillis = 0;
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .ignoreExceptions()
-        .until(() -> client.get(TABLE, "key").version() == 1);
+    long firstVersion =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .ignoreException(VersionUnavailableException.class)
+            .until(() -> client.get(TABLE, "key").version(), version -> version > 0);
+    assertThat(firstVersion).isEqualTo(1);
   }
 
   @Test

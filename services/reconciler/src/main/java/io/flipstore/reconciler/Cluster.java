@@ -36,6 +36,7 @@ public final class Cluster {
   public final ReconcilerClock clock;
   public final EventLog events;
   public final Fleet fleet;
+  public final HistoryGaps historyGaps = new HistoryGaps(this);
   public final NavigableMap<String, Table> tables = new TreeMap<>();
   public final NavigableMap<String, Dataset> datasets = new TreeMap<>();
   public final NavigableMap<BuildId, Placement> placements = new TreeMap<>();
@@ -56,8 +57,8 @@ public final class Cluster {
   /** Why the last probe of the bucket failed. For display only. */
   public @Nullable String bucketProblem;
 
-  /** Whether this term started from disks that may lack commits which only a few servers saw. */
-  boolean mayLackCommits;
+  /** The routing reaches this revision at the next update, even if its content is unchanged. */
+  long requestedRevision;
 
   private ClusterState state;
 
@@ -87,6 +88,12 @@ public final class Cluster {
       }
     }
     updatePlacementRoles();
+  }
+
+  /** Returns the next routing revision, which the current tick then creates. */
+  public long requestRevision() {
+    requestedRevision = revision + 1;
+    return requestedRevision;
   }
 
   void readClock() {
@@ -156,14 +163,7 @@ public final class Cluster {
   /** Returns a number for the next version of {@code dataset} that no server can have seen. */
   public long getNextVersionNumber(Dataset dataset) {
     long highestVersion = dataset.getHighestVersion();
-    boolean mayLackVersions =
-        mayLackCommits
-            && !dataset.hasReservedVersion()
-            && fleet.getServers().stream().anyMatch(server -> server.heartbeat == null);
-    return (mayLackVersions && highestVersion > 0
-            ? StateRestorer.skipUnseenVersions(highestVersion)
-            : highestVersion)
-        + 1;
+    return highestVersion == 0 ? 1 : highestVersion + HistoryGaps.countSkippedVersions(dataset) + 1;
   }
 
   /** Returns the placement of a version that is not {@link VersionState#REMOVED}. */

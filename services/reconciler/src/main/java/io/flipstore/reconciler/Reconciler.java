@@ -120,11 +120,11 @@ public final class Reconciler {
   }
 
   /**
-   * Notes that the start gate passed without some coordinator or server. Until every server has
-   * reported, a dataset's first number of this term skips those that only they may have seen.
+   * Notes that the start gate passed without some coordinator or server, which may have seen
+   * commits after {@code lastStoredRevision}. Call it before any other method.
    */
-  public void recordMissingWitnesses() {
-    cluster.mayLackCommits = true;
+  public void recordMissingWitnesses(long lastStoredRevision) {
+    cluster.historyGaps.addGap(lastStoredRevision);
   }
 
   /**
@@ -139,7 +139,8 @@ public final class Reconciler {
   public void tick() {
     cluster.readClock();
     failures.detectFailures();
-    heartbeats.updateNewServers();
+    heartbeats.updateQuorumFlags();
+    cluster.historyGaps.removeUnseenGaps();
     publisher.expireRequests();
     if (cluster.isSoftStateRebuilt) {
       stragglers.detectStragglers();

@@ -12,6 +12,7 @@ import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.rollout.Announcements;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.BuildSummary;
@@ -76,7 +77,7 @@ final class RoutingBuilder {
                               version.publication.dataset(),
                               version.publication.build(),
                               getPhase(version),
-                              !version.datasetVersion.isAnnounced(),
+                              !Announcements.isAnnouncedInRouting(version),
                               version.datasetVersion.isUrgent(),
                               isDownloadReadinessDue)))
               .map(version ->
@@ -93,6 +94,7 @@ final class RoutingBuilder {
       }
     }
     if (routing.revision() == 0
+        || cluster.revision < cluster.requestedRevision
         || !servers.equals(routing.servers())
         || !transferGroups.equals(routing.transferGroups())
         || !tables.equals(routing.tables())) {
@@ -132,7 +134,12 @@ final class RoutingBuilder {
         record.group(),
         record.lookupAddress(),
         record.httpAddress(),
-        state);
+        state,
+        record.isNew() || record.hasPredecessor()
+            ? TaggedFields.EMPTY
+                .withValue(ServerInfo.IS_NEW, record.isNew())
+                .withValue(ServerInfo.HAS_PREDECESSOR, record.hasPredecessor())
+            : TaggedFields.EMPTY);
   }
 
   /** Clients learn a table's dataset only once its own version numbers are no longer served. */

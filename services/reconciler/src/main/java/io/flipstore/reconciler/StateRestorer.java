@@ -90,7 +90,10 @@ public final class StateRestorer {
                     server.lookupAddress(),
                     server.httpAddress(),
                     ServerRecord.Availability.AVAILABLE,
-                    ServerRecord.Membership.MEMBER))
+                    ServerRecord.Membership.MEMBER,
+                    List.of(),
+                    server.fields().getValue(ServerInfo.IS_NEW),
+                    server.fields().getValue(ServerInfo.HAS_PREDECESSOR)))
             .toList();
     return new ClusterState(servers, tables, List.copyOf(restorer.placements.values()));
   }
@@ -240,7 +243,8 @@ public final class StateRestorer {
         witness.droppedVersion(),
         stagedBuild,
         false,
-        witness.settings().failedPublish());
+        witness.settings().failedPublish(),
+        List.of());
   }
 
   private long getHighestVersion(TableWitness witness) {
@@ -271,7 +275,7 @@ public final class StateRestorer {
   }
 
   /** A rollback takes its number before any witness learns of it. */
-  static long skipUnseenVersions(long highestSeenVersion) {
+  private static long skipUnseenVersions(long highestSeenVersion) {
     return highestSeenVersion + SKIPPED_VERSION_COUNT;
   }
 

@@ -123,6 +123,8 @@ class SparkExportTest {
         publishDataset(cluster, 3);
         await().atMost(Duration.ofMinutes(2)).until(() -> countFiles(nodes, firstBuildIds) == 0);
 
+        // Zones a and c download while zone b is dead. Zone c alone must then answer every lookup.
+        nodes.killNode("server-b-0");
         RunningCommand rollback =
             cluster.startCommand("dataset", "rollback", "exports", "--to=1", "--wait");
         await()
@@ -130,6 +132,8 @@ class SparkExportTest {
             .pollInterval(BATCH_INTERVAL)
             .until(() -> parquetLoad.hasCheckedKeys(4, 1));
         nodes.killNode("server-a-0");
+        waitUntilAllKeysChecked(4, parquetLoad);
+        nodes.restartNode("server-b-0");
         rollback.waitForResult().assertSuccess();
         waitUntilAllKeysChecked(4, parquetLoad, jsonLoad);
         assertThat(countFiles(nodes, firstBuildIds)).isPositive();

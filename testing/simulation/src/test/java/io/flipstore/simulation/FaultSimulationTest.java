@@ -56,6 +56,24 @@ class FaultSimulationTest {
   }
 
   @Test
+  void restoreKeepsWhichServersAStaleRoutingLacks() {
+    assertThat(LongStream.of(4_004_301, 4_101_705, 4_103_810).mapToObj(new FaultSimulation()))
+        .containsOnly(Optional.empty());
+  }
+
+  @Test
+  void rollbackInheritsTheAnnouncementOfTheVersionThatItCancels() {
+    assertThat(LongStream.of(4_204_286, 4_412_459, 13_003_934).mapToObj(new FaultSimulation()))
+        .containsOnly(Optional.empty());
+  }
+
+  @Test
+  void serverThatReceivesNoResponsesIsNotDecommissioned() {
+    assertThat(LongStream.of(4_209_780, 4_217_302).mapToObj(new FaultSimulation()))
+        .containsOnly(Optional.empty());
+  }
+
+  @Test
   void sameSeedGivesSameHistory() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordRoutings(seed)).hasSizeGreaterThan(10).isEqualTo(recordRoutings(seed));

@@ -64,7 +64,10 @@ final class InvariantChecker {
   void checkGatewayRestart(String table, long version) {
     for (SimulatedServer newest : cluster.servers) {
       TableRouting routing = newest.routing.tables().get(table);
-      if (!newest.isUp || routing == null) {
+      // A forced restore states that the servers which it cannot know of have stopped.
+      if (!newest.isUp
+          || routing == null
+          || Routing.getEpoch(newest.routing.revision()) <= cluster.epochBeforeBucketOnlyRestore) {
         continue;
       }
       VersionRule rule = new VersionRule();
@@ -76,9 +79,7 @@ final class InvariantChecker {
               newest.routing,
               info -> {
                 SimulatedServer server = cluster.serversByAddress.get(info.lookupAddress());
-                return server.hasLease()
-                    && !isReplaced(server)
-                    && server.routing.revision() <= newest.routing.revision();
+                return server.hasLease() && server.routing.revision() <= newest.routing.revision();
               })
           && cluster.servers.stream()
               .anyMatch(server -> server.findServedVersion(table, floor) != null)) {
@@ -87,13 +88,6 @@ final class InvariantChecker {
                 .formatted(floor, table, version));
       }
     }
-  }
-
-  /** P2 assumes that a process has stopped once another one has taken over its id. */
-  private boolean isReplaced(SimulatedServer server) {
-    return cluster.committedState.servers().stream()
-        .anyMatch(record ->
-            record.id().equals(server.id) && !record.lookupAddress().equals(server.address));
   }
 
   private boolean hasCorruptBuild(String table, long version) {

@@ -24,10 +24,13 @@ class RollbackScenarioTest extends ScenarioFixture {
   @Test
   void rollbackLeavesAReachableZoneOnItsVersionUntilItIsCovered() {
     startRollbackWithDownloads(() -> setDownloadRateFactor("c", 0));
-    cluster.scheduler.runFor(MINUTE_MILLIS);
-    assertThat(getTableStatus().activeVersions()).isEqualTo(Map.of("a", 4L, "b", 4L, "c", 3L));
+    for (long durationMillis : List.of(7_000L, MINUTE_MILLIS)) {
+      cluster.scheduler.runFor(durationMillis);
+      assertThat(getTableStatus().activeVersions()).isEqualTo(Map.of("a", 4L, "b", 4L, "c", 3L));
+    }
 
     setDownloadRateFactor("c", 1);
+    assertRollbackReachesEveryClient();
     assertOutcome(4, SwapOutcome.LIVE);
   }
 
@@ -43,9 +46,48 @@ class RollbackScenarioTest extends ScenarioFixture {
 
   @Test
   void rollbackThatOldCoordinatorDisksLackIsNeitherReadNorNumberedAgain() {
+    loseRollbackThatZoneASaw();
+    assertThat(cluster.startSwap(TABLE, createSmallBuild())).isGreaterThan(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void lostNumberStaysUnusedAfterItsZoneReturnsAndAfterAFailover(
+      boolean restartsZone, boolean failsOver) {
+    loseRollbackThatZoneASaw();
+    if (restartsZone) {
+      getServersOfZone("a").forEach(SimulatedServer::startProcess);
+    }
+    cluster.scheduler.runFor(5_000);
+    if (failsOver) {
+      cluster.electLeader();
+      cluster.scheduler.runFor(5_000);
+    }
+
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    assertThat(version).isGreaterThan(3);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions())
+        .containsEntry("b", version)
+        .containsEntry("c", version);
+    assertThat(cluster.startSwap(TABLE, createSmallBuild())).isEqualTo(version + 1);
+  }
+
+  @Test
+  void skippedEpochsThatNoServerSawSkipNoNumbers() {
+    swapTo(createSmallBuild());
+    cluster.electLeader();
+    getReconciler().recordMissingWitnesses(cluster.committedRouting.revision());
+    cluster.scheduler.runFor(5_000);
+
+    assertThat(cluster.startSwap(TABLE, createSmallBuild())).isEqualTo(2);
+  }
+
+  private void loseRollbackThatZoneASaw() {
     swapTo(createSmallBuild());
     swapTo(createSmallBuild());
     ClusterState backup = cluster.committedState;
+    long backupRevision = cluster.committedRouting.revision();
     cluster.blobStore.isDown = true;
     cluster.isolatedZones.addAll(List.of("b", "c"));
     cluster.requestRollback(new RollbackRequest(TABLE, null, "rollback"));
@@ -57,8 +99,7 @@ class RollbackScenarioTest extends ScenarioFixture {
     cluster.blobStore.isDown = false;
     cluster.committedState = backup;
     cluster.electLeader();
-    getReconciler().recordMissingWitnesses();
-    assertThat(cluster.startSwap(TABLE, createSmallBuild())).isGreaterThan(3);
+    getReconciler().recordMissingWitnesses(backupRevision);
   }
 
   private void setDownloadRateFactor(String zone, double factor) {
@@ -77,6 +118,10 @@ class RollbackScenarioTest extends ScenarioFixture {
   @Test
   void rollbackReachesClientsOfADeadZoneAndClientsWithNoZone() {
     startRollbackWithDownloads(() -> getServersOfZone("c").forEach(SimulatedServer::killProcess));
+    assertRollbackReachesEveryClient();
+  }
+
+  private void assertRollbackReachesEveryClient() {
     cluster.scheduler.runFor(7_000);
 
     TableRouting routing = cluster.servers.getFirst().routing.tables().get(TABLE);

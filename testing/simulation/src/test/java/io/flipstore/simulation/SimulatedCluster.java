@@ -56,6 +56,9 @@ final class SimulatedCluster {
   long epoch;
   SimulatedLeader leader;
 
+  /** The last epoch before a restore that found no server's routing, which needs --force, or 0. */
+  long epochBeforeBucketOnlyRestore;
+
   private record AssignmentIndex(List<List<Replica>> partitions, Map<Integer, BitSet> byServer) {}
 
   private final Map<BuildId, AssignmentIndex> assignmentIndexes = new HashMap<>();
@@ -125,6 +128,9 @@ final class SimulatedCluster {
             .map(server -> server.routing)
             .max(Comparator.comparingLong(Routing::revision))
             .orElse(Routing.EMPTY);
+    if (routing.revision() == 0) {
+      epochBeforeBucketOnlyRestore = epoch;
+    }
     List<TableWitness> witnesses = blobStore.readWitnesses(routing);
     committedState =
         StateRestorer.restoreState(routing, witnesses, wallClockOffsetMillis + getNowMillis());

@@ -36,7 +36,6 @@ final class SimulatedServer {
 
   final String id;
   final String zone;
-  final String address;
   final SimulatedDisk disk;
 
   /** The traffic that a test attributes to each version number. */
@@ -44,6 +43,7 @@ final class SimulatedServer {
 
   final Map<Long, CanaryReport> canaryReports = new HashMap<>();
 
+  String address;
   boolean isUp;
   boolean isStopping;
   long stopMillis;

@@ -1,5 +1,7 @@
 package io.flipstore.protocol.routing;
 
+import io.netty.buffer.ByteBuf;
+
 /**
  * One registered server.
  *
@@ -17,6 +19,14 @@ public record ServerInfo(
     String httpAddress,
     ServerState state,
     TaggedFields fields) {
+  /** Whether a lease holder's routing may lack this server. Only a restore reads it. */
+  public static final TaggedField<Boolean> IS_NEW =
+      new TaggedField<>(12, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
+
+  /** Whether another host may still hold leases under this id. Only a restore reads it. */
+  public static final TaggedField<Boolean> HAS_PREDECESSOR =
+      new TaggedField<>(13, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
+
   public ServerInfo(
       int number,
       String id,

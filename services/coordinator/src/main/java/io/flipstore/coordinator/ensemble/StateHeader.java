@@ -3,14 +3,21 @@ package io.flipstore.coordinator.ensemble;
 import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.Json;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The small document that every commit writes.
  *
  * @param revision no routing with a higher revision has left a leader
+ * @param gapStartRevision see {@link StateStore#findGapStartRevision()}
  */
-public record StateHeader(int formatVersion, String clusterId, long revision) {
+public record StateHeader(
+    int formatVersion, String clusterId, long revision, @Nullable Long gapStartRevision) {
   public static final int FORMAT_VERSION = 2;
+
+  public StateHeader(int formatVersion, String clusterId, long revision) {
+    this(formatVersion, clusterId, revision, null);
+  }
 
   public static byte[] encode(String clusterId, long revision) {
     return Json.toBytes(new StateHeader(FORMAT_VERSION, clusterId, revision));

@@ -2,14 +2,18 @@ package io.flipstore.coordinator.ensemble;
 
 import io.flipstore.reconciler.state.ClusterState;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state, as one leader sees it during one term. Used by one thread. */
 public interface StateStore extends AutoCloseable {
   /** Returns the term's epoch, which is above that of every earlier term. */
   long getEpoch();
 
-  /** Returns whether the start gate skipped epochs between the last term and this one. */
-  boolean hasSkippedEpochs();
+  /**
+   * Returns the last stored revision if the start gate has skipped epochs since the last {@link
+   * #commitState} of any term, and null otherwise. The next committed state must record that gap.
+   */
+  @Nullable Long findGapStartRevision();
 
   /** Returns the state that the previous leader committed last. */
   ClusterState getInitialState();

@@ -33,7 +33,7 @@ record RestoredState(ClusterState state, long highestEpoch, List<String> unreada
           AdminException.Code.REJECTED,
           "A restore needs the routing of most servers, but "
               + (hasRouting ? responses.describeAnswers() : "no bootstrap server has any")
-              + ". Start the servers, or pass --force to restore without them");
+              + ". Start the servers, or make sure that they are stopped and pass --force to restore without them");
     }
     List<String> unreadableObjects = new ArrayList<>();
     List<TableWitness> tables = bucket.readTables(routing, unreadableObjects::add);

@@ -4,7 +4,6 @@ import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.HeartbeatDelta;
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
-import io.flipstore.adminapi.heartbeat.VersionReport;
 import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.routing.Routing;
@@ -40,8 +39,8 @@ import org.slf4j.event.Level;
  * results and the new routing. So nothing leaves the leader before a write that started after the
  * request arrived has proved that it is still the leader.
  *
- * <p>Once a witness shows that the state lacks a version, every call is refused and the state no
- * longer changes.
+ * <p>While {@link StaleStateDetector} has a conflict, every call is refused and the state does not
+ * change.
  */
 public final class LeaderLoop {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderLoop.class);
@@ -85,8 +84,10 @@ public final class LeaderLoop {
     loggedEventSequence =
         committedState.events().isEmpty() ? 0 : committedState.events().getLast().sequence();
     reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
-    if (store.hasSkippedEpochs()) {
-      reconciler.recordMissingWitnesses();
+    Long gapStartRevision = store.findGapStartRevision();
+    if (gapStartRevision != null) {
+      reconciler.recordMissingWitnesses(gapStartRevision);
+      committedState = reconciler.getState(); // A cycle that refuses its calls stores the gap too.
     }
   }
 
@@ -124,6 +125,10 @@ public final class LeaderLoop {
    */
   public <T> T callReconciler(Function<Reconciler, T> command) {
     return submitCall(target -> {
+      String conflict = staleStateDetector.findConflict(target.getRouting());
+      if (conflict != null) {
+        throw PendingCall.createUnavailableError(conflict); // It must not take effect later.
+      }
       T result = command.apply(target);
       return () -> result;
     });
@@ -169,8 +174,7 @@ public final class LeaderLoop {
   public void checkRecordedVersions(List<RecordedTable> tables) {
     runCommand(target -> {
       for (RecordedTable table : tables) {
-        staleStateDetector.checkVersion("the bucket", table.name(), table.highestVersion());
-        staleStateDetector.checkDrop(table.name(), table.droppedVersion());
+        staleStateDetector.checkRecordedTable(table);
         table.unreadableObjects().forEach(target::addWarning);
       }
     });
@@ -203,10 +207,7 @@ public final class LeaderLoop {
 
   private void checkReportedVersions(Heartbeat heartbeat) {
     if (heartbeat.identity().clusterId().equals(clusterId)) {
-      for (VersionReport report : heartbeat.versions()) {
-        staleStateDetector.checkVersion(
-            heartbeat.identity().id(), report.table(), report.version());
-      }
+      staleStateDetector.checkHeartbeat(heartbeat, reconciler.getRouting());
     }
   }
 
@@ -247,7 +248,7 @@ public final class LeaderLoop {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     batch.forEach(call -> call.runCommand(reconciler));
-    String conflict = staleStateDetector.getConflict();
+    String conflict = staleStateDetector.findConflict(reconciler.getRouting());
     if (conflict != null) {
       refuseCalls(batch, conflict);
       return;

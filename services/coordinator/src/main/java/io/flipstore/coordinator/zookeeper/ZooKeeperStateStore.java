@@ -6,6 +6,7 @@ import io.flipstore.coordinator.ensemble.StateHeader;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ final class ZooKeeperStateStore implements StateStore {
   private final ZooKeeper session;
   private final String clusterId;
   private final long epoch;
-  private final boolean hasSkippedEpochs;
+  private final @Nullable Long gapStartRevision;
   private final ClusterState initialState;
   private Map<String, Object> storedDocuments;
   private @Nullable ClusterState storedState;
@@ -46,8 +47,17 @@ final class ZooKeeperStateStore implements StateStore {
     // The start gate skips ZooKeeper epochs that a missing member may have used. Skip as many.
     long skippedEpochs = zooKeeperEpoch - ZxidUtils.getEpochFromZxid(stat.getMzxid());
     epoch = Routing.getEpoch(header.revision()) + Math.max(1, skippedEpochs);
-    hasSkippedEpochs = skippedEpochs >= ConsensusEngine.EPOCH_SKIP;
-    byte[] claim = StateHeader.encode(clusterId, Routing.createRevision(epoch, 0));
+    gapStartRevision =
+        header.gapStartRevision() == null && skippedEpochs >= ConsensusEngine.EPOCH_SKIP
+            ? Long.valueOf(header.revision())
+            : header.gapStartRevision();
+    byte[] claim =
+        Json.toBytes(
+            new StateHeader(
+                StateHeader.FORMAT_VERSION,
+                clusterId,
+                Routing.createRevision(epoch, 0),
+                gapStartRevision));
     headerVersion = session.setData(StateCodec.ROOT_PATH, claim, stat.getVersion()).getVersion();
 
     storedDocuments = readDocuments(session);
@@ -55,8 +65,8 @@ final class ZooKeeperStateStore implements StateStore {
   }
 
   @Override
-  public boolean hasSkippedEpochs() {
-    return hasSkippedEpochs;
+  public @Nullable Long findGapStartRevision() {
+    return gapStartRevision;
   }
 
   @Override

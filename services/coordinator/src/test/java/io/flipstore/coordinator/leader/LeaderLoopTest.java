@@ -16,6 +16,8 @@ import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ServerRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -24,10 +26,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class LeaderLoopTest {
+  private static final List<VersionReport> UNKNOWN_VERSIONS =
+      List.of(new VersionReport("t", 3, 1000, null, 0, false, null));
+
   @AutoClose private final RunningLoop running = new RunningLoop();
   @AutoClose private final ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor();
   private final LeaderLoop loop = running.loop;
@@ -95,14 +101,67 @@ class LeaderLoopTest {
 
   @Test
   void versionThatOnlyOneServerKnowsStopsAllLeases() {
-    List<VersionReport> unknownVersions =
-        List.of(new VersionReport("t", 3, 1000, null, 0, false, null));
-    assertThat(loop.processHeartbeat(createHeartbeat("other", unknownVersions)).rejection())
+    assertThat(loop.processHeartbeat(createHeartbeat("other", UNKNOWN_VERSIONS)).rejection())
         .contains("cluster_id");
-    assertThatThrownBy(() -> loop.processHeartbeat(createHeartbeat("test", unknownVersions)))
+    assertThatThrownBy(() -> loop.processHeartbeat(createHeartbeat("test", UNKNOWN_VERSIONS)))
         .hasMessageContaining("server-0 has version 3 of table 't'");
     assertThatThrownBy(() -> loop.processHeartbeat(createHeartbeat("test", List.of())))
         .hasMessageContaining("out of date");
+  }
+
+  @Test
+  void versionThatAQuorumLacksStopsCallsOnlyUntilThatQuorumReports() {
+    try (RunningLoop leader = startLeaderOfThreeServers()) {
+      assertThatThrownBy(() -> sendHeartbeat(leader, 0, UNKNOWN_VERSIONS))
+          .hasMessageContaining("out of date");
+      assertThatThrownBy(() -> sendHeartbeat(leader, 1, List.of()))
+          .hasMessageContaining("out of date");
+      assertThatThrownBy(() ->
+              leader.loop.runCommand(reconciler -> reconciler.setPolicy("t", TablePolicy.DEFAULTS)))
+          .hasMessageContaining("out of date");
+
+      sendHeartbeat(leader, 2, List.of());
+      sendHeartbeat(leader, 0, UNKNOWN_VERSIONS);
+      assertThat(leader.loop.getCommittedState().tables()).isEmpty();
+    }
+  }
+
+  @Test
+  void versionThatMostServersSawStopsCallsAfterTheirLeasesEnd() {
+    try (RunningLoop leader = startLeaderOfThreeServers()) {
+      for (int number : List.of(0, 1)) {
+        assertThatThrownBy(() -> sendHeartbeat(leader, number, UNKNOWN_VERSIONS))
+            .hasMessageContaining("out of date");
+      }
+      for (int number : List.of(0, 1, 2)) {
+        assertThatThrownBy(() -> sendHeartbeat(leader, number, List.of()))
+            .hasMessageContaining("out of date");
+      }
+    }
+  }
+
+  private static RunningLoop startLeaderOfThreeServers() {
+    List<ServerRecord> servers =
+        IntStream.range(0, 3)
+            .mapToObj(number ->
+                new ServerRecord(
+                    number,
+                    "server-" + number,
+                    "a",
+                    0,
+                    1,
+                    "127.0.0.1:1",
+                    "127.0.0.1:2",
+                    ServerRecord.Availability.AVAILABLE,
+                    ServerRecord.Membership.MEMBER))
+            .toList();
+    return new RunningLoop(new ClusterState(servers, List.of(), List.of()));
+  }
+
+  private static void sendHeartbeat(
+      RunningLoop leader, int serverNumber, List<VersionReport> versions) {
+    Heartbeat heartbeat = createHeartbeat("test", "server-" + serverNumber, 1, List.of(), versions);
+    assertThat(leader.loop.processHeartbeat(heartbeat).rejection()).isNull();
   }
 
   @Test
@@ -129,9 +188,18 @@ class LeaderLoopTest {
 
   private static Heartbeat createHeartbeat(
       String clusterId, long sequence, List<BuildReport> builds, List<VersionReport> versions) {
+    return createHeartbeat(clusterId, "server-0", sequence, builds, versions);
+  }
+
+  private static Heartbeat createHeartbeat(
+      String clusterId,
+      String serverId,
+      long sequence,
+      List<BuildReport> builds,
+      List<VersionReport> versions) {
     return new Heartbeat(
         new ServerIdentity(
-            clusterId, "server-0", "a", 1, 1, "127.0.0.1:1", "127.0.0.1:2", 1, List.of()),
+            clusterId, serverId, "a", 1, 1, "127.0.0.1:1", "127.0.0.1:2", 1, List.of()),
         sequence,
         false,
         0,

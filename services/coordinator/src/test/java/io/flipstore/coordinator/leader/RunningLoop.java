@@ -37,8 +37,8 @@ public final class RunningLoop implements StateStore {
   }
 
   @Override
-  public boolean hasSkippedEpochs() {
-    return false;
+  public Long findGapStartRevision() {
+    return null;
   }
 
   @Override

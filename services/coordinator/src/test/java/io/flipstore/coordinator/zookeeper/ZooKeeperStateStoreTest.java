@@ -122,6 +122,14 @@ class ZooKeeperStateStoreTest {
       assertThat(store.getInitialState()).isEqualTo(state);
       assertThat(store.getEpoch()).isGreaterThan(1000);
     }
+    // That term committed nothing, so the next one must still record the gap.
+    try (StateStore store = member.startTerm()) {
+      assertThat(store.findGapStartRevision()).isEqualTo(image.summary().revision());
+      store.commitState(state, Routing.createRevision(store.getEpoch(), 1));
+    }
+    try (StateStore store = member.startTerm()) {
+      assertThat(store.findGapStartRevision()).isNull();
+    }
   }
 
   @Test

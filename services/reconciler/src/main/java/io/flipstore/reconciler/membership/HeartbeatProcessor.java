@@ -70,6 +70,10 @@ public final class HeartbeatProcessor {
       previous = null;
     }
     if (previous == null) {
+      if (isTakeover(server, heartbeat)) {
+        server.recordPredecessor();
+      }
+      cluster.historyGaps.recordRevision(heartbeat.highestRevision());
       server.setIdentity(heartbeat.identity());
       server.fencedIncarnation = null;
 
@@ -95,15 +99,21 @@ public final class HeartbeatProcessor {
     applyVersionReports(server, heartbeat, previous == null);
   }
 
-  /** Clears {@link ServerRecord#isNew()} of each server that every lease holder's routing lists. */
-  public void updateNewServers() {
+  /**
+   * Expires predecessors, and clears {@link ServerRecord#isNew()} of each server that every lease
+   * holder's routing lists.
+   */
+  public void updateQuorumFlags() {
+    for (Server server : cluster.fleet.getServers()) {
+      server.expirePredecessor(cluster.nowMillis, cluster.timing.leaseMillis);
+    }
     if (cluster.fleet.getServers().stream().noneMatch(server -> server.getRecord().isNew())) {
       return;
     }
     long oldestRevision =
         cluster.fleet.getServers().stream()
             .filter(server -> server.mayHoldLease(cluster.nowMillis, cluster.timing.leaseMillis))
-            .mapToLong(server -> server.heartbeat == null ? 0 : server.heartbeat.routingRevision())
+            .mapToLong(Server::getAcknowledgedRevision)
             .min()
             .orElse(0);
     if (Routing.getEpoch(oldestRevision) == Routing.getEpoch(cluster.revision)) {
@@ -112,6 +122,16 @@ public final class HeartbeatProcessor {
               server -> server.getRecord().isNew() && server.registeredRevision <= oldestRevision)
           .forEach(server -> server.setNew(false));
     }
+  }
+
+  /** Two running processes share neither an address nor a data directory. */
+  private static boolean isTakeover(Server server, Heartbeat heartbeat) {
+    ServerRecord record = server.getRecord();
+    // A restored record has no diskId, so a directory that holds routing counts as the same one.
+    boolean isSameDirectory =
+        record.diskId() == heartbeat.identity().diskId()
+            || (record.diskId() == 0 && heartbeat.highestRevision() > 0);
+    return !isSameDirectory && !record.lookupAddress().equals(heartbeat.identity().lookupAddress());
   }
 
   private boolean mayHoldIdentity(Server server, ServerIdentity identity) {

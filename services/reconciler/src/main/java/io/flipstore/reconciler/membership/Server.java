@@ -69,6 +69,7 @@ public final class Server {
   DrainState drainState;
 
   private Liveness liveness;
+  private long predecessorHeartbeatMillis;
 
   private final Consumer<ServerRecord> recordListener;
   private ServerRecord record;
@@ -91,6 +92,7 @@ public final class Server {
     id = record.id();
     zone = group.zone;
     lastHeartbeatMillis = nowMillis;
+    predecessorHeartbeatMillis = nowMillis;
     lastAcknowledgementMillis = nowMillis;
   }
 
@@ -173,6 +175,11 @@ public final class Server {
   /** Returns whether a lease of {@code leaseMillis} from its last heartbeat may still be valid. */
   public boolean mayHoldLease(long nowMillis, long leaseMillis) {
     return nowMillis - lastHeartbeatMillis <= leaseMillis;
+  }
+
+  /** Returns a routing revision that every process which may serve under this id has, or 0. */
+  public long getAcknowledgedRevision() {
+    return heartbeat == null || record.hasPredecessor() ? 0 : heartbeat.routingRevision();
   }
 
   public boolean hasLease(Version version) {
@@ -258,11 +265,25 @@ public final class Server {
             record.availability(),
             record.membership(),
             record.unerasedTables(),
-            record.isNew()));
+            record.isNew(),
+            record.hasPredecessor()));
   }
 
   void setNew(boolean isNew) {
-    updateRecord(record.withNew(isNew));
+    updateRecord(record.withQuorumFlags(isNew, record.hasPredecessor()));
+  }
+
+  /** Notes that the process which has had this id until now may keep running. */
+  void recordPredecessor() {
+    predecessorHeartbeatMillis = lastHeartbeatMillis;
+    updateRecord(record.withQuorumFlags(record.isNew(), true));
+  }
+
+  /** Clears {@link ServerRecord#hasPredecessor()} once that process's leases have ended. */
+  void expirePredecessor(long nowMillis, long leaseMillis) {
+    if (record.hasPredecessor() && nowMillis - predecessorHeartbeatMillis > leaseMillis) {
+      updateRecord(record.withQuorumFlags(record.isNew(), false));
+    }
   }
 
   private void updateRecord(ServerRecord next) {

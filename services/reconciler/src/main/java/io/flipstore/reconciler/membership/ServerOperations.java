@@ -65,6 +65,14 @@ public final class ServerOperations {
           AdminException.Code.REJECTED,
           "Server '%s' is still serving; run 'flipstore drain %s --wait' first".formatted(id, id));
     }
+    if (server.lastHeartbeatMillis - server.lastAcknowledgementMillis
+            > cluster.timing.serverTimeoutMillis
+        && cluster.nowMillis - server.lastHeartbeatMillis <= cluster.timing.serverTimeoutMillis) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "Server '%s' is running but receives no heartbeat responses, so it would keep its leases; stop it first"
+              .formatted(id));
+    }
     List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
     cluster.fleet.removeServer(server, getTablesOnDisk(isUnresponsive ? null : server.heartbeat));
     cluster.events.addInfo("Server %s was decommissioned", id);

@@ -1,6 +1,7 @@
 package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.heartbeat.Heartbeat;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.routing.ServerQuorum;
 import io.flipstore.reconciler.Cluster;
@@ -13,7 +14,7 @@ import java.util.function.Predicate;
  * Announces a version in the routing before any client may read it. A gateway or coordinator that
  * starts with an old disk then learns of every delivered version from any {@link ServerQuorum}.
  */
-final class Announcements {
+public final class Announcements {
   private final Cluster cluster;
 
   Announcements(Cluster cluster) {
@@ -23,11 +24,33 @@ final class Announcements {
   /** Announces {@code version} if that is still due, and returns whether clients may read it. */
   boolean announceVersion(DatasetVersion version) {
     if (!version.isAnnounced()) {
-      version.announcedRevision = cluster.revision + 1;
+      version.announcedRevision = cluster.requestRevision();
     }
     version.isDeliverable =
         version.isDeliverable || version.hasFlag(Flag.FULLY_STAGED) || isAcknowledged(version);
     return version.isDeliverable;
+  }
+
+  /**
+   * Returns whether the routing must announce {@code version}. It inherits the announcement of each
+   * cancelled version that it replaces, because a stale server can still send clients to that one.
+   */
+  public static boolean isAnnouncedInRouting(Version version) {
+    return mayBeDelivered(version.datasetVersion)
+        || version.table.getVersions().reversed().stream()
+            .map(older -> older.datasetVersion)
+            .filter(older -> older.number < version.number && older.wasPublished())
+            .takeWhile(older -> !older.wasActivated())
+            .anyMatch(Announcements::mayBeDelivered);
+  }
+
+  /**
+   * An earlier leader's announcement is unknown after a restore, or if only the policy caused it.
+   */
+  private static boolean mayBeDelivered(DatasetVersion version) {
+    return version.isAnnounced()
+        || version.kind == VersionKind.RESTORE
+        || DownloadPhase.prefersErrorsToStaleData(version);
   }
 
   private boolean isAcknowledged(DatasetVersion version) {
@@ -54,7 +77,7 @@ final class Announcements {
   private static boolean hasRevision(Server server, long revision, boolean mustBeStored) {
     Heartbeat heartbeat = server.heartbeat;
     return heartbeat != null
-        && heartbeat.routingRevision() >= revision
+        && server.getAcknowledgedRevision() >= revision
         && !(mustBeStored && heartbeat.isRoutingUnstored());
   }
 }

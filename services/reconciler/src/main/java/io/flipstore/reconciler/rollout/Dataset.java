@@ -45,7 +45,6 @@ public final class Dataset {
   private final boolean isLoneTable;
   private final NavigableMap<String, Table> tables = new TreeMap<>();
   private @Nullable List<DatasetVersion> cachedPlacedVersions;
-  private boolean hasReservedVersion;
 
   Dataset(String name, boolean isLoneTable) {
     this.name = name;
@@ -193,14 +192,9 @@ public final class Dataset {
     return tables.values().stream().mapToLong(Table::getHighestVersion).max().orElse(0);
   }
 
-  /** Returns whether this leader has issued a number for the dataset. */
-  public boolean hasReservedVersion() {
-    return hasReservedVersion;
-  }
-
   /** Adds a reserved version. Each publication has the dataset's next number. */
   DatasetVersion reserveVersion(List<Publication> publications) {
-    hasReservedVersion = true;
+    tables.values().forEach(table -> table.setHistoryGaps(List.of()));
     List<VersionRecord> records =
         publications.stream()
             .sorted(Comparator.comparing(Publication::table))

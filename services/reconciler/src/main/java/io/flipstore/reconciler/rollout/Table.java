@@ -6,6 +6,7 @@ import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.state.HistoryGap;
 import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import java.util.Collections;
@@ -31,6 +32,7 @@ public final class Table {
   private boolean isDropped;
   private boolean hasDiscardedStagedBuild;
   private TablePolicy policy;
+  private List<HistoryGap> historyGaps;
   private @Nullable StagedBuildRecord stagedBuild;
   private @Nullable PublishRejection lastRejection;
   private @Nullable TableRecord cachedRecord;
@@ -45,6 +47,7 @@ public final class Table {
     isFrozen = record.isFrozen();
     isDropped = record.isDropped();
     policy = record.policy();
+    historyGaps = record.historyGaps();
     stagedBuild = record.stagedBuild();
     hasDiscardedStagedBuild = record.hasDiscardedStagedBuild();
     lastRejection = record.lastRejection();
@@ -164,6 +167,17 @@ public final class Table {
 
   public long getHighestVersion() {
     return highestVersion;
+  }
+
+  public List<HistoryGap> getHistoryGaps() {
+    return historyGaps;
+  }
+
+  public void setHistoryGaps(List<HistoryGap> gaps) {
+    if (!gaps.equals(historyGaps)) {
+      historyGaps = gaps;
+      markChanged();
+    }
   }
 
   void addVersion(Version version) {
@@ -289,7 +303,8 @@ public final class Table {
               droppedVersion,
               stagedBuild,
               hasDiscardedStagedBuild,
-              lastRejection);
+              lastRejection,
+              historyGaps);
     }
     return cachedRecord;
   }

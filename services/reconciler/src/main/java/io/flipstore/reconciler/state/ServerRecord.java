@@ -9,6 +9,7 @@ import java.util.Objects;
  * @param diskId identifies its data directory
  * @param unerasedTables the tables whose files a decommissioned server's disk may still hold
  * @param isNew whether another server may still hold leases under a routing that lacks this one
+ * @param hasPredecessor whether a process that had this id on another host may still hold leases
  */
 public record ServerRecord(
     int number,
@@ -21,7 +22,8 @@ public record ServerRecord(
     Availability availability,
     Membership membership,
     List<String> unerasedTables,
-    boolean isNew) {
+    boolean isNew,
+    boolean hasPredecessor) {
   public ServerRecord {
     // Records of release 0.1.0 lack the field.
     unerasedTables = List.copyOf(Objects.requireNonNullElse(unerasedTables, List.of()));
@@ -49,6 +51,7 @@ public record ServerRecord(
         availability,
         membership,
         List.of(),
+        false,
         false);
   }
 
@@ -79,7 +82,8 @@ public record ServerRecord(
         newAvailability,
         newMembership,
         List.of(),
-        isNew);
+        isNew,
+        hasPredecessor);
   }
 
   public ServerRecord withGroup(int newGroup) {
@@ -94,7 +98,8 @@ public record ServerRecord(
         availability,
         membership,
         List.of(),
-        isNew);
+        isNew,
+        hasPredecessor);
   }
 
   public ServerRecord withUnerasedTables(List<String> tables) {
@@ -109,10 +114,11 @@ public record ServerRecord(
         availability,
         membership,
         tables,
-        isNew);
+        isNew,
+        hasPredecessor);
   }
 
-  public ServerRecord withNew(boolean newIsNew) {
+  public ServerRecord withQuorumFlags(boolean newIsNew, boolean newHasPredecessor) {
     return new ServerRecord(
         number,
         id,
@@ -124,6 +130,7 @@ public record ServerRecord(
         availability,
         membership,
         unerasedTables,
-        newIsNew);
+        newIsNew,
+        newHasPredecessor);
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataset null for a lone table
  * @param droppedVersion the highest number at the table's last drop, or 0
  * @param hasDiscardedStagedBuild whether servers may hold files of a build that no version names
+ * @param historyGaps those whose version numbers the next version skips
  */
 public record TableRecord(
     String name,
@@ -34,9 +35,11 @@ public record TableRecord(
     long droppedVersion,
     @Nullable StagedBuildRecord stagedBuild,
     boolean hasDiscardedStagedBuild,
-    @Nullable PublishRejection lastRejection) {
+    @Nullable PublishRejection lastRejection,
+    List<HistoryGap> historyGaps) {
   public TableRecord {
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
+    historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.
   }
 
   /** Creates the record of a lone table without a staged build. */
@@ -60,7 +63,8 @@ public record TableRecord(
         0,
         null,
         false,
-        null);
+        null,
+        List.of());
   }
 
   /** Returns the last publish that named this table, if it failed and its build is not served. */

@@ -149,8 +149,10 @@ public final class SwapProgress {
     }
     if (version.isAwaitingAcknowledgements()
         && ServerQuorum.isQuorum(
-            cluster.fleet.getServers(), server -> server.zone.name, server -> !server.isLive())) {
-      return "most servers of most zones are unresponsive and may still serve the previous version; start or decommission them";
+            cluster.fleet.getServers(),
+            server -> server.zone.name,
+            server -> !server.isLive() || server.getRecord().hasPredecessor())) {
+      return "most servers of most zones are unresponsive or were replaced, and may still serve the previous version; start or decommission them, or wait until their leases end";
     }
     if (version.getPhase().equals(SwapPhase.WARMING)) {
       return "loading hot keys into the record caches until the disks can carry the misses";

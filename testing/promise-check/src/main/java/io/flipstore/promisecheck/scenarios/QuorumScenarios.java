@@ -58,6 +58,29 @@ record QuorumScenarios(Cluster cluster, Operator operator, Load load) {
   /** Only zone a and the lost coordinator disks have seen version 3. */
   @Scenario(coordinatorCount = 3, gatewayZones = "a")
   void loseUnacknowledgedRollback() {
+    loseRollbackOfZoneA(() -> cluster.killNodes("coordinator", "server-a"));
+    startSwapAboveLostRollback();
+    cluster.startNodes("server-a");
+    load.expectServed(THIRD);
+  }
+
+  /** Zone a returns with its lease on the lost version 3, and the coordinators then restart. */
+  @Scenario(coordinatorCount = 3, gatewayZones = "a")
+  void resumeZoneWithLostRollback() {
+    loseRollbackOfZoneA(() -> {
+      cluster.pauseNodes("server-a");
+      cluster.killNodes("coordinator");
+    });
+    cluster.resumeNodes("server-a");
+    sleepFor(Duration.ofSeconds(3));
+    operator.runCommand("versions", TABLE);
+    cluster.killNodes("coordinator");
+    cluster.startNodes("coordinator");
+    startSwapAboveLostRollback();
+    load.expectServed(THIRD);
+  }
+
+  private void loseRollbackOfZoneA(Runnable stopCoordinatorsAndZoneA) {
     operator.completeSwap(SECOND);
     load.expectServed(SECOND);
     cluster.killNodes("blob-service");
@@ -67,16 +90,16 @@ record QuorumScenarios(Cluster cluster, Operator operator, Load load) {
     operator.startCommand("rollback", TABLE, "--timeout=12s").expectFailure();
 
     load.allowErrors();
-    cluster.killNodes("coordinator", "server-a");
+    stopCoordinatorsAndZoneA.run();
     cluster.restoreDisks("coordinator");
     cluster.healNetwork();
     cluster.startNodes("coordinator");
     load.expectRecovery(SECOND);
+  }
 
+  private void startSwapAboveLostRollback() {
     cluster.startNodes("blob-service");
     long version = operator.startSwap(THIRD);
     expectTrue(version > 3, "a number above the rollback's 3, got " + version);
-    cluster.startNodes("server-a");
-    load.expectServed(THIRD);
   }
 }

@@ -1,0 +1,55 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.reconciler.rollout.Dataset;
+import io.flipstore.reconciler.rollout.Table;
+import io.flipstore.reconciler.state.HistoryGap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the version numbers of lost commits from being issued again. Each table stores a {@link
+ * HistoryGap} until its dataset has skipped those numbers, or no server turns out to have seen it.
+ */
+public final class HistoryGaps {
+  private final Cluster cluster;
+
+  HistoryGaps(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void addGap(long afterRevision) {
+    HistoryGap gap = new HistoryGap(afterRevision, cluster.revision, false);
+    for (Table table : cluster.tables.values()) {
+      table.setHistoryGaps(Stream.concat(table.getHistoryGaps().stream(), Stream.of(gap)).toList());
+    }
+  }
+
+  /** Notes a server's highest revision, before this leader's routing replaces it. */
+  public void recordRevision(long highestRevision) {
+    updateGaps(gaps -> gaps.map(gap -> gap.withReportedRevision(highestRevision)));
+  }
+
+  /** Once every server has reported, removes the gaps that none has seen. */
+  void removeUnseenGaps() {
+    if (cluster.fleet.getServers().stream().allMatch(server -> server.heartbeat != null)) {
+      updateGaps(gaps -> gaps.filter(HistoryGap::isSeen));
+    }
+  }
+
+  /** The commits in one gap may themselves have skipped the numbers of each earlier gap. */
+  static long countSkippedVersions(Dataset dataset) {
+    return StateRestorer.SKIPPED_VERSION_COUNT
+        * dataset.getTables().stream()
+            .mapToInt(table -> table.getHistoryGaps().size())
+            .max()
+            .orElse(0);
+  }
+
+  private void updateGaps(UnaryOperator<Stream<HistoryGap>> update) {
+    for (Table table : cluster.tables.values()) {
+      if (!table.getHistoryGaps().isEmpty()) {
+        table.setHistoryGaps(update.apply(table.getHistoryGaps().stream()).toList());
+      }
+    }
+  }
+}

@@ -78,3 +78,34 @@ servers whose heartbeats are in different slots, so the second server's delta di
 history did not contain that revision either. While the routing changed, a client therefore fetched a snapshot at nearly every
 push. Small clusters hid it, because all their servers share one slot. Servers now pass on the leader's deltas unchanged. The
 gain was not measured by itself.
+
+## The leader's CPU after a failover
+
+A new leader used 1.7 to 4.1 cores, against a goal of one. `measure-metadata` with `simulate` reproduces it: 999 servers, 20 tables of
+2,048 partitions, three versions, four processors. A follower runs none of the leader's code, so **about half of the CPU time is the C2
+compiler**. GC is 5%. The rest is flat: 1,000 HTTP requests a second with JSON bodies, in code that is not compiled yet.
+
+| JIT option; two failovers each, load average 42 to 53 | Cores in the first 12 s (JIT) | In a later 8 s |
+|---|---|---|
+| **Default** | 2.19, 2.27 (1.07, 1.16) | 0.55, 0.53 |
+| C2's thresholds times 100 | 1.73, 2.36 (0.21, 0.23) | 0.89, 1.02 |
+| C2 only for cryptography (`testing/benchmarks/metadata/c1-directives`) | 1.46, 1.50 (0.18, 0.19) | 0.73, 0.73 |
+| The same with the changes below, on a later commit | 1.16, 1.20 (0.11, 0.16) | 0.48 |
+| C1 only | Not run: in a throwaway loop, AES-GCM fell from 4,600 to 17 MB/s | |
+
+The default stays. Without C2 the peak is a third lower but still over one core, and the failover is no faster (2.8 to 2.9 s against
+2.6 to 2.8). The price is permanent: most steady cycles of the single leader thread took 5 to 25 ms in place of under 5.
+
+Three changes remove work. The machine's load varied too much to time them one by one, so each figure is the share of the CPU samples
+that the code had in a swap with a failover, which bounds the gain. With all three, the first 10 s took 1.40, 1.96 and 2.00 cores, with two versions.
+
+| Change | Share before |
+|---|---|
+| A term's first scan of the bucket, which lists 123,000 files, waits 30 s. This moves the work, and does not remove it | 3.5% |
+| A status reads each server's builds by table, and no longer scans all of them for each table | 2.3%; 81% of a status, afterwards 29% |
+| A delta without builds reuses the previous list | 1.2% |
+| Leases and version reports omit null and false fields | Part of the 10% of all JSON; not isolated |
+
+So the goal is missed. What remains is to keep the followers' code compiled, or to make heartbeats fewer or binary. Neither was built.
+An alternating comparison on a quiet machine gave no result: the restarted cluster was not steady within its timeout of 36 s, with either commit.
+The simulated fleet's heap of 2 GB is the suspect. It now has 6 GB.

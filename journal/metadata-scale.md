@@ -35,3 +35,14 @@ Encoding a version as a delta from its sibling would shrink snapshots two to thr
 - **The leader's CPU is not mostly decisions.** While 200 tables were published, its own thread used 0.22 cores, and its other
   threads 0.9, most of it for one HEAD request per partition.
 - The first swap was refused, because builders on several hosts had finished generation 2 before generation 1.
+
+## Three versions
+
+20 tables of 2,048 partitions ran in three versions on 30 real servers; docs/reference/performance.md has the figures. 341,451 answers were checked
+through four failovers, and none was wrong or failed. All nine other servers of a killed server's group downloaded 6.3 to 8.0 MB each of its files.
+200 tables in three versions are 5 million files, and were not run.
+
+- **A client's start does not depend on the metadata.** It took 1.1 to 1.3 s with 2 tables of 16 partitions, and 1.2 to 1.4 s with 41,000 partitions.
+  The JVM loads about 2,600 classes, with a flat profile, and the warm-up runs for up to 300 ms. An AOT cache gives 0.7 s, but only the application can create one.
+- **Commits over 50 ms** occurred only while downloads kept the coordinators' machine busy: 18 of 1,930, against none of 130 in three failovers without a swap.
+  The cause is not isolated. Encoding is not it: `commitState` had 3% of the leader thread's samples. G1 paused coordinators for up to 50 ms, which is its configured target.

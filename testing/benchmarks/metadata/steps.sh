@@ -175,7 +175,7 @@ run_serve() {
 }
 
 run_simulate() {
-  nohup "$JAVA_HOME/bin/java" -Xmx2g -XX:+UseParallelGC -cp "$run_directory/flipstore/lib/client/*:$run_directory/flipstore/lib/*" \
+  nohup "$JAVA_HOME/bin/java" -Xms6g -Xmx6g -XX:+UseParallelGC -cp "$run_directory/flipstore/lib/client/*:$run_directory/flipstore/lib/*" \
     "$run_directory/SimulatedFleet.java" "$run_directory/config/node.yaml" "$server_count" \
     $((table_count * partition_count * 3 * group_count / server_count / 15 + 1)) "$host" $((base_port + 20)) \
     </dev/null >>"$data_directory/logs/fleet.log" 2>&1 &

@@ -176,6 +176,7 @@ final class ModelClient implements ConnectionListener {
 
     @Override
     public void writePing(long sentNanos) {
+      model.pingCount++;
       sendRequest(() ->
           sendReply(
               nowNanos -> endpoint.latency.recordReply(sentNanos, nowNanos - sentNanos, nowNanos)));
@@ -187,7 +188,9 @@ final class ModelClient implements ConnectionListener {
 
     private void sendRequest(Runnable handler) {
       awaitingSinceNanos = Math.min(awaitingSinceNanos, model.nowNanos);
-      model.schedule(server.addStoppedTime(getOneWayNanos()), handler);
+      model.schedule(
+          server.addStoppedTime(getOneWayNanos() + model.link.transmitPackets(1, model.nowNanos)),
+          handler);
     }
 
     private void sendReply(LongConsumer handler) {
@@ -198,6 +201,7 @@ final class ModelClient implements ConnectionListener {
       model.schedule(
           Math.max(0, blockedUntilNanos - model.nowNanos)
               + getOneWayNanos()
+              + model.link.transmitPackets(ModelLink.PACKETS_PER_LOOKUP - 1, model.nowNanos)
               + server.replyDelayNanos
               + (server.meanJitterNanos == 0
                   ? 0

@@ -32,6 +32,9 @@ final class ModelServer {
 
   long replyDelayNanos;
 
+  /** The part of a read's time in which the disk also works on other reads. */
+  long readLatencyNanos;
+
   /** The server is stopped for this long at the start of every {@link #cycleNanos}. */
   long stoppedNanos;
 
@@ -91,13 +94,21 @@ final class ModelServer {
             addStoppedTime(
                 (long) (1e9 / lookupsPerSecond) + Math.max(0, diskBusyUntilNanos - model.nowNanos)),
             () -> {
-              congestion.recordRead(
-                  read.lane(), read.arrivalNanos(), submitNanos, queuedCount > 0, model.nowNanos);
-              read.answer().run();
+              if (readLatencyNanos == 0) {
+                completeRead(read, submitNanos);
+              } else {
+                model.schedule(readLatencyNanos, () -> completeRead(read, submitNanos));
+              }
               serveNextRead();
             });
       }
     }
+  }
+
+  private void completeRead(Read read, long submitNanos) {
+    congestion.recordRead(
+        read.lane(), read.arrivalNanos(), submitNanos, queuedCount > 0, model.nowNanos);
+    read.answer().run();
   }
 
   private Read pollRead() {

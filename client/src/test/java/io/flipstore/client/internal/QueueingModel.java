@@ -19,11 +19,15 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.Arguments;
 
 /** A seeded discrete-event model of three zones under Poisson load. */
 final class QueueingModel {
   static final String TABLE = "table";
   static final long MILLISECOND = 1_000_000;
+  private static final int SEED_COUNT = Integer.getInteger("flipstore.test.model.seeds", 3);
   private static final long SECOND = 1000 * MILLISECOND;
   private static final List<String> ZONES = List.of("a", "b", "c");
 
@@ -33,26 +37,32 @@ final class QueueingModel {
    * The outcome of the requests of one {@link #runLoad} call.
    *
    * @param extraShare requests to servers beyond the first, per key
+   * @param pingShare pings per key
    * @param groupZeroShare the share of the requests that group 0 of any zone received
    * @param crossZoneShare the share of the keys that another zone than the client's answered
    */
   record Result(
       double errorShare,
       double extraShare,
+      double pingShare,
       double groupZeroShare,
       double crossZoneShare,
+      double p50Millis,
       double p90Millis,
-      double p99Millis) {}
+      double p99Millis,
+      double p999Millis) {}
 
   private record Event(long timeNanos, long sequence, Runnable action) {}
 
-  final SplittableRandom random = new SplittableRandom(1);
+  final SplittableRandom random;
+  final ModelLink link = new ModelLink();
   final List<ModelServer> servers = new ArrayList<>();
   final List<ModelClient> clients = new ArrayList<>();
   long nowNanos;
   long roundTripNanos = MILLISECOND / 2;
   long zoneDistanceNanos;
   long timeoutNanos = SECOND;
+  long pingCount;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -64,6 +74,16 @@ final class QueueingModel {
 
   QueueingModel(
       int groupsPerZone, int serversPerGroup, double serverLookupsPerSecond, int clientsPerZone) {
+    this(groupsPerZone, serversPerGroup, serverLookupsPerSecond, clientsPerZone, /* seed= */ 1);
+  }
+
+  QueueingModel(
+      int groupsPerZone,
+      int serversPerGroup,
+      double serverLookupsPerSecond,
+      int clientsPerZone,
+      long seed) {
+    random = new SplittableRandom(seed);
     List<List<Replica>> partitions = new ArrayList<>();
     IntStream.range(0, serversPerGroup * PARTITIONS_PER_SERVER)
         .forEach(index -> partitions.add(new ArrayList<>()));
@@ -84,6 +104,12 @@ final class QueueingModel {
     table = new TableRouting(TABLE, Map.of("a", 1L, "b", 1L, "c", 1L), List.of(version));
     publishRouting(Map.of());
     runUntil(SECOND);
+  }
+
+  static Stream<Arguments> combineWithSeeds(Integer... clientCounts) {
+    return LongStream.rangeClosed(1, SEED_COUNT)
+        .boxed()
+        .flatMap(seed -> Stream.of(clientCounts).map(count -> Arguments.of(count, seed)));
   }
 
   void schedule(long delayNanos, Runnable action) {
@@ -107,6 +133,7 @@ final class QueueingModel {
   Result runLoad(double requestsPerSecond, int keyCount, double seconds) {
     servers.forEach(server -> server.requestCount = 0);
     clients.forEach(client -> client.state.crossZoneAnswerCount.reset());
+    pingCount = 0;
     List<Double> latencies = new ArrayList<>();
     int requestCount = (int) (requestsPerSecond * seconds);
     for (int index = 0; index < requestCount; index++) {
@@ -130,14 +157,17 @@ final class QueueingModel {
     return new Result(
         (double) latencies.stream().filter(latency -> latency.isInfinite()).count() / requestCount,
         sentCount / requestCount / keyCount - 1,
+        (double) pingCount / requestCount / keyCount,
         countRequests(server -> server.group == 0) / sentCount,
         clients.stream()
                 .mapToDouble(client -> client.state.crossZoneAnswerCount.doubleValue())
                 .sum()
             / requestCount
             / keyCount,
+        latencies.get(requestCount / 2),
         latencies.get(requestCount * 9 / 10),
-        latencies.get(requestCount * 99 / 100));
+        latencies.get(requestCount * 99 / 100),
+        latencies.get((int) (requestCount * 999L / 1000)));
   }
 
   private double countRequests(Predicate<ModelServer> filter) {

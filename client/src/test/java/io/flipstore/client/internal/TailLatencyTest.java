@@ -5,18 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.internal.QueueingModel.Result;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** One copy per zone in a {@link QueueingModel}: zones 1 ms apart, with busy or sparse clients. */
 @ParameterizedClass
-@ValueSource(ints = {1, 50})
+@MethodSource("listClientCountsAndSeeds")
 class TailLatencyTest {
   private static final int SERVER_COUNT = 9;
   private static final int LOAD_PER_SERVER = 1250;
@@ -31,12 +33,21 @@ class TailLatencyTest {
     NO_REPLIES
   }
 
-  @Parameter int clientsPerZone;
+  @Parameter(0)
+  int clientsPerZone;
+
+  @Parameter(1)
+  long seed;
+
   private QueueingModel model;
+
+  static Stream<Arguments> listClientCountsAndSeeds() {
+    return QueueingModel.combineWithSeeds(1, 50);
+  }
 
   @BeforeEach
   void createModel() {
-    model = new QueueingModel(1, SERVER_COUNT / 3, 4.0 * LOAD_PER_SERVER, clientsPerZone);
+    model = new QueueingModel(1, SERVER_COUNT / 3, 4.0 * LOAD_PER_SERVER, clientsPerZone, seed);
     model.roundTripNanos = MILLISECOND / 5;
     model.zoneDistanceNanos = MILLISECOND;
     model.runLoad(LOAD, 1, 2);
@@ -68,6 +79,37 @@ class TailLatencyTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void hidesAFaultAsWellWhenEveryReadTakesTwoMilliseconds(Fault fault) {
+    model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
+    model.servers.forEach(server -> server.readLatencyNanos = 2 * MILLISECOND);
+    model.runLoad(LOAD / 3.0, 1, 3);
+    setFault(fault, true);
+    Result result = model.runLoad(LOAD / 3.0, 1, 10);
+    assertThat(result.errorShare()).isZero();
+    // The limits of fast disks, plus one read or, after a hedge, two.
+    assertThat(result.p90Millis()).isLessThan(2 + 2);
+    assertThat(result.p99Millis()).isLessThan(5 + 4);
+  }
+
+  /** Each client sends 27 lookups a second, as 2,001 clients do at 54,000 a second. */
+  @ParameterizedTest
+  @EnumSource
+  void hidesAFaultFromSparseClientsOnANoisyNetwork(Fault fault) {
+    model =
+        new QueueingModel(1, 3, 4.0 * LOAD_PER_SERVER, LOAD / 3 / 27, 100 * seed + clientsPerZone);
+    model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
+    model.servers.forEach(server -> server.meanJitterNanos = 2 * MILLISECOND);
+    model.runLoad(LOAD / 3.0, 1, 10);
+    Result healthy = model.runLoad(LOAD / 3.0, 1, 10);
+    setFault(fault, true);
+    Result result = model.runLoad(LOAD / 3.0, 1, 10);
+    assertThat(result.errorShare()).isZero();
+    assertThat(result.p99Millis()).isLessThan(1.5 * healthy.p99Millis());
+    assertThat(result.p999Millis()).isLessThan(2 * healthy.p999Millis());
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "2,1,1000,0.9",
     "3,1,1000,0.9",
@@ -83,11 +125,9 @@ class TailLatencyTest {
     long startNanos = model.nowNanos;
     Result result = model.runLoad((double) loadFactor * CAPACITY / keyCount, keyCount, 4);
     double elapsedSeconds = (double) (model.nowNanos - startNanos) / 1e9;
-    // No window holds back a client with one batch at a time, so the servers refuse those batches.
-    boolean isShedByServers = clientsPerZone > 1 && keyCount == 100;
     assertThat(4 * loadFactor * (1 - result.errorShare()) / elapsedSeconds)
-        .isGreaterThan(isShedByServers ? 0.7 : minGoodputShare);
-    assertThat(result.extraShare()).isLessThan(isShedByServers ? 0.5 : 0.1);
+        .isGreaterThan(minGoodputShare);
+    assertThat(result.extraShare()).isLessThan(0.1);
     assertThat(model.runLoad(LOAD / 2.0 / keyCount, keyCount, 1).errorShare()).isZero();
   }
 

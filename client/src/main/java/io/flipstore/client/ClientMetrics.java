@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param errorCount lookups that failed
  * @param hedgeCount extra requests sent while an earlier request was still unanswered
  * @param retryCount requests repeated after an error, a closed connection or a version change
+ * @param pingCount pings sent to keep idle connections open or to test the last replica
  * @param crossZoneAnswerCount lookups answered by a server outside the client's zone
  * @param pendingLookupCount lookups that have started and not completed
  * @param connectionCount open connections
@@ -21,6 +22,7 @@ public record ClientMetrics(
     long errorCount,
     long hedgeCount,
     long retryCount,
+    long pingCount,
     long crossZoneAnswerCount,
     int pendingLookupCount,
     int connectionCount,

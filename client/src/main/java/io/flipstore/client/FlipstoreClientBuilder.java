@@ -64,38 +64,33 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.bootstrap_timeout", timeout);
   }
 
-  /**
-   * Sets the lower bound of the adaptive hedge delay, below which all replicas count as equally
-   * fast. The default is 500 microseconds.
-   */
+  /** Sets the lower bound of the adaptive hedge delay. The default is 500 microseconds. */
   public FlipstoreClientBuilder minHedgeDelay(Duration delay) {
     return setOverride("client.min_hedge_delay", delay);
   }
 
-  /** Sets the upper bound of the adaptive hedge delay. The default is 10 milliseconds. */
+  /** Sets the upper bound of the adaptive hedge delay. The default is 1 second. */
   public FlipstoreClientBuilder maxHedgeDelay(Duration delay) {
     return setOverride("client.max_hedge_delay", delay);
   }
 
   /**
-   * Sets the budget for hedges per answer. A hedge that wins quickly costs a fifth. The default is
-   * 0.04; 0 disables hedging.
+   * Sets the duplicates that each answer pays for. One that wins is refunded. The default is 0.04;
+   * 0 disables hedging but not failover.
    */
   public FlipstoreClientBuilder hedgeBudget(double ratio) {
     return setOverride("client.hedge_budget", ratio);
   }
 
   /**
-   * Sets how much longer than four times the latency of the next replica a lookup waits before it
-   * moves there regardless of the hedge budget. The default is 20 milliseconds.
+   * Sets the wait after which the duplicate of a lookup prefers another zone. It is also the
+   * shortest delay of a failover when hedging is disabled. The default is 20 milliseconds.
    */
   public FlipstoreClientBuilder failoverDelay(Duration delay) {
     return setOverride("client.failover_delay", delay);
   }
 
-  /**
-   * Sets the longest time without input before a connection is pinged. The default is 15 seconds.
-   */
+  /** Sets the longest time without input before a connection is pinged. The default is 1 minute. */
   public FlipstoreClientBuilder pingInterval(Duration interval) {
     return setOverride("client.ping_interval", interval);
   }

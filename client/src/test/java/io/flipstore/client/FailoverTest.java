@@ -10,6 +10,7 @@ import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.FrameType;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -195,6 +196,23 @@ class FailoverTest {
     assertThat(earlier).isNotDone();
     assertThatThrownBy(() -> client.get(TABLE, "key", Duration.ZERO))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void adaptsHedgeDelayToLargeBatches() {
+    cluster.setLookupHandlers(lookup -> lookup.sendAnswerAfter(4));
+    FlipstoreClient client =
+        cluster.connectClient(builder -> builder.minHedgeDelay(Duration.ofMillis(1)));
+    List<String> keys = Collections.nCopies(100, "key");
+
+    // With a fixed delay below the servers' latency, every batch spends the tokens that it adds.
+    waitUntil(() -> {
+      long hedgeCount = client.getMetrics().hedgeCount();
+      for (int index = 0; index < 10; index++) {
+        assertThat(client.getAll(TABLE, keys)).hasSameSizeAs(keys);
+      }
+      return client.getMetrics().hedgeCount() == hedgeCount;
+    });
   }
 
   @Test

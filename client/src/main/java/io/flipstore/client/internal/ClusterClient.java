@@ -11,6 +11,10 @@ import io.flipstore.client.LookupResult;
 import io.flipstore.client.LookupTimeoutException;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.internal.retry.Request;
+import io.flipstore.client.internal.routing.FloorMode;
+import io.flipstore.client.internal.routing.WarmUp;
+import io.flipstore.client.internal.transport.SharedThreads;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.LookupHistogram;
@@ -90,18 +94,18 @@ public final class ClusterClient implements EmbeddedClient {
           awaitResult(
               submitKey(WarmUp.TABLE, key, ANY_VERSION, state.settings.timeout()),
               state.settings.timeout()));
-      state.resetCounters();
+      state.counters.resetCounts();
     }
   }
 
   @Override
   public void setRoutingPreparer(Consumer<Routing> preparer) {
-    state.routingLog.setUpdatePreparer(preparer);
+    state.routing.routingLog.setUpdatePreparer(preparer);
   }
 
   @Override
   public void raiseFloor(String table, long version) {
-    state.getVersionRule(Limits.checkTableName(table)).tryDeliver(version);
+    state.routing.getVersionRule(Limits.checkTableName(table)).tryDeliver(version);
   }
 
   @Override
@@ -184,20 +188,21 @@ public final class ClusterClient implements EmbeddedClient {
 
   @Override
   public String getDataset(String table) {
-    return state.getDataset(table);
+    return state.routing.getDataset(table);
   }
 
   @Override
   public ClientMetrics getMetrics() {
     return new ClientMetrics(
-        state.lookupCount.sum(),
-        state.errorCount.sum(),
-        state.hedgeCount.sum(),
-        state.retryCount.sum(),
-        state.crossZoneAnswerCount.sum(),
+        state.counters.lookupCount.sum(),
+        state.counters.errorCount.sum(),
+        state.counters.hedgeCount.sum(),
+        state.counters.retryCount.sum(),
+        state.transport.pingCount.sum(),
+        state.counters.crossZoneAnswerCount.sum(),
         Arrays.stream(workers).mapToInt(IoWorker::getPendingKeyCount).sum(),
         Arrays.stream(workers).mapToInt(IoWorker::getConnectionCount).sum(),
-        state.routingLog.getRouting().revision(),
+        state.routing.routingLog.getRouting().revision(),
         Duration.ofNanos(workers[0].getHedgeDelayNanos()));
   }
 
@@ -207,10 +212,9 @@ public final class ClusterClient implements EmbeddedClient {
       CompletableFuture<?> closed =
           CompletableFuture.allOf(
                   Arrays.stream(workers).map(IoWorker::close).toArray(CompletableFuture<?>[]::new))
-              .whenComplete((result, failure) -> {
-                state.releaseLargeValueLoops();
-                eventLoopReleaser.run();
-              });
+              .exceptionally(failure -> null)
+              .thenCompose(unused -> state.transport.close())
+              .thenRun(eventLoopReleaser);
       if (!SharedThreads.isEventLoopThread()) {
         closed.join();
       }
@@ -219,7 +223,7 @@ public final class ClusterClient implements EmbeddedClient {
 
   private void checkArguments(String table, long minVersion) {
     // A table that has a version rule came from the routing, so its name is valid.
-    if (!state.hasVersionRule(table)) {
+    if (!state.routing.hasVersionRule(table)) {
       Limits.checkTableName(table);
     }
     if (minVersion < 0) {

@@ -3,6 +3,16 @@ package io.flipstore.client.internal;
 import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.OverloadedException;
+import io.flipstore.client.internal.retry.Dispatcher;
+import io.flipstore.client.internal.retry.Failures;
+import io.flipstore.client.internal.retry.Request;
+import io.flipstore.client.internal.routing.RoutingSubscription;
+import io.flipstore.client.internal.routing.Startup;
+import io.flipstore.client.internal.transport.ConnectionListener;
+import io.flipstore.client.internal.transport.ConnectionPool;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.client.internal.transport.LookupFrame;
+import io.flipstore.client.internal.transport.SocketConnection;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.RoutingPush;
@@ -48,6 +58,7 @@ final class IoWorker implements ConnectionListener {
   // Confined to the event loop.
   private final ConnectionPool pool;
 
+  private final LookupRecorder recorder;
   private final Dispatcher dispatcher;
   private final RoutingSubscription subscription;
   private final ReportSender reports;
@@ -60,18 +71,25 @@ final class IoWorker implements ConnectionListener {
     this.eventLoop = eventLoop;
     pool =
         new ConnectionPool(
-            state, eventLoop, this, SocketConnection::openConnection, new SplittableRandom());
+            state.transport,
+            eventLoop,
+            this,
+            SocketConnection::openConnection,
+            new SplittableRandom());
 
-    dispatcher = new Dispatcher(pool, pendingKeyCount);
-    subscription = new RoutingSubscription(pool);
-    reports = new ReportSender(pool, dispatcher.recorder);
+    recorder = new LookupRecorder(state);
+    dispatcher =
+        new Dispatcher(
+            pool, state.routing, state.counters, recorder, pendingKeyCount, System.nanoTime());
+    subscription = new RoutingSubscription(pool, state.routing);
+    reports = new ReportSender(pool, recorder);
   }
 
   void start() {
     eventLoop.execute(() -> {
       long nowNanos = System.nanoTime();
       pool.applyRouting(Routing.EMPTY, nowNanos);
-      pollStartup(new Startup(pool, subscription, nowNanos), nowNanos);
+      pollStartup(new Startup(pool, state.routing, subscription, nowNanos), nowNanos);
     });
   }
 
@@ -81,7 +99,7 @@ final class IoWorker implements ConnectionListener {
   }
 
   LookupRecorder getRecorder() {
-    return dispatcher.recorder;
+    return recorder;
   }
 
   EventLoop getEventLoop() {
@@ -139,19 +157,19 @@ final class IoWorker implements ConnectionListener {
   }
 
   @Override
-  public void onAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos) {
-    dispatcher.handleAnswer(attempt, value, nowNanos);
+  public void onAnswer(LookupFrame frame, byte @Nullable [] value, long nowNanos) {
+    dispatcher.handleAnswer(frame, value, nowNanos);
   }
 
   @Override
-  public void onLargeValue(Attempt attempt, long nowNanos) {
-    dispatcher.handleLargeValue(attempt, nowNanos);
+  public void onLargeValue(LookupFrame frame, long nowNanos) {
+    dispatcher.handleLargeValue(frame, nowNanos);
   }
 
   @Override
-  public void onError(Attempt attempt, ErrorReply error, long nowNanos) {
-    subscription.requestRevision(attempt.endpoint, error.routingRevision(), nowNanos);
-    dispatcher.handleError(attempt, error, nowNanos);
+  public void onError(Endpoint endpoint, LookupFrame frame, ErrorReply error, long nowNanos) {
+    subscription.requestRevision(endpoint, error.routingRevision(), nowNanos);
+    dispatcher.handleError(frame, error, nowNanos);
   }
 
   @Override
@@ -165,11 +183,11 @@ final class IoWorker implements ConnectionListener {
   }
 
   @Override
-  public void onClose(Endpoint endpoint, List<Attempt> unansweredAttempts) {
+  public void onClose(Endpoint endpoint, List<LookupFrame> unansweredFrames) {
     long nowNanos = System.nanoTime();
     subscription.removeSource(endpoint);
-    for (Attempt attempt : unansweredAttempts) {
-      dispatcher.repeatAttempt(attempt, nowNanos);
+    for (LookupFrame frame : unansweredFrames) {
+      dispatcher.repeatLookup(frame, nowNanos);
     }
     finishEvent();
   }
@@ -216,9 +234,9 @@ final class IoWorker implements ConnectionListener {
 
   private void rejectRequest(Request<?> request, FlipstoreException failure) {
     pendingKeyCount.addAndGet(-request.keys.length);
-    state.errorCount.add(request.keys.length);
-    state.lookupCount.add(request.keys.length);
-    dispatcher.recorder.recordFailure(request, failure);
+    state.counters.errorCount.add(request.keys.length);
+    state.counters.lookupCount.add(request.keys.length);
+    recorder.recordFailure(request, failure);
     request.future.completeExceptionally(failure);
   }
 
@@ -278,7 +296,7 @@ final class IoWorker implements ConnectionListener {
 
   private FlipstoreException createStartupFailure() {
     String summary =
-        state.routingLog.getRouting().revision() == 0
+        state.routing.routingLog.getRouting().revision() == 0
             ? "No routing received from the bootstrap servers"
             : "The routing may be out of date: no answering server is in contact with the coordinators";
     return Failures.createUnreachable(summary, pool.listEndpoints());
@@ -290,20 +308,20 @@ final class IoWorker implements ConnectionListener {
     }
     eventLoop.schedule(this::runMaintenance, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     if (state.settings.tokenFile() != null) {
-      state.credentials.scheduleReload();
+      state.transport.credentials.scheduleReload();
     }
     long nowNanos = System.nanoTime();
     subscription.maintainSources(nowNanos);
     if (dispatcher.isAwaitingRouting()) {
       subscription.addExtraSources(nowNanos);
     }
-    reports.sendReportIfDue(nowNanos);
+    reports.sendReportIfDue(state.counters.lookupCount.sum(), nowNanos);
     connectionCount = pool.maintainConnections(nowNanos);
     readinessFailure =
         connectionCount == 0
             ? Failures.createUnreachable("No server is reachable", pool.listEndpoints())
                 .getMessage()
-            : state.revisionConflict;
+            : state.routing.revisionConflict;
     hedgeDelayNanos = dispatcher.getHedgeDelayNanos();
     finishEvent();
   }

@@ -4,6 +4,8 @@ import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupListener;
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.internal.retry.Dispatcher;
+import io.flipstore.client.internal.retry.Request;
 import io.flipstore.protocol.wire.LookupHistogram;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Counts the completed calls of one event loop by table. Thread-safe; other threads take the lock
  * only for a scrape or a rejected call.
  */
-final class LookupRecorder {
+final class LookupRecorder implements Dispatcher.Listener {
   /** Takes the calls to unknown tables, whose names are unbounded, and those of the warm-up. */
   private final LookupHistogram discardedCounts = new LookupHistogram();
 
@@ -30,7 +32,8 @@ final class LookupRecorder {
     this.state = state;
   }
 
-  void recordSuccess(Request<?> request, long nowNanos) {
+  @Override
+  public void recordSuccess(Request<?> request, long nowNanos) {
     int hitCount = 0;
     for (LookupResult result : request.results) {
       hitCount += result.isPresent() ? 1 : 0;
@@ -39,7 +42,8 @@ final class LookupRecorder {
         request.table, nowNanos - request.startNanos, hitCount, request.keys.length - hitCount, 0);
   }
 
-  void recordFailure(Request<?> request, FlipstoreException failure) {
+  @Override
+  public void recordFailure(Request<?> request, FlipstoreException failure) {
     if (!(failure instanceof ClientClosedException)) {
       recordCall(request.table, System.nanoTime() - request.startNanos, 0, 0, request.keys.length);
     }
@@ -73,7 +77,7 @@ final class LookupRecorder {
     LookupHistogram counts;
     synchronized (this) {
       counts = unreported.get(table);
-      if (counts == null && state.routingLog.getRouting().tables().containsKey(table)) {
+      if (counts == null && state.routing.routingLog.getRouting().tables().containsKey(table)) {
         counts = new LookupHistogram();
         unreported.put(table, counts);
       }

@@ -1,5 +1,8 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.internal.transport.Connection;
+import io.flipstore.client.internal.transport.ConnectionPool;
+import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.LookupTimeline;
@@ -16,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReportSender {
   private static final int COLLECTOR_COUNT = 4;
+
+  /** Keeps reports a small part of the packets of a sparse client. */
+  private static final long MIN_LOOKUPS_PER_REPORT = 100;
+
   private static final long TARGET_BYTES_PER_SECOND = 1_000;
   private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -30,26 +37,34 @@ final class ReportSender {
   private final LookupTimeline unsent = new LookupTimeline();
   private final int hashMultiplier =
       0x9E3779B9 * (1 + 2 * ThreadLocalRandom.current().nextInt(COLLECTOR_COUNT));
-  private long lastReportNanos = System.nanoTime();
+  private long lastReportNanos =
+      System.nanoTime() - ThreadLocalRandom.current().nextLong(MAX_INTERVAL_NANOS);
   private long intervalNanos;
+  private long reportedLookupCount;
 
   ReportSender(ConnectionPool pool, LookupRecorder recorder) {
     this.pool = pool;
     this.recorder = recorder;
-    String name = pool.state.settings.zone();
+    String name = pool.settings.zone();
     zone = name != null && Limits.isValidName(name) ? name : "";
   }
 
-  void sendReportIfDue(long nowNanos) {
-    if (nowNanos - lastReportNanos >= intervalNanos) {
+  void sendReportIfDue(long lookupCount, long nowNanos) {
+    if (nowNanos - lastReportNanos
+        >= (lookupCount - reportedLookupCount < MIN_LOOKUPS_PER_REPORT
+            ? MAX_INTERVAL_NANOS
+            : intervalNanos)) {
+      reportedLookupCount = lookupCount;
       sendReport(nowNanos);
+    } else {
+      collectCounts(nowNanos);
     }
   }
 
   /** Keeps the counts while no server answers. Discards them if only older releases do. */
   void sendReport(long nowNanos) {
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
-    recorder.drainCounts().forEach((table, counts) -> unsent.addCounts(nowMillis, table, counts));
+    collectCounts(nowNanos);
     Connection collector = findCollector(nowNanos);
     if (collector == null) {
       return;
@@ -65,6 +80,11 @@ final class ReportSender {
           Math.min(
               MAX_INTERVAL_NANOS, TimeUnit.SECONDS.toNanos(sizeBytes) / TARGET_BYTES_PER_SECOND);
     }
+  }
+
+  private void collectCounts(long nowNanos) {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+    recorder.drainCounts().forEach((table, counts) -> unsent.addCounts(nowMillis, table, counts));
   }
 
   private @Nullable Connection findCollector(long nowNanos) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class SettingsParser {
   static final Duration MAX_DURATION = Duration.ofDays(1);
   private static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofNanos(500_000);
-  private static final Duration DEFAULT_MAX_HEDGE_DELAY = Duration.ofMillis(10);
+  private static final Duration DEFAULT_MAX_HEDGE_DELAY = Duration.ofSeconds(1);
 
   private final Map<String, Object> unreadValues = new HashMap<>();
   private final Path baseDirectory;
@@ -90,7 +90,7 @@ public final class SettingsParser {
             maxHedgeDelay,
             readNumber("client.hedge_budget", Double::valueOf, 0.04, 0.0, 1.0),
             readDuration("client.failover_delay", Duration.ofMillis(20)),
-            readDuration("client.ping_interval", Duration.ofSeconds(15)),
+            readDuration("client.ping_interval", Duration.ofMinutes(1)),
             readNumber("client.io_threads", Integer::valueOf, 1, 1, 256),
             readNumber("client.max_pending_lookups", Integer::valueOf, 65_536, 1, 1 << 30),
             readBoolean("client.warm_up", true));

@@ -2,6 +2,8 @@ package io.flipstore.client.internal;
 
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.internal.retry.Request;
+import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.wire.LookupHistogram;
@@ -42,7 +44,7 @@ final class LookupRecorderBenchmark {
       request.results[0] = new LookupResult(1, random.nextBoolean() ? new byte[0] : null);
       requests.add(request);
     }
-    state.routingLog.publish(new Routing("cluster", 1, Map.of(), Map.of(), tables));
+    state.routing.routingLog.publish(new Routing("cluster", 1, Map.of(), Map.of(), tables));
     LookupRecorder recorder = new LookupRecorder(state);
     long startNanos = System.nanoTime();
     for (int call = 0; call < CALL_COUNT; call++) {

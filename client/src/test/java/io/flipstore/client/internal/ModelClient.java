@@ -1,13 +1,22 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.internal.retry.Dispatcher;
+import io.flipstore.client.internal.retry.Request;
+import io.flipstore.client.internal.routing.FloorMode;
+import io.flipstore.client.internal.transport.Connection;
+import io.flipstore.client.internal.transport.ConnectionFailure;
+import io.flipstore.client.internal.transport.ConnectionListener;
+import io.flipstore.client.internal.transport.ConnectionPool;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.client.internal.transport.LookupFrame;
 import io.flipstore.protocol.routing.Routing;
-import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -45,17 +54,24 @@ final class ModelClient implements ConnectionListener {
     state = new ClientState(settings, FloorMode.INSTANCE);
     pool =
         new ConnectionPool(
-            state,
+            state.transport,
             new EmbeddedChannel().eventLoop(),
             this,
             (endpoint, unused, nowNanos) -> new ModelConnection(endpoint),
             model.random.split());
-    dispatcher = new Dispatcher(pool, new AtomicInteger());
-    runMaintenance();
+    dispatcher =
+        new Dispatcher(
+            pool,
+            state.routing,
+            state.counters,
+            new LookupRecorder(state),
+            new AtomicInteger(),
+            model.nowNanos);
+    model.schedule(model.random.nextLong(MAINTENANCE_INTERVAL_NANOS), this::runMaintenance);
   }
 
   void applyRouting(Routing routing) {
-    state.routingLog.publish(routing);
+    state.routing.routingLog.publish(routing);
     dispatcher.refreshRouting(model.nowNanos);
   }
 
@@ -73,17 +89,17 @@ final class ModelClient implements ConnectionListener {
   }
 
   @Override
-  public void onAnswer(Attempt attempt, byte @Nullable [] value, long nowNanos) {
+  public void onAnswer(LookupFrame attempt, byte @Nullable [] value, long nowNanos) {
     dispatcher.handleAnswer(attempt, value, nowNanos);
   }
 
   @Override
-  public void onLargeValue(Attempt attempt, long nowNanos) {
+  public void onLargeValue(LookupFrame attempt, long nowNanos) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public void onError(Attempt attempt, ErrorReply error, long nowNanos) {
+  public void onError(Endpoint endpoint, LookupFrame attempt, ErrorReply error, long nowNanos) {
     dispatcher.handleError(attempt, error, nowNanos);
   }
 
@@ -102,8 +118,8 @@ final class ModelClient implements ConnectionListener {
   }
 
   @Override
-  public void onClose(Endpoint endpoint, List<Attempt> unansweredAttempts) {
-    unansweredAttempts.forEach(attempt -> dispatcher.repeatAttempt(attempt, model.nowNanos));
+  public void onClose(Endpoint endpoint, List<LookupFrame> unansweredAttempts) {
+    unansweredAttempts.forEach(attempt -> dispatcher.repeatLookup(attempt, model.nowNanos));
     onReadComplete();
   }
 
@@ -123,7 +139,7 @@ final class ModelClient implements ConnectionListener {
   private final class ModelConnection implements Connection {
     private final Endpoint endpoint;
     private final ModelServer server;
-    private final Set<Attempt> inFlight = new LinkedHashSet<>();
+    private final Set<LookupFrame> inFlight = new LinkedHashSet<>();
     private final Map<Lane, Queue<ModelServer.Read>> queuedReads =
         Map.of(Lane.INTERACTIVE, new ArrayDeque<>(), Lane.BATCH, new ArrayDeque<>());
     private long blockedUntilNanos;
@@ -139,10 +155,15 @@ final class ModelClient implements ConnectionListener {
     }
 
     @Override
-    public void writeLookup(Attempt attempt) {
+    public void writeLookup(LookupFrame attempt, long sentNanos) {
       inFlight.add(attempt);
       server.requestCount++;
-      Request<?> request = attempt.lookup.request;
+      ByteBuf bytes = model.frameBuffer.clear();
+      attempt.writeFrame(bytes, 1);
+      bytes.readerIndex(bytes.writerIndex() - 2 * Integer.BYTES - 1);
+      long timeoutNanos = 1000 * bytes.readUnsignedInt();
+      long maxWaitNanos = 1000 * bytes.readUnsignedInt();
+      Lane lane = Lane.values()[bytes.readByte()];
       Runnable answer =
           () ->
               sendReply(nowNanos -> {
@@ -153,7 +174,7 @@ final class ModelClient implements ConnectionListener {
           () ->
               sendReply(nowNanos -> {
                 inFlight.remove(attempt);
-                onError(attempt, new ErrorReply(ErrorCode.OVERLOADED, 0, 0, ""), nowNanos);
+                onError(endpoint, attempt, new ErrorReply(server.refusalCode, 0, 0, ""), nowNanos);
               });
       sendRequest(() -> {
         if (model.random.nextDouble() >= server.hungShare) {
@@ -162,14 +183,9 @@ final class ModelClient implements ConnectionListener {
             sendReply(unused -> {});
           }
           server.admitRead(
-              queuedReads.get(attempt.lane),
-              new ModelServer.Read(
-                  model.nowNanos,
-                  request.getRemainingNanos(attempt.sentNanos),
-                  attempt.lane,
-                  answer,
-                  refusal),
-              attempt.maxWaitNanos);
+              queuedReads.get(lane),
+              new ModelServer.Read(model.nowNanos, timeoutNanos, lane, answer, refusal),
+              maxWaitNanos);
         }
       });
     }
@@ -177,9 +193,7 @@ final class ModelClient implements ConnectionListener {
     @Override
     public void writePing(long sentNanos) {
       model.pingCount++;
-      sendRequest(() ->
-          sendReply(
-              nowNanos -> endpoint.latency.recordReply(sentNanos, nowNanos - sentNanos, nowNanos)));
+      sendRequest(() -> sendReply(nowNanos -> {}));
     }
 
     private long getOneWayNanos() {
@@ -210,6 +224,7 @@ final class ModelClient implements ConnectionListener {
             if (!server.isUnresponsive && equals(endpoint.getConnection())) {
               awaitingSinceNanos = Long.MAX_VALUE;
               lastInputNanos = model.nowNanos;
+              pool.recordInput(model.nowNanos);
               endpoint.load.setShare(share, model.nowNanos);
               handler.accept(model.nowNanos);
               onReadComplete();

@@ -1,6 +1,7 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.protocol.wire.CongestionDetector;
+import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.Lane;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,8 +22,10 @@ final class ModelServer {
   /** Whether the server and its clients receive nothing from each other. */
   boolean isUnresponsive;
 
-  /** Whether every lookup gets OVERLOADED. */
+  /** Whether every lookup is refused. */
   boolean isFull;
+
+  ErrorCode refusalCode = ErrorCode.OVERLOADED;
 
   /** The share of the lookups that are never answered, as with a hung disk and a working cache. */
   double hungShare;
@@ -46,7 +49,7 @@ final class ModelServer {
 
   private final QueueingModel model;
   private final ArrayDeque<Queue<Read>> waitingConnections = new ArrayDeque<>();
-  private int queuedCount;
+  int queuedCount;
   private boolean isServing;
 
   ModelServer(QueueingModel model, String zone, int group, double lookupsPerSecond) {
@@ -66,6 +69,10 @@ final class ModelServer {
     int aheadCount =
         read.lane() == Lane.BATCH
             ? queuedCount
+                - (int)
+                    connectionQueue.stream()
+                        .filter(queued -> queued.arrivalNanos() == read.arrivalNanos())
+                        .count()
             : Math.min(queuedCount, (connectionQueue.size() + 1) * waitingConnections.size());
     if (isFull || congestion.predictWaitNanos(aheadCount, model.nowNanos) > maxWaitNanos) {
       read.refusal().run();

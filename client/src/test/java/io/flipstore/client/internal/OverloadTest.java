@@ -4,14 +4,18 @@ import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.internal.QueueingModel.Result;
+import io.flipstore.client.internal.transport.ConnectionPool;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The client's load on saturated servers, and its failover, in a {@link QueueingModel}. */
+@Execution(ExecutionMode.CONCURRENT)
 class OverloadTest {
   /** Lookups per second that one group of each zone can answer together. */
   private static final int GROUP_CAPACITY = 15_000;
@@ -234,6 +238,17 @@ class OverloadTest {
     QueueingModel model = new QueueingModel(2, 50, GROUP_CAPACITY, 1);
     markUnresponsive(model, server -> true);
     model.runLoad(3, 10_000, 1);
+    assertThat(model.clients)
+        .allMatch(client ->
+            client.maxConnectionCount <= 100 + 2 * 50 + ConnectionPool.MAX_LAST_RESORT_CONNECTIONS);
+  }
+
+  /** One server answers, so the client is not isolated and tries every group. */
+  @Test
+  void limitsConnectionsWhenAlmostEveryServerIsUnresponsive() {
+    QueueingModel model = new QueueingModel(2, 50, GROUP_CAPACITY, 1);
+    markUnresponsive(model, server -> server != model.servers.get(0));
+    model.runLoad(20_000, 1, 3);
     assertThat(model.clients.stream().mapToInt(client -> client.maxConnectionCount).max())
         .hasValue(100 + 2 * 50 + ConnectionPool.MAX_LAST_RESORT_CONNECTIONS);
   }

@@ -8,6 +8,8 @@ import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,6 +57,7 @@ final class QueueingModel {
   private record Event(long timeNanos, long sequence, Runnable action) {}
 
   final SplittableRandom random;
+  final ByteBuf frameBuffer = Unpooled.buffer();
   final ModelLink link = new ModelLink();
   final List<ModelServer> servers = new ArrayList<>();
   final List<ModelClient> clients = new ArrayList<>();
@@ -74,7 +77,12 @@ final class QueueingModel {
 
   QueueingModel(
       int groupsPerZone, int serversPerGroup, double serverLookupsPerSecond, int clientsPerZone) {
-    this(groupsPerZone, serversPerGroup, serverLookupsPerSecond, clientsPerZone, /* seed= */ 1);
+    this(
+        groupsPerZone,
+        serversPerGroup,
+        serverLookupsPerSecond,
+        clientsPerZone,
+        /* seed= */ Long.getLong("flipstore.test.model.seed", 1));
   }
 
   QueueingModel(
@@ -132,8 +140,33 @@ final class QueueingModel {
   /** Sends requests from random clients for {@code seconds}, and waits until all have ended. */
   Result runLoad(double requestsPerSecond, int keyCount, double seconds) {
     servers.forEach(server -> server.requestCount = 0);
-    clients.forEach(client -> client.state.crossZoneAnswerCount.reset());
+    clients.forEach(client -> client.state.counters.crossZoneAnswerCount.reset());
     pingCount = 0;
+    List<Double> latencies = sendRequests(requestsPerSecond, keyCount, seconds);
+    int requestCount = (int) (requestsPerSecond * seconds);
+    while (latencies.size() < requestCount) {
+      runUntil(nowNanos + MILLISECOND);
+    }
+    Collections.sort(latencies);
+    double sentCount = countRequests(server -> true);
+    return new Result(
+        (double) latencies.stream().filter(latency -> latency.isInfinite()).count() / requestCount,
+        sentCount / requestCount / keyCount - 1,
+        (double) pingCount / requestCount / keyCount,
+        countRequests(server -> server.group == 0) / sentCount,
+        clients.stream()
+                .mapToDouble(client -> client.state.counters.crossZoneAnswerCount.doubleValue())
+                .sum()
+            / requestCount
+            / keyCount,
+        latencies.get(requestCount / 2),
+        latencies.get(requestCount * 9 / 10),
+        latencies.get(requestCount * 99 / 100),
+        latencies.get((int) (requestCount * 999L / 1000)));
+  }
+
+  /** Returns a list to which each request adds its latency in milliseconds when it ends. */
+  List<Double> sendRequests(double requestsPerSecond, int keyCount, double seconds) {
     List<Double> latencies = new ArrayList<>();
     int requestCount = (int) (requestsPerSecond * seconds);
     for (int index = 0; index < requestCount; index++) {
@@ -149,25 +182,7 @@ final class QueueingModel {
                           ? (double) (nowNanos - startNanos) / MILLISECOND
                           : Double.POSITIVE_INFINITY));
     }
-    while (latencies.size() < requestCount) {
-      runUntil(nowNanos + MILLISECOND);
-    }
-    Collections.sort(latencies);
-    double sentCount = countRequests(server -> true);
-    return new Result(
-        (double) latencies.stream().filter(latency -> latency.isInfinite()).count() / requestCount,
-        sentCount / requestCount / keyCount - 1,
-        (double) pingCount / requestCount / keyCount,
-        countRequests(server -> server.group == 0) / sentCount,
-        clients.stream()
-                .mapToDouble(client -> client.state.crossZoneAnswerCount.doubleValue())
-                .sum()
-            / requestCount
-            / keyCount,
-        latencies.get(requestCount / 2),
-        latencies.get(requestCount * 9 / 10),
-        latencies.get(requestCount * 99 / 100),
-        latencies.get((int) (requestCount * 999L / 1000)));
+    return latencies;
   }
 
   private double countRequests(Predicate<ModelServer> filter) {

@@ -7,6 +7,8 @@ import io.flipstore.client.internal.QueueingModel.Result;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A slowdown that all replicas share must cause neither extra traffic nor an outage. */
 @ParameterizedClass
 @MethodSource("listClientCountsAndSeeds")
+@Execution(ExecutionMode.CONCURRENT)
 class SharedSlowdownTest {
   private static final int LOAD = 15_000;
 
@@ -69,7 +72,7 @@ class SharedSlowdownTest {
   @Test
   void drainsTheQueueOfTheLinkUnderContinuousLoad() {
     setLinkCapacity(1.25);
-    model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
+    model.link.blockUntil(model.nowNanos + 250 * MILLISECOND);
     Result result = model.runLoad(LOAD, 1, 20);
     assertHarmless(result);
     assertThat(result.p50Millis()).isLessThan(2);

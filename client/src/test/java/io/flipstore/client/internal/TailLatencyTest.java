@@ -4,10 +4,14 @@ import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.internal.QueueingModel.Result;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.protocol.wire.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** One copy per zone in a {@link QueueingModel}: zones 1 ms apart, with busy or sparse clients. */
 @ParameterizedClass
 @MethodSource("listClientCountsAndSeeds")
+@Execution(ExecutionMode.CONCURRENT)
 class TailLatencyTest {
   private static final int SERVER_COUNT = 9;
   private static final int LOAD_PER_SERVER = 1250;
@@ -129,6 +134,38 @@ class TailLatencyTest {
         .isGreaterThan(minGoodputShare);
     assertThat(result.extraShare()).isLessThan(0.1);
     assertThat(model.runLoad(LOAD / 2.0 / keyCount, keyCount, 1).errorShare()).isZero();
+  }
+
+  @Test
+  void hasNormalLatencyOneSecondAfterAnOverload() {
+    model.servers.forEach(server -> server.lookupsPerSecond = LOAD_PER_SERVER / 3.0);
+    // More capacity under a constant load stands for the end of the overload, without a pause.
+    model.schedule(
+        4000 * MILLISECOND,
+        () -> model.servers.forEach(server -> server.lookupsPerSecond = 2.0 * LOAD_PER_SERVER));
+    model.sendRequests(LOAD, 1, 5);
+    Result result = model.runLoad(LOAD, 1, 1);
+    assertThat(result.errorShare()).isZero();
+    assertThat(result.p99Millis()).isLessThan(5);
+  }
+
+  @Test
+  void releasesTheWindowSlotsOfDeniedLookups() {
+    model.servers.forEach(server -> {
+      server.isFull = true;
+      server.refusalCode = ErrorCode.PERMISSION_DENIED;
+    });
+    assertThat(model.runLoad(LOAD, 1, 0.9).errorShare()).isOne();
+    model.servers.forEach(server -> server.isFull = false);
+    assertThat(model.runLoad(LOAD, 1, 0.05).p999Millis()).isLessThan(5);
+  }
+
+  @Test
+  void keepsLargeBatchesInTheirZone() {
+    model.servers.forEach(server -> server.lookupsPerSecond = 50_000);
+    for (int batchIndex = 0; batchIndex < 10; batchIndex++) {
+      assertThat(model.runLoad(1, 10_000, 1).crossZoneShare()).isLessThan(0.01);
+    }
   }
 
   @Test

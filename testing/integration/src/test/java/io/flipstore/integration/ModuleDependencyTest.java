@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathFactory;
@@ -54,6 +55,29 @@ class ModuleDependencyTest {
           assertThat(Files.readString(file))
               .as(file.toString())
               .doesNotContainPattern("client[.]internal");
+        }
+      }
+    }
+  }
+
+  @Test
+  void clientPackagesImportOnlyEarlierOnes() throws Exception {
+    List<String> packages = List.of("transport", "routing", "balancing", "retry");
+    Pattern internalImport =
+        Pattern.compile("import (?:static )?io[.]flipstore[.]client[.]internal[.](\\w+)");
+    for (String name : packages) {
+      try (Stream<Path> files =
+          Files.list(
+              TestPaths.PROJECT_DIRECTORY.resolve(
+                  "client/src/main/java/io/flipstore/client/internal", name))) {
+        for (Path file : files.toList()) {
+          assertThat(
+                  internalImport
+                      .matcher(Files.readString(file))
+                      .results()
+                      .map(match -> match.group(1)))
+              .as(file.toString())
+              .isSubsetOf(packages.subList(0, packages.indexOf(name) + 1));
         }
       }
     }

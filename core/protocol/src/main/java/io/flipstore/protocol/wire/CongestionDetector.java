@@ -6,18 +6,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * The server's half of congestion control, for one read queue. Confined to its event loop.
  *
- * <p>As in CoDel, the queue is congested if even the fastest read of an interval was slow, which a
- * pause or an outlier does not cause. Each such interval raises the {@link LoadSignal}, which falls
- * with time, so the load that stays converges on what the disk can answer without a standing queue.
+ * <p>As in CoDel, the queue is congested if even the fastest read of an interval took much longer
+ * than the disk's own minimum, which a pause, an outlier or a slow device does not cause. Each such
+ * interval raises the {@link LoadSignal}, which falls with time, so the load that stays converges
+ * on what the disk can answer without a standing queue.
  */
 public final class CongestionDetector {
-  private static final long TARGET_NANOS = MILLISECONDS.toNanos(1);
+  private static final long TARGET_NANOS = MILLISECONDS.toNanos(2);
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-  private static final int MIN_INTERVAL_READS = 8;
+  private static final int MIN_INTERVAL_READS = 4;
 
-  // A throttled device alternates between full speed and none, so its fastest read shows nothing.
-  private static final long STALLED_READ_NANOS = 4 * TARGET_NANOS;
-  private static final int READS_PER_STALLED_READ = 8;
+  /** A device that is still slow when this share of its load has left has no queue. */
+  private static final double DRAINED_SHARE = 0.9;
 
   private static final double LOAD_DECREASE_FACTOR = 0.8;
 
@@ -28,12 +28,13 @@ public final class CongestionDetector {
 
   private final LoadSignal signal = new LoadSignal();
 
+  private long baseReadNanos = Long.MAX_VALUE;
+
   // The current interval.
   private long startNanos;
   private long busyNanos;
   private int readCount;
-  private int stalledReadCount;
-  private boolean wasLastIntervalStalled;
+  private long minReadNanos = Long.MAX_VALUE;
   private long minLatencyNanos = Long.MAX_VALUE;
   private boolean wasAlwaysBacklogged = true;
   private long lastCompletionNanos;
@@ -67,7 +68,7 @@ public final class CongestionDetector {
     busyNanos += Math.min(latencyNanos, nowNanos - lastCompletionNanos);
     lastCompletionNanos = nowNanos;
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
-    stalledReadCount += latencyNanos > STALLED_READ_NANOS ? 1 : 0;
+    minReadNanos = Math.min(minReadNanos, nowNanos - submitNanos);
     wasAlwaysBacklogged &= isBacklogged;
     if (++readCount >= MIN_INTERVAL_READS && nowNanos - startNanos >= MIN_INTERVAL_NANOS) {
       finishInterval(nowNanos);
@@ -75,10 +76,10 @@ public final class CongestionDetector {
   }
 
   private void finishInterval(long nowNanos) {
-    boolean isStalled = stalledReadCount * READS_PER_STALLED_READ > readCount;
-    boolean isCongested = minLatencyNanos > TARGET_NANOS || (isStalled && wasLastIntervalStalled);
-    wasLastIntervalStalled = isStalled;
-    stalledReadCount = 0;
+    if (minReadNanos < baseReadNanos || signal.getShare(nowNanos) > DRAINED_SHARE) {
+      baseReadNanos = minReadNanos;
+    }
+    boolean isCongested = minLatencyNanos > baseReadNanos + baseReadNanos / 2 + TARGET_NANOS;
     if (isCongested) {
       signal.setShare(1 - (1 - signal.getShare(nowNanos)) * LOAD_DECREASE_FACTOR, nowNanos);
     }
@@ -93,6 +94,7 @@ public final class CongestionDetector {
     busyNanos = 0;
     readCount = 0;
     minLatencyNanos = Long.MAX_VALUE;
+    minReadNanos = Long.MAX_VALUE;
     wasAlwaysBacklogged = true;
   }
 }

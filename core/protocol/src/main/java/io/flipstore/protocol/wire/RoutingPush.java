@@ -20,6 +20,9 @@ public record RoutingPush(
   /** Bounds the time that an event loop spends copying and encrypting one frame. */
   public static final int MAX_FRAGMENT_BYTES = 32 * 1024;
 
+  /** Above this age, the server counts as having lost contact with the coordinators. */
+  public static final int MAX_FRESH_AGE_MILLIS = 3000;
+
   /** The bytes of an update from {@code offset} on. */
   @SuppressWarnings("ArrayRecordComponent") // A message that is never compared or modified.
   public record Fragment(int updateLength, int offset, byte[] bytes) {}

@@ -6,8 +6,11 @@ import io.netty.buffer.ByteBuf;
  * The payload of {@link FrameType#SUBSCRIBE}.
  *
  * @param revision the routing revision that the client holds, or 0 for none
+ * @param acceptsRepliesAsKeepAlives whether any reply tells the client that its routing is still
+ *     fresh. The field is optional
  */
-public record Subscription(long revision, LargeUpdateMode mode) {
+public record Subscription(
+    long revision, LargeUpdateMode mode, boolean acceptsRepliesAsKeepAlives) {
   /**
    * How updates above {@link RoutingPush#MAX_FRAGMENT_BYTES} are sent. Ordinals are part of the
    * wire format.
@@ -23,12 +26,19 @@ public record Subscription(long revision, LargeUpdateMode mode) {
     FRAGMENT_ONCE
   }
 
+  public Subscription(long revision, LargeUpdateMode mode) {
+    this(revision, mode, false);
+  }
+
   public void writeFrame(ByteBuf out) {
     Frames.writeFrame(
         out,
         FrameType.SUBSCRIBE,
         Frames.CONNECTION_REQUEST_ID,
-        () -> Fields.writeEnum(out.writeLong(revision), mode));
+        () -> {
+          Fields.writeEnum(out.writeLong(revision), mode);
+          out.writeBoolean(acceptsRepliesAsKeepAlives);
+        });
   }
 
   public static Subscription readPayload(ByteBuf payload) {
@@ -37,6 +47,7 @@ public record Subscription(long revision, LargeUpdateMode mode) {
         payload.readLong(),
         payload.isReadable()
             ? Fields.readEnum(payload, LargeUpdateMode.values())
-            : LargeUpdateMode.ONE_FRAME);
+            : LargeUpdateMode.ONE_FRAME,
+        payload.isReadable() && payload.readBoolean());
   }
 }

@@ -1,7 +1,5 @@
 package io.flipstore.server.lookup;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.protocol.net.Transport;
@@ -53,7 +51,6 @@ public final class LookupServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LookupServer.class);
   private static final WriteBufferWaterMark REPLY_BACKLOG =
       new WriteBufferWaterMark(128 * 1024, 256 * 1024);
-  private static final long KEEP_ALIVE_MILLIS = 1000;
 
   private final LookupSettings settings;
 
@@ -103,8 +100,6 @@ public final class LookupServer implements AutoCloseable {
     cacheEraser = new CacheEraser(shared::eraseEntries);
     loops = new LookupLoops(settings, shared, ringOpener);
     getFallbacks().forEach(LOGGER::warn);
-    loops.acceptLoop.scheduleWithFixedDelay(
-        shared.relay::sendKeepAlives, KEEP_ALIVE_MILLIS, KEEP_ALIVE_MILLIS, MILLISECONDS);
   }
 
   /** Warms up the read path, binds the lookup port and returns its address. */

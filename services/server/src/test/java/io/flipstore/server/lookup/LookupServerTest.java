@@ -397,6 +397,24 @@ class LookupServerTest {
   }
 
   @Test
+  void replacesKeepAlivesWithRepliesUntilItsRoutingIsStale() throws IOException {
+    routingLog.publish(new Routing("cluster", 3, Map.of(), Map.of(), Map.of()));
+    server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
+    connection.sendFrames(
+        new Subscription(
+                3, Subscription.LargeUpdateMode.OMIT, /* acceptsRepliesAsKeepAlives= */ true)
+            ::writeFrame);
+    assertThat(receiveRouting().revision()).isEqualTo(3);
+    ByteBuf frame;
+    do {
+      sendLookups(connection, 1, requestId -> "key-5");
+      frame = connection.receiveFrame();
+    } while (Frames.getType(frame, 0) != FrameType.ROUTING);
+    assertThat(RoutingPush.readPayload(Frames.slicePayload(frame, 0)).ageMillis())
+        .isGreaterThan(RoutingPush.MAX_FRESH_AGE_MILLIS);
+  }
+
+  @Test
   void drainSendsGoAwayAndKeepsAnswering() throws IOException {
     server.startDrain();
     assertThat(Frames.getType(receiveReply(connection), 0)).isEqualTo(FrameType.GOAWAY);

@@ -37,6 +37,7 @@ final class ReplyWriter {
   private boolean isAwaitingBudget;
   private boolean isProgressCheckScheduled;
   private long sentBufferCount;
+  private long writeCount;
 
   /**
    * Creates the writer of {@code channel}.
@@ -55,12 +56,18 @@ final class ReplyWriter {
     return channel.isWritable() && largeBufferBytes < MAX_LARGE_BUFFER_BYTES && !isAwaitingBudget;
   }
 
+  /** Returns a number that rises whenever frames are written. */
+  public long getWriteCount() {
+    return writeCount;
+  }
+
   /** Returns the buffer to which the next frame is appended. */
   public ByteBuf getBuffer() {
     if (pending != null && pending.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }
     if (pending == null) {
+      writeCount++;
       pending = channel.alloc().directBuffer(expectedBytes);
     }
     return pending;

@@ -150,7 +150,7 @@ final class Connection extends ByteToMessageDecoder {
     } else {
       read.lane = Lane.INTERACTIVE;
       read.timeoutNanos = helloTimeoutNanos;
-      read.maxWaitNanos = helloTimeoutNanos - helloTimeoutNanos / 4;
+      read.maxWaitNanos = helloTimeoutNanos;
     }
   }
 

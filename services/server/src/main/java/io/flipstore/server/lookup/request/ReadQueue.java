@@ -22,6 +22,8 @@ final class ReadQueue {
     final ArrayDeque<DiskRead> reads = new ArrayDeque<>(2);
     int byteCount;
     boolean isRunnable;
+    long lastArrivalNanos;
+    int lastArrivalCount;
   }
 
   private final IdentityHashMap<Connection, Backlog> backlogs = new IdentityHashMap<>();
@@ -43,6 +45,17 @@ final class ReadQueue {
     return Math.min(runnableReadCount, turnCount * runnableBacklogs.size());
   }
 
+  /**
+   * Returns the queued reads that start before {@code read} of a large batch. Keys that arrived
+   * with it do not count, so that all of them are admitted or refused together.
+   */
+  int countReadsAheadOfBatch(DiskRead read) {
+    Backlog backlog = runnableReadCount == 0 ? null : backlogs.get(read.connection);
+    return backlog != null && backlog.isRunnable && backlog.lastArrivalNanos == read.arrivalNanos
+        ? Math.max(0, runnableReadCount - backlog.lastArrivalCount)
+        : runnableReadCount;
+  }
+
   boolean isFull(Connection connection) {
     Backlog backlog = byteCount < MAX_BYTES_PER_CONNECTION ? null : backlogs.get(connection);
     return backlog != null
@@ -57,6 +70,9 @@ final class ReadQueue {
       backlog.reads.addFirst(read);
     } else {
       backlog.reads.addLast(read);
+      backlog.lastArrivalCount =
+          backlog.lastArrivalNanos == read.arrivalNanos ? backlog.lastArrivalCount + 1 : 1;
+      backlog.lastArrivalNanos = read.arrivalNanos;
     }
     countRead(backlog, read, 1);
     resumeBacklog(backlog);

@@ -77,7 +77,7 @@ public final class ReadScheduler implements DiskReader.Listener {
     int aheadCount =
         Long.bitCount(~freeSlotBits)
             + (read.lane == Lane.BATCH
-                ? batchQueue.getRunnableReadCount()
+                ? batchQueue.countReadsAheadOfBatch(read)
                 : interactiveQueue.countReadsAhead(read.connection));
     if (congestion.predictWaitNanos(aheadCount, nowNanos) > read.maxWaitNanos
         || getQueue(read).isFull(read.connection)) {

@@ -69,22 +69,23 @@ public final class RoutingRelay {
     }
   }
 
-  public void sendKeepAlives() {
-    subscribers.forEach(RoutingSubscriber::schedulePush);
-  }
-
   /** Encoding a snapshot takes milliseconds, and so may the wait for the log's lock. */
   CompletableFuture<RoutingPush> createPushAsync(long clientRevision) {
     return CompletableFuture.supplyAsync(() -> createPush(clientRevision), encoder);
   }
 
-  private RoutingPush createPush(long clientRevision) {
-    // The age is read first, so that it never describes a later revision than the one sent.
+  long getAgeMillis() {
     long expiry = expiryNanos;
     long confirmed = confirmedAtNanos;
     long nowNanos = BootClock.readNanos();
-    long ageMillis =
-        nowNanos >= expiry ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.toMillis(nowNanos - confirmed);
+    return nowNanos >= expiry
+        ? Long.MAX_VALUE
+        : TimeUnit.NANOSECONDS.toMillis(nowNanos - confirmed);
+  }
+
+  private RoutingPush createPush(long clientRevision) {
+    // The age is read first, so that it never describes a later revision than the one sent.
+    long ageMillis = getAgeMillis();
     synchronized (log) {
       return new RoutingPush(
           getRevision(),

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 public // Tasks fail only once the event loop has stopped.
 final class RoutingSubscriber {
   private static final long BACKLOG_RETRY_MICROS = 1000;
+  private static final long KEEP_ALIVE_MILLIS = 1000;
 
   private final Channel channel;
   private final EventLoop eventLoop;
@@ -26,6 +28,9 @@ final class RoutingSubscriber {
   private final RoutingRelay relay;
   private LargeUpdateMode mode;
   private volatile long pushedRevision;
+  private final boolean acceptsRepliesAsKeepAlives;
+  private boolean wasLastPushFresh;
+  private long checkedWriteCount;
   private boolean isPushing;
   private boolean isPushDue;
   private volatile boolean isCancelled;
@@ -37,11 +42,17 @@ final class RoutingSubscriber {
     this.replies = replies;
     this.relay = relay;
     mode = subscription.mode();
+    acceptsRepliesAsKeepAlives = subscription.acceptsRepliesAsKeepAlives();
     pushedRevision = subscription.revision();
   }
 
   public void start() {
     relay.addSubscriber(this);
+    // A random phase keeps the keep-alives of clients that started together apart.
+    eventLoop.schedule(
+        this::sendKeepAlive,
+        ThreadLocalRandom.current().nextLong(KEEP_ALIVE_MILLIS),
+        TimeUnit.MILLISECONDS);
     schedulePush();
   }
 
@@ -70,6 +81,23 @@ final class RoutingSubscriber {
   /** Thread-safe. */
   void schedulePush() {
     eventLoop.execute(this::startPush);
+  }
+
+  /** The keep-alives of thousands of sparse clients would be a large part of their traffic. */
+  private void sendKeepAlive() {
+    if (isCancelled) {
+      return;
+    }
+    eventLoop.schedule(this::sendKeepAlive, KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
+    boolean hasSentReplies = replies.getWriteCount() != checkedWriteCount;
+    checkedWriteCount = replies.getWriteCount();
+    boolean isUpToDate =
+        wasLastPushFresh
+            && pushedRevision == relay.getRevision()
+            && relay.getAgeMillis() <= RoutingPush.MAX_FRESH_AGE_MILLIS;
+    if (!(acceptsRepliesAsKeepAlives && hasSentReplies && isUpToDate)) {
+      startPush();
+    }
   }
 
   // A client whose replies have backed up catches up at the first keep-alive after they drain.
@@ -139,6 +167,8 @@ final class RoutingSubscriber {
     new RoutingPush(push.revision(), Math.clamp(ageMillis, 0, Integer.MAX_VALUE), updates)
         .writeFrame(replies.getBuffer());
     replies.flush();
+    wasLastPushFresh = ageMillis >= 0 && ageMillis <= RoutingPush.MAX_FRESH_AGE_MILLIS;
+    checkedWriteCount = replies.getWriteCount();
     isPushing = false;
     if (isPushDue) {
       startPush();

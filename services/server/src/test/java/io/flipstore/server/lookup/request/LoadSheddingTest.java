@@ -153,9 +153,9 @@ class LoadSheddingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000,2240", "3000,6740", "2147483647,8990", Hello.UNKNOWN_TIMEOUT + ",8990"})
-  void refusesNoUntimedLookupThatEndsWithinThreeQuartersOfTheTimeout(
-      int timeoutMillis, int keyCount) throws IOException {
+  @CsvSource({"1000,2990", "3000,8990", "2147483647,8990", Hello.UNKNOWN_TIMEOUT + ",8990"})
+  void refusesNoUntimedLookupThatEndsWithinTheTimeout(int timeoutMillis, int keyCount)
+      throws IOException {
     Client client = connectClient(timeoutMillis);
     client.lane = null;
     client.concurrency = keyCount;
@@ -223,6 +223,23 @@ class LoadSheddingTest {
     advanceClock(100);
     // Only the running half of the slots is ahead of it.
     assertThat(client.answerMillis).contains((ReadScheduler.SLOT_COUNT / 2 + 1) / READS_PER_MILLI);
+  }
+
+  @Test
+  void admitsOrRefusesTheKeysOfABatchTogether() throws IOException {
+    Client busy = connectClient(TIMEOUT_MILLIS);
+    busy.lane = Lane.BATCH;
+    busy.sendLookups(READS_PER_TIMEOUT / 2);
+    advanceClock(100);
+    Client admitted = connectClient(TIMEOUT_MILLIS);
+    Client refused = connectClient(TIMEOUT_MILLIS);
+    for (Client client : List.of(admitted, refused)) {
+      client.lane = Lane.BATCH;
+      client.sendLookups(READS_PER_TIMEOUT / 5);
+    }
+    advanceClock(TIMEOUT_MILLIS);
+    assertThat(admitted.answerMillis).hasSize(READS_PER_TIMEOUT / 5);
+    assertThat(refused.refusalMillis).hasSize(READS_PER_TIMEOUT / 5);
   }
 
   @Test

@@ -1,0 +1,91 @@
+package io.flipstore.client.internal.balancing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.protocol.wire.Lane;
+
+/**
+ * One server as replica selection sees it: its windows, and whether it is ejected. Confined to one
+ * event loop.
+ *
+ * <p>A slow answer cannot tell a slow server from a slow link or client, but a duplicate can: if it
+ * was sent later and answered first, the first server was the problem. Only such losses eject a
+ * server.
+ *
+ * @param <T> the lookups that wait in its windows
+ */
+public final class Backend<T extends TimerQueue.Entry> {
+  private static final long MAX_EJECTION_NANOS = SECONDS.toNanos(2);
+
+  private static final long LOSS_MEMORY_NANOS = SECONDS.toNanos(10);
+
+  public final Endpoint endpoint;
+
+  private final SendWindow<T> interactiveWindow;
+  private final SendWindow<T> batchWindow;
+  private final SendWindow<T> largeValueWindow;
+  private boolean isLosing;
+  private long firstLossNanos;
+  private long lastLossNanos;
+
+  Backend(Endpoint endpoint, long nowNanos) {
+    this.endpoint = endpoint;
+    lastLossNanos = nowNanos - LOSS_MEMORY_NANOS;
+    interactiveWindow =
+        new SendWindow<>(
+            this, /* minSize= */ 1, /* initialSize= */ 512, /* maxSize= */ 8192, nowNanos);
+    batchWindow =
+        new SendWindow<>(
+            this, /* minSize= */ 48, /* initialSize= */ 128, /* maxSize= */ 8192, nowNanos);
+    largeValueWindow =
+        new SendWindow<>(this, /* minSize= */ 8, /* initialSize= */ 8, /* maxSize= */ 8, nowNanos);
+  }
+
+  public SendWindow<T> getWindow(Lane lane) {
+    return switch (lane) {
+      case INTERACTIVE -> interactiveWindow;
+      case BATCH -> batchWindow;
+      case LARGE_VALUE -> largeValueWindow;
+    };
+  }
+
+  /** Records that another replica answered a lookup that this one got first. */
+  public void recordLoss(long nowNanos) {
+    if (!isLosing) {
+      isLosing = true;
+      firstLossNanos = nowNanos;
+    }
+    lastLossNanos = nowNanos;
+  }
+
+  /** Returns whether it has given no timely answer since its last loss. */
+  public boolean isLosing() {
+    return isLosing;
+  }
+
+  public boolean hasLostRecently(long nowNanos) {
+    return nowNanos - lastLossNanos < LOSS_MEMORY_NANOS;
+  }
+
+  /** Records that it answered a lookup first, and before a hedge was due. */
+  public void recordTimelyAnswer() {
+    isLosing = false;
+  }
+
+  /**
+   * Returns whether it has sent nothing since its last loss, or that loss is recent: a server is
+   * avoided for twice as long as it has been losing. That suits busy and sparse clients alike.
+   */
+  public boolean isEjected(long nowNanos) {
+    return isLosing
+        && nowNanos - lastLossNanos
+            < Math.max(
+                endpoint.getReplyWaitNanos(nowNanos),
+                Math.min(MAX_EJECTION_NANOS, 2 * (lastLossNanos - firstLossNanos)));
+  }
+
+  public boolean isSheddingLoad(long nowNanos) {
+    return endpoint.load.getShare(nowNanos) > 0;
+  }
+}

@@ -1,0 +1,191 @@
+package io.flipstore.client.internal.balancing;
+
+import io.flipstore.client.internal.transport.ConnectionPool;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.client.internal.transport.FallbackGroups;
+import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.wire.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the replica whose worst {@link Penalty} is the mildest, at random among equals. Latency is
+ * no input, so a slowdown that all replicas share moves no lookups. Confined to one event loop.
+ *
+ * @param <T> the lookups
+ */
+public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.Lookup> {
+  /** What the choice depends on in a lookup. */
+  public interface Lookup {
+    Lane getLane();
+
+    boolean hasTried(Endpoint endpoint);
+
+    /** Returns whether its last error shows that a replica cannot answer it at all. */
+    boolean hasPermanentError();
+
+    /**
+     * Returns whether it has waited for {@code zone} so long or so often that the zone may be down.
+     */
+    boolean suspectsZone(String zone, long failoverNanos, long nowNanos);
+
+    boolean wasSent();
+
+    /** Returns whether it belongs to a large batch that has used a quarter of its timeout. */
+    boolean isInDelayedBatch(long nowNanos);
+  }
+
+  /** The reasons to avoid a replica. Each outweighs all earlier ones together. */
+  private enum Penalty {
+    TRANSFERRING,
+    NOT_CONNECTED,
+    WINDOW_FULL,
+    OTHER_ZONE,
+    SECOND_FALLBACK_GROUP,
+    SHEDDING_LOAD,
+
+    DRAINING,
+    /** It would keep a lookup waiting that has already waited. */
+    BLOCKED,
+    SUSPECTED_ZONE,
+    EJECTED,
+
+    UNREADY,
+    LAST_RESORT;
+
+    @SuppressWarnings("EnumOrdinal") // The order is the priority.
+    int getCostIf(boolean applies) {
+      return applies ? 1 << (ZONE_ORDER_BITS + ordinal()) : 0;
+    }
+  }
+
+  private static final int ZONE_ORDER_BITS = 8;
+
+  private final ConnectionPool pool;
+  private final long failoverNanos;
+  private final List<@Nullable Backend<T>> backendsByNumber = new ArrayList<>();
+
+  public ReplicaSelector(ConnectionPool pool) {
+    this.pool = pool;
+    failoverNanos = pool.settings.failoverDelay().toNanos();
+  }
+
+  /**
+   * Returns null if {@code lookup} has tried every usable replica.
+   *
+   * @param sheddingRank from 0 to 1; a server that sheds a share of its load loses the lookups
+   *     ranked below it
+   */
+  public @Nullable Backend<T> selectReplica(
+      T lookup, List<Replica> replicas, double sheddingRank, long nowNanos) {
+    Backend<T> best = null;
+    int bestCost = Integer.MAX_VALUE;
+    int tieCount = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      Replica replica = replicas.get(index);
+      Endpoint endpoint = pool.findEndpoint(replica.serverNumber());
+      if (endpoint == null
+          || Penalty.OTHER_ZONE.getCostIf(endpoint.isCrossZone) > bestCost
+          || !endpoint.isUsable()
+          || lookup.hasTried(endpoint)) {
+        continue;
+      }
+      Backend<T> backend = getBackend(replica.serverNumber(), endpoint, nowNanos);
+      int cost = computeCost(backend, replica, lookup, sheddingRank, nowNanos);
+      if (cost <= bestCost) {
+        tieCount = cost < bestCost ? 1 : tieCount + 1;
+        bestCost = cost;
+        if (tieCount == 1 || pool.random.nextInt(tieCount) == 0) {
+          best = backend;
+        }
+      }
+    }
+    // Silence alone moves no lookup, since a shared link causes it too. It only ends hopeless ones.
+    if (best != null
+        && best.endpoint.isUnresponsive(nowNanos)
+        && !hasResponsiveReplica(lookup, replicas, nowNanos)) {
+      return null;
+    }
+    return best == null
+            || pool.isWithinConnectionLimit(best.endpoint)
+            || hasOnlyLastResorts(lookup, replicas)
+        ? best
+        : null;
+  }
+
+  private int computeCost(
+      Backend<T> backend, Replica replica, T lookup, double sheddingRank, long nowNanos) {
+    Endpoint endpoint = backend.endpoint;
+    boolean isWindowFull = !backend.getWindow(lookup.getLane()).hasRoom();
+    // The keys of a batch that leave their zone all prefer the same other one.
+    int zoneOrder =
+        (endpoint.zone.hashCode() * Double.hashCode(sheddingRank))
+            >>> (Integer.SIZE - ZONE_ORDER_BITS);
+    return (endpoint.isCrossZone ? zoneOrder : 0)
+        | Penalty.TRANSFERRING.getCostIf(endpoint.hasTransferTurn)
+        | Penalty.NOT_CONNECTED.getCostIf(!endpoint.isEstablished())
+        | Penalty.WINDOW_FULL.getCostIf(isWindowFull)
+        | Penalty.OTHER_ZONE.getCostIf(endpoint.isCrossZone)
+        | Penalty.SECOND_FALLBACK_GROUP.getCostIf(
+            endpoint.fallbackRank == FallbackGroups.Rank.SECONDARY)
+        | Penalty.SUSPECTED_ZONE.getCostIf(
+            lookup.suspectsZone(endpoint.zone, failoverNanos, nowNanos))
+        // One rank per call serves all replicas, so equally congested servers exchange no lookups.
+        | Penalty.SHEDDING_LOAD.getCostIf(sheddingRank < endpoint.load.getShare(nowNanos))
+        | Penalty.DRAINING.getCostIf(!endpoint.isInRotation())
+        | Penalty.BLOCKED.getCostIf(isBlocked(backend, lookup, nowNanos))
+        | Penalty.EJECTED.getCostIf(backend.isEjected(nowNanos))
+        | Penalty.UNREADY.getCostIf(!replica.isReady())
+        | Penalty.LAST_RESORT.getCostIf(endpoint.fallbackRank == FallbackGroups.Rank.LAST_RESORT);
+  }
+
+  private boolean isBlocked(Backend<T> backend, T lookup, long nowNanos) {
+    Endpoint endpoint = backend.endpoint;
+    SendWindow<T> window = backend.getWindow(lookup.getLane());
+    boolean isSilent = endpoint.getReplyWaitNanos(nowNanos) > failoverNanos;
+    // Only a lost race moves first attempts away from a silent server, since others may be silent
+    // too.
+    boolean mayAvoid =
+        lookup.wasSent()
+            ? endpoint.isCrossZone
+                || lookup.suspectsZone(endpoint.zone, /* failoverNanos= */ 0, nowNanos)
+            : lookup.isInDelayedBatch(nowNanos) && (endpoint.isCrossZone || !isSilent);
+    return mayAvoid
+        && (isSilent
+            || !window.hasRoom()
+            || window.isSlowerThan(pool.unresponsiveNanos / 2, nowNanos));
+  }
+
+  private boolean hasResponsiveReplica(T lookup, List<Replica> replicas, long nowNanos) {
+    return replicas.stream()
+        .map(replica -> pool.findEndpoint(replica.serverNumber()))
+        .anyMatch(endpoint ->
+            endpoint != null
+                && endpoint.isUsable()
+                && !endpoint.isUnresponsive(nowNanos)
+                && !lookup.hasTried(endpoint));
+  }
+
+  private boolean hasOnlyLastResorts(T lookup, List<Replica> replicas) {
+    return replicas.stream()
+        .map(replica -> pool.findEndpoint(replica.serverNumber()))
+        .allMatch(endpoint ->
+            endpoint == null
+                || endpoint.fallbackRank == FallbackGroups.Rank.LAST_RESORT
+                || endpoint.isDown()
+                || (lookup.hasPermanentError() && lookup.hasTried(endpoint)));
+  }
+
+  private Backend<T> getBackend(int serverNumber, Endpoint endpoint, long nowNanos) {
+    while (backendsByNumber.size() <= serverNumber) {
+      backendsByNumber.add(null);
+    }
+    Backend<T> backend = backendsByNumber.get(serverNumber);
+    if (backend == null || backend.endpoint != endpoint) {
+      backend = new Backend<>(endpoint, nowNanos);
+      backendsByNumber.set(serverNumber, backend);
+    }
+    return backend;
+  }
+}

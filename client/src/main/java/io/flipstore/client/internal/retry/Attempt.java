@@ -1,0 +1,105 @@
+package io.flipstore.client.internal.retry;
+
+import io.flipstore.client.internal.balancing.SendWindow;
+import io.flipstore.client.internal.balancing.TimerQueue;
+import io.flipstore.client.internal.routing.WarmUp;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.client.internal.transport.LookupFrame;
+import io.flipstore.protocol.wire.FrameType;
+import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Lane;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** One lookup frame sent to one server. It is queued while it holds a slot of its window. */
+final class Attempt extends TimerQueue.Entry implements LookupFrame {
+  enum Outcome {
+    /** It completed its lookup. */
+    FIRST_ANSWER,
+
+    /** It was answered after its lookup had ended. */
+    LATE_ANSWER,
+
+    /** The server sent an error, and is not asked again. */
+    ERROR,
+
+    /** The same server may be asked again: on a new connection, or in another lane. */
+    REPEATABLE
+  }
+
+  final KeyLookup lookup;
+  final Lane lane;
+  final Endpoint endpoint;
+  final SendWindow<KeyLookup> window;
+  final long sentNanos;
+  final @Nullable Attempt previous;
+
+  /** Whether its latency describes the server, and not the size of the call. */
+  final boolean isLatencySample;
+
+  /** Null while it is in flight. */
+  @Nullable Outcome outcome;
+
+  /** Whether a later attempt was answered first. */
+  boolean hasLost;
+
+  Attempt(KeyLookup lookup, SendWindow<KeyLookup> window, long sentNanos) {
+
+    this.lookup = lookup;
+    this.window = window;
+    this.sentNanos = sentNanos;
+    lane = lookup.lane;
+    endpoint = window.backend.endpoint;
+    previous = lookup.lastAttempt;
+    isLatencySample = lane == Lane.INTERACTIVE || (lane == Lane.BATCH && window.isIdle());
+  }
+
+  /** Returns the part of its wait that the client's own lookups do not explain. */
+  long getOverdueNanos(long nowNanos) {
+    long elapsedNanos = nowNanos - sentNanos;
+    return switch (lane) {
+      case INTERACTIVE -> elapsedNanos;
+      case BATCH -> Math.min(elapsedNanos, window.getStallNanos(nowNanos));
+      // A duplicate of a large value is too costly for anything but an unresponsive server.
+      case LARGE_VALUE -> endpoint.isSendingLargeValues(nowNanos) ? 0 : elapsedNanos;
+    };
+  }
+
+  /** Returns whether its lookup has used so much of its time that only one more try fits. */
+  boolean isAtRisk(long nowNanos) {
+    long waitNanos = nowNanos - lookup.firstSentNanos;
+    return waitNanos > lookup.request.getRemainingNanos(lookup.firstSentNanos) / 5 * 2
+        && nowNanos - sentNanos > waitNanos / 8
+        && getOverdueNanos(nowNanos) > 0;
+  }
+
+  /** Returns whether it is about to fail a batch that is almost complete. */
+  boolean isStraggler(long nowNanos) {
+    return lookup.tokenCount == 0
+        && lookup.request.unansweredCount <= lookup.request.keys.length / 4
+        && isAtRisk(nowNanos);
+  }
+
+  @Override
+  public boolean isWarmUp() {
+    return lookup.version == WarmUp.VERSION;
+  }
+
+  @Override
+  public void writeFrame(ByteBuf out, int requestId) {
+    if (isWarmUp()) {
+      Frames.writeHeader(out, FrameType.PING, requestId, 0);
+      return;
+    }
+    Request<?> request = lookup.request;
+    Frames.writeTimedLookup(
+        out,
+        requestId,
+        lookup.version,
+        lookup.buildId,
+        request.keys[lookup.keyIndex],
+        request.getRemainingNanos(sentNanos),
+        request.getMaxWaitNanos(/* isRetry= */ previous != null, sentNanos),
+        lane);
+  }
+}

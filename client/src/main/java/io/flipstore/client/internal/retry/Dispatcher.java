@@ -1,0 +1,332 @@
+package io.flipstore.client.internal.retry;
+
+import io.flipstore.client.AccessDeniedException;
+import io.flipstore.client.ClientClosedException;
+import io.flipstore.client.FlipstoreException;
+import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.VersionRule;
+import io.flipstore.client.internal.balancing.TimerQueue;
+import io.flipstore.client.internal.routing.FloorMode;
+import io.flipstore.client.internal.routing.RoutingState;
+import io.flipstore.client.internal.routing.RoutingView;
+import io.flipstore.client.internal.routing.TableView;
+import io.flipstore.client.internal.transport.ConnectionPool;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.client.internal.transport.LookupFrame;
+import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.Lane;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes requests from version selection to completion or timeout, and leaves the choice of replicas
+ * to a {@link LookupSender} and a {@link RetryPolicy}. Confined to one event loop.
+ */
+public final class Dispatcher implements Router {
+  /** Receives the end of each request, before its future completes. */
+  public interface Listener {
+    void recordSuccess(Request<?> request, long nowNanos);
+
+    void recordFailure(Request<?> request, FlipstoreException failure);
+  }
+
+  /** Bounds the retries against servers that accept a connection and then close it. */
+  private static final int MAX_ATTEMPTS = 24;
+
+  private static final long MAX_BATCH_BYTES =
+      Math.max(Limits.MAX_VALUE_BYTES, Runtime.getRuntime().maxMemory() / 8);
+
+  private final Listener listener;
+  private final RoutingState state;
+  private final LookupCounters counters;
+  private final ConnectionPool pool;
+  private final RoutingView routing;
+  private final LookupSender sender;
+  private final RetryPolicy retries;
+  private final AtomicInteger pendingKeyCount;
+  private final long rerouteDelayNanos;
+  private final DeadlineQueue deadlines;
+
+  /** Lookups whose remaining replicas have not received the version yet. */
+  private final TimerQueue<KeyLookup> lookupsAwaitingServers = new TimerQueue<>();
+
+  private final Set<Request<?>> requestsAwaitingRouting = new LinkedHashSet<>();
+
+  public Dispatcher(
+      ConnectionPool pool,
+      RoutingState state,
+      LookupCounters counters,
+      Listener listener,
+      AtomicInteger pendingKeyCount,
+      long nowNanos) {
+    this.pool = pool;
+    this.state = state;
+    this.counters = counters;
+    this.listener = listener;
+    this.pendingKeyCount = pendingKeyCount;
+    routing = new RoutingView(pool, state);
+    sender = new LookupSender(pool, this);
+    retries = new RetryPolicy(pool.settings, sender, this, counters, nowNanos);
+    rerouteDelayNanos = pool.settings.failoverDelay().toNanos();
+    deadlines = new DeadlineQueue(pool.settings.timeout().toNanos());
+  }
+
+  public long getHedgeDelayNanos() {
+    return retries.getHedgeDelayNanos();
+  }
+
+  /** Adopts the client's newest routing, and resumes the requests that waited for it. */
+  public void refreshRouting(long nowNanos) {
+    if (!routing.tryRefresh(nowNanos)) {
+      return;
+    }
+    List<Request<?>> resumed = List.copyOf(requestsAwaitingRouting);
+    requestsAwaitingRouting.clear();
+    for (Request<?> request : resumed) {
+      routeRequest(request, nowNanos);
+    }
+  }
+
+  /** Returns whether a request needs newer routing than the client has. */
+  public boolean isAwaitingRouting() {
+    return !requestsAwaitingRouting.isEmpty();
+  }
+
+  public void startRequest(Request<?> request, long nowNanos) {
+    deadlines.addRequest(request);
+    request.sheddingRank = pool.random.nextDouble();
+    routeRequest(request, nowNanos);
+  }
+
+  public void handleAnswer(LookupFrame frame, byte @Nullable [] value, long nowNanos) {
+    Attempt attempt = (Attempt) frame;
+    boolean isFirst = !attempt.lookup.isDone;
+    if (isFirst) {
+      completeLookup(attempt, value, nowNanos);
+    }
+    retries.endAttempt(
+        attempt, isFirst ? Attempt.Outcome.FIRST_ANSWER : Attempt.Outcome.LATE_ANSWER, nowNanos);
+  }
+
+  public void handleLargeValue(LookupFrame frame, long nowNanos) {
+    ((Attempt) frame).lookup.lane = Lane.LARGE_VALUE;
+    repeatLookup(frame, nowNanos);
+  }
+
+  private void completeLookup(Attempt attempt, byte @Nullable [] value, long nowNanos) {
+    KeyLookup lookup = attempt.lookup;
+    lookup.markDone();
+    if (attempt.endpoint.isCrossZone) {
+      counters.crossZoneAnswerCount.increment();
+    }
+    Request<?> request = lookup.request;
+    request.valueBytes += value == null ? 0 : value.length;
+    if (request.valueBytes > MAX_BATCH_BYTES) {
+      failRequest(request, Failures.createBatchTooLarge(MAX_BATCH_BYTES));
+      return;
+    }
+    request.results[lookup.keyIndex] = new LookupResult(lookup.version, value);
+    if (--request.unansweredCount > 0) {
+      return;
+    }
+    VersionRule rule = Objects.requireNonNull(request.versionRule);
+    if (lookup.version < request.minVersion) {
+      // The predecessor of the token's version is still served; see TableView.selectVersion.
+      // The activation may have arrived while the lookup was in flight.
+      if (findTableOrReroute(lookup, nowNanos) != null) {
+        requestsAwaitingRouting.add(request);
+      }
+    } else if (lookup.version < rule.getUncertainVersion()) {
+      failRequest(request, Failures.createUncertainVersion(request.table, lookup.version));
+    } else if (state.floorMode == FloorMode.NONE || rule.tryDeliver(lookup.version)) {
+      releaseRequest(request);
+      listener.recordSuccess(request, nowNanos);
+      request.completeFuture();
+    } else {
+      routeRequest(request, nowNanos);
+    }
+  }
+
+  public void handleError(LookupFrame frame, ErrorReply error, long nowNanos) {
+    Attempt attempt = (Attempt) frame;
+    KeyLookup lookup = attempt.lookup;
+    lookup.recordError(error);
+    lookup.isServerBehind |=
+        error.routingRevision() < routing.getRevision()
+            && error.code() == ErrorCode.UNKNOWN_VERSION
+            && attempt.endpoint.recordRoutingLag(error.routingRevision(), nowNanos);
+    if (error.code() == ErrorCode.PERMISSION_DENIED && !lookup.isDone) {
+      String message = "The token has no read right on table '" + lookup.request.table + "'";
+      failRequest(lookup.request, new AccessDeniedException(message));
+    }
+    retries.endAttempt(attempt, Attempt.Outcome.ERROR, nowNanos);
+  }
+
+  /** Retries a lookup, on the same server if that is still the best. */
+  public void repeatLookup(LookupFrame frame, long nowNanos) {
+    Attempt attempt = (Attempt) frame;
+    retries.endAttempt(
+        attempt,
+        attempt.lookup.attemptCount < MAX_ATTEMPTS
+            ? Attempt.Outcome.REPEATABLE
+            : Attempt.Outcome.ERROR,
+        nowNanos);
+  }
+
+  /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
+  public long getNanosToNextTimer(long nowNanos) {
+    Request<?> earliest = deadlines.peekEarliest();
+    return earliest == null
+        ? Long.MAX_VALUE
+        : Math.min(
+            earliest.getRemainingNanos(nowNanos),
+            Math.min(
+                lookupsAwaitingServers.getRemainingNanos(rerouteDelayNanos, nowNanos),
+                Math.min(
+                    sender.getNanosToNextTimer(nowNanos), retries.getNanosToNextTimer(nowNanos))));
+  }
+
+  public void expireTimers(long nowNanos) {
+    Request<?> request;
+    while ((request = deadlines.peekEarliest()) != null
+        && request.getRemainingNanos(nowNanos) <= 0) {
+      if (!requestsAwaitingRouting.contains(request)) {
+        sender.recordOverload(request, nowNanos);
+      }
+      request.hasTimedOut = true;
+      failRequest(request, createTimeoutFailure(request));
+    }
+    for (KeyLookup lookup;
+        (lookup = lookupsAwaitingServers.pollExpired(rerouteDelayNanos, nowNanos)) != null; ) {
+      routeRequest(lookup.request, nowNanos);
+    }
+    sender.expireTimers(nowNanos);
+    retries.expireTimers(nowNanos);
+  }
+
+  public void failAllRequests() {
+    for (Request<?> request; (request = deadlines.peekEarliest()) != null; ) {
+      failRequest(request, new ClientClosedException("The client is closed"));
+    }
+  }
+
+  @Override
+  public void shedRequest(Request<?> request) {
+    failRequest(request, Failures.createNoCapacity(request));
+  }
+
+  private void failRequest(Request<?> request, FlipstoreException failure) {
+    request.cancelLookups();
+    requestsAwaitingRouting.remove(request);
+    counters.errorCount.add(request.keys.length);
+    releaseRequest(request);
+    listener.recordFailure(request, failure);
+    request.future.completeExceptionally(failure);
+  }
+
+  private void releaseRequest(Request<?> request) {
+    deadlines.removeRequest(request);
+    counters.lookupCount.add(request.keys.length);
+    pendingKeyCount.addAndGet(-request.keys.length);
+  }
+
+  private void routeRequest(Request<?> request, long nowNanos) {
+    request.cancelLookups();
+    TableView table = routing.findTable(request.table);
+    if (table == null) {
+      failRequest(request, Failures.createUnknownTable(request.table));
+      return;
+    }
+    VersionRouting version = table.selectVersion(request.minVersion);
+    if (version == null) {
+      // The activation may have happened already and be on its way to this client.
+      requestsAwaitingRouting.add(request);
+    } else {
+      startLookups(request, table, version, nowNanos);
+    }
+  }
+
+  private void startLookups(
+      Request<?> request, TableView table, VersionRouting version, long nowNanos) {
+    // A reply to a lookup of the previous version must not reach the results of this one.
+    request.cancelLookups();
+    if (request.lookups.length > 0) {
+      counters.retryCount.add(request.keys.length);
+    }
+    KeyLookup[] lookups = new KeyLookup[request.keys.length];
+    for (int index = 0; index < lookups.length; index++) {
+      int partition = table.computePartition(version, request.keys[index]);
+      lookups[index] =
+          new KeyLookup(
+              request, index, version.version(), table.getQualifiedBuildId(version), partition);
+    }
+    request.lookups = lookups;
+    request.versionRule = table.versionRule;
+    request.unansweredCount = lookups.length;
+    request.valueBytes = 0;
+    sender.startLookups(request, table, nowNanos);
+  }
+
+  @Override
+  public void handleNoReplica(KeyLookup lookup, TableView table, long nowNanos) {
+    boolean isOverloaded = lookup.isRefusedAsOverloaded();
+    if (!isOverloaded && lookup.highestServerRevision > routing.getRevision()) {
+      lookup.request.cancelLookups();
+      requestsAwaitingRouting.add(lookup.request);
+    } else if (lookup.isServerBehind) {
+      if (lookup.successorVersion == 0 || !tryStartSuccessor(lookup, table, nowNanos)) {
+        lookupsAwaitingServers.startTimer(lookup, nowNanos);
+      }
+    } else if (isOverloaded || !tryStartSuccessor(lookup, table, nowNanos)) {
+      if (isOverloaded) {
+        sender.recordOverload(lookup.request, nowNanos);
+      }
+      List<Endpoint> endpoints =
+          table.getReplicas(lookup.version, lookup.partition).stream()
+              .map(replica -> pool.findEndpoint(replica.serverNumber()))
+              .filter(Objects::nonNull)
+              .toList();
+      failRequest(
+          lookup.request, Failures.createNoReplica(lookup, endpoints, state.revisionConflict));
+    }
+  }
+
+  @Override
+  public boolean tryStartSuccessor(KeyLookup lookup, TableView table, long nowNanos) {
+    VersionRouting successor =
+        table.versionRule.selectSuccessor(table.routing, lookup.version, lookup.successorVersion);
+    if (successor != null) {
+      startLookups(lookup.request, table, successor, nowNanos);
+    }
+    return successor != null;
+  }
+
+  @Override
+  public @Nullable TableView findTableOrReroute(KeyLookup lookup, long nowNanos) {
+    TableView table = routing.findTable(lookup.request.table);
+    VersionRouting current = table == null ? null : table.selectVersion(lookup.request.minVersion);
+    if (current != null && current.version() <= lookup.version) {
+      return table;
+    }
+    routeRequest(lookup.request, nowNanos);
+    return null;
+  }
+
+  private FlipstoreException createTimeoutFailure(Request<?> request) {
+    if (request.lacksCapacity()) {
+      return Failures.createNoCapacity(request);
+    }
+    TableView table = routing.findTable(request.table);
+    return table != null && table.selectDeliverableVersion(request.minVersion) == null
+        ? Failures.createNoVersion(request, table.versionRule.getFloor())
+        : Failures.createTimeout(request.table, Duration.ofNanos(request.timeoutNanos));
+  }
+}

@@ -1,0 +1,105 @@
+package io.flipstore.client.internal.retry;
+
+import io.flipstore.client.internal.balancing.ReplicaSelector;
+import io.flipstore.client.internal.balancing.TimerQueue;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** The lookup of one key in one version, across all its attempts. */
+final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup {
+  final Request<?> request;
+  final int keyIndex;
+  final long version;
+  final long buildId;
+  final int partition;
+
+  Lane lane;
+
+  @Nullable Attempt lastAttempt;
+
+  /** Since when it has had an attempt in flight. */
+  long firstSentNanos;
+
+  int attemptCount;
+  int inFlightCount;
+  boolean isDone;
+
+  /** The duplicates that the {@link RetryBudget} has charged for it. */
+  int tokenCount;
+
+  @Nullable ErrorCode lastErrorCode;
+  long successorVersion;
+  long highestServerRevision;
+
+  /** Whether a server refused the version because its routing is older than the client's. */
+  boolean isServerBehind;
+
+  KeyLookup(Request<?> request, int keyIndex, long version, long buildId, int partition) {
+    this.request = request;
+    this.keyIndex = keyIndex;
+    this.version = version;
+    this.buildId = buildId;
+    this.partition = partition;
+    lane = request.getLane();
+  }
+
+  void markDone() {
+    isDone = true;
+    cancelTimer();
+  }
+
+  void recordError(ErrorReply error) {
+    lastErrorCode = error.code();
+    successorVersion = Math.max(successorVersion, error.successorVersion());
+    highestServerRevision = Math.max(highestServerRevision, error.routingRevision());
+  }
+
+  boolean isRefusedAsOverloaded() {
+    return lastErrorCode == ErrorCode.OVERLOADED;
+  }
+
+  @Override
+  public Lane getLane() {
+    return lane;
+  }
+
+  @Override
+  public boolean hasPermanentError() {
+    return lastErrorCode != null && !isRefusedAsOverloaded();
+  }
+
+  @Override
+  public boolean wasSent() {
+    return lastAttempt != null && lastAttempt.lane == lane;
+  }
+
+  @Override
+  public boolean isInDelayedBatch(long nowNanos) {
+    return lane == Lane.BATCH && nowNanos - request.startNanos > request.timeoutNanos / 4;
+  }
+
+  @Override
+  public boolean suspectsZone(String zone, long failoverNanos, long nowNanos) {
+    for (Attempt attempt = lastAttempt; attempt != null; attempt = attempt.previous) {
+      if (attempt.outcome != Attempt.Outcome.REPEATABLE
+          && attempt.endpoint.zone.equals(zone)
+          && (tokenCount > 0 || nowNanos - attempt.sentNanos > failoverNanos)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean hasTried(Endpoint endpoint) {
+    for (Attempt attempt = lastAttempt; attempt != null; attempt = attempt.previous) {
+      if (attempt.endpoint == endpoint && attempt.outcome != Attempt.Outcome.REPEATABLE) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

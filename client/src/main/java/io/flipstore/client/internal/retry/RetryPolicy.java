@@ -1,0 +1,202 @@
+package io.flipstore.client.internal.retry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.internal.balancing.Backend;
+import io.flipstore.client.internal.routing.TableView;
+import io.flipstore.client.internal.transport.Endpoint;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Decides when a late or refused lookup is sent to another replica, and learns from the end of
+ * every attempt. Confined to one event loop.
+ */
+final class RetryPolicy {
+  private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  private final LookupSender sender;
+  private final Router router;
+  private final LookupCounters counters;
+  private final RetryBudget budget;
+  private final HedgeRule rule;
+  private final long failoverNanos;
+  private final long maxCheckIntervalNanos;
+
+  /** Late or refused lookups that have no token or no replica to go to. */
+  private final CheckSchedule waitingLookups = new CheckSchedule();
+
+  RetryPolicy(
+      ClientSettings settings,
+      LookupSender sender,
+      Router router,
+      LookupCounters counters,
+      long nowNanos) {
+    this.sender = sender;
+    this.router = router;
+    this.counters = counters;
+    budget = new RetryBudget(settings.hedgeBudget(), nowNanos);
+    rule = new HedgeRule(settings, budget, nowNanos);
+    failoverNanos = settings.failoverDelay().toNanos();
+    maxCheckIntervalNanos = Math.max(MIN_CHECK_INTERVAL_NANOS, settings.timeout().toNanos() / 32);
+  }
+
+  long getHedgeDelayNanos() {
+    return rule.delay.getNanos();
+  }
+
+  /** Ends {@code attempt}, and replaces it if its lookup has no other. Every attempt ends here. */
+  void endAttempt(Attempt attempt, Attempt.Outcome outcome, long nowNanos) {
+    KeyLookup lookup = attempt.lookup;
+    attempt.outcome = outcome;
+    lookup.inFlightCount--;
+    if (outcome == Attempt.Outcome.FIRST_ANSWER || outcome == Attempt.Outcome.LATE_ANSWER) {
+      sender.adaptWindow(attempt, nowNanos);
+      rule.recordAnswer(attempt, nowNanos);
+      if (outcome == Attempt.Outcome.FIRST_ANSWER) {
+        recordWinner(attempt, nowNanos);
+      } else if (lookup.request.hasTimedOut) {
+        budget.recordExpiredAnswer(nowNanos);
+      }
+    } else if (!lookup.isDone) {
+      retryLookup(lookup, nowNanos);
+    }
+    sender.releaseSlot(attempt, nowNanos);
+  }
+
+  /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
+  long getNanosToNextTimer(long nowNanos) {
+    return Math.min(
+        sender.sentLookups.getRemainingNanos(getFirstCheckNanos(), nowNanos),
+        waitingLookups.getRemainingNanos(nowNanos));
+  }
+
+  void expireTimers(long nowNanos) {
+    for (KeyLookup lookup; (lookup = waitingLookups.pollDue(nowNanos)) != null; ) {
+      checkLookup(lookup, nowNanos);
+    }
+    for (KeyLookup lookup;
+        (lookup = sender.sentLookups.pollExpired(getFirstCheckNanos(), nowNanos)) != null; ) {
+      checkLookup(lookup, nowNanos);
+    }
+  }
+
+  private long getFirstCheckNanos() {
+    return Math.min(rule.delay.getLosingNanos(), maxCheckIntervalNanos);
+  }
+
+  private void recordWinner(Attempt winner, long nowNanos) {
+    int loserCount = 0;
+    for (Attempt loser = winner.previous; loser != null; loser = loser.previous) {
+      if (loser.outcome != Attempt.Outcome.REPEATABLE
+          && !isCompetingForCapacity(
+              loser, winner.window.backend, /* isAtRisk= */ true, nowNanos)) {
+        loser.hasLost = true;
+        loser.window.backend.recordLoss(nowNanos);
+        loserCount++;
+      }
+    }
+    int refundCount = Math.min(loserCount, winner.lookup.tokenCount);
+    budget.recordAnswer(refundCount, nowNanos);
+    KeyLookup waiting = refundCount == 0 ? null : waitingLookups.peekOldest();
+    if (waiting != null) {
+      checkLookup(waiting, nowNanos);
+    }
+  }
+
+  /**
+   * Load cannot cause a closed connection or an error other than OVERLOADED, so their retries need
+   * no token.
+   */
+  private void retryLookup(KeyLookup lookup, long nowNanos) {
+    TableView table = router.findTableOrReroute(lookup, nowNanos);
+    if (table == null || lookup.inFlightCount > 0) {
+      return;
+    }
+    if (lookup.isRefusedAsOverloaded()) {
+      checkLookup(lookup, nowNanos);
+    } else if (sender.routeLookup(lookup, table, nowNanos)) {
+      counters.retryCount.increment();
+    }
+  }
+
+  private void checkLookup(KeyLookup lookup, long nowNanos) {
+    Attempt attempt = Objects.requireNonNull(lookup.lastAttempt);
+    long nanosUntilHedge = rule.getNanosUntilLate(attempt, nowNanos);
+    // The interval grows with the wait, so that a backlog costs little CPU time.
+    long intervalNanos =
+        Math.min(maxCheckIntervalNanos, MIN_CHECK_INTERVAL_NANOS + nowNanos - attempt.sentNanos);
+    waitingLookups.scheduleCheck(
+        lookup,
+        nowNanos
+            + (nanosUntilHedge > 0 ? Math.min(nanosUntilHedge, intervalNanos) : intervalNanos));
+    if (lookup.inFlightCount == 0) {
+      retryRefusedLookup(lookup, nowNanos);
+    } else {
+      hedgeLookup(attempt, nowNanos);
+    }
+  }
+
+  private void retryRefusedLookup(KeyLookup lookup, long nowNanos) {
+    boolean isShedding = sender.isShedding(lookup.request, nowNanos);
+    if (budget.hasToken(lookup.tokenCount, nowNanos)
+        || (!isShedding && lookup.request.hasWaitedLong(nowNanos))) {
+      TableView table = router.findTableOrReroute(lookup, nowNanos);
+      if (table != null && sender.routeLookup(lookup, table, nowNanos)) {
+        chargeDuplicate(lookup, counters.retryCount);
+      }
+    } else if (isShedding) {
+      router.shedRequest(lookup.request);
+    }
+  }
+
+  private void hedgeLookup(Attempt attempt, long nowNanos) {
+    KeyLookup lookup = attempt.lookup;
+    HedgeRule.Verdict verdict = rule.judgeAttempt(attempt, nowNanos);
+    boolean isLost = verdict == HedgeRule.Verdict.LOST;
+    boolean isDue =
+        isLost
+            || (verdict == HedgeRule.Verdict.LATE && budget.hasToken(lookup.tokenCount, nowNanos));
+    // Behind a network partition, the replicas that have not refused the version never reply.
+    boolean isSuccessorDue =
+        lookup.successorVersion != 0 && nowNanos - attempt.sentNanos > failoverNanos;
+    TableView table = isDue || isSuccessorDue ? router.findTableOrReroute(lookup, nowNanos) : null;
+    if (table == null) {
+      return;
+    }
+    Backend<KeyLookup> next = sender.selectReplica(lookup, table, nowNanos);
+    if (next == null) {
+      sender.isolation.recordExhaustedLookup(lookup);
+      if (lookup.inFlightCount == 1) {
+        attempt.endpoint.pingBeforeUnresponsive(nowNanos);
+      }
+      if (isSuccessorDue) {
+        router.tryStartSuccessor(lookup, table, nowNanos);
+      }
+    } else if (isDue
+        && (isLost || next.getWindow(lookup.lane).hasRoom())
+        && !isCompetingForCapacity(attempt, next, attempt.isAtRisk(nowNanos), nowNanos)) {
+      chargeDuplicate(lookup, counters.hedgeCount);
+      sender.sendOrQueue(lookup, next, nowNanos);
+    }
+  }
+
+  /**
+   * Returns whether {@code attempt} is merely queued, and a duplicate would delay other lookups.
+   */
+  private boolean isCompetingForCapacity(
+      Attempt attempt, Backend<KeyLookup> next, boolean isAtRisk, long nowNanos) {
+    double minShare = isAtRisk ? Endpoint.CONGESTED_SHARE : 0;
+    return !attempt.endpoint.isUnresponsive(nowNanos)
+        && attempt.endpoint.load.getShare(nowNanos) > minShare
+        && (next.endpoint.load.getShare(nowNanos) > minShare
+            || sender.isShedding(attempt.lookup.request, nowNanos));
+  }
+
+  private void chargeDuplicate(KeyLookup lookup, LongAdder counter) {
+    budget.chargeDuplicate();
+    lookup.tokenCount++;
+    counter.increment();
+  }
+}

@@ -1,0 +1,74 @@
+package io.flipstore.client.internal.routing;
+
+import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.embedding.VersionRule;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.KeyHasher;
+import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing of one table with its version rule and a cached hasher. Confined to one event loop.
+ */
+public final class TableView {
+  public final TableRouting routing;
+  public final VersionRule versionRule;
+  private final @Nullable String zone;
+  private @Nullable KeyHasher hasher;
+  private long hashSeed;
+  private @Nullable BuildId buildId;
+  private long qualifiedBuildId;
+
+  TableView(TableRouting routing, VersionRule versionRule, @Nullable String zone) {
+    this.routing = routing;
+    this.versionRule = versionRule;
+    this.zone = zone;
+  }
+
+  /**
+   * Returns the version to request. A token that names a staging version is valid only once the
+   * leases on the activated version have expired, so that one is requested, for the error that
+   * names its successor. Its answers are never delivered.
+   */
+  public @Nullable VersionRouting selectVersion(long minVersion) {
+    VersionRouting version = selectDeliverableVersion(minVersion);
+    return version == null && isStaging(minVersion)
+        ? selectDeliverableVersion(FlipstoreClient.ANY_VERSION)
+        : version;
+  }
+
+  public @Nullable VersionRouting selectDeliverableVersion(long minVersion) {
+    return versionRule.selectVersion(routing, zone, minVersion);
+  }
+
+  public int computePartition(VersionRouting version, byte[] key) {
+    if (hasher == null || hashSeed != version.hashSeed()) {
+      hashSeed = version.hashSeed();
+      hasher = new KeyHasher(hashSeed);
+    }
+    return KeyHasher.getPartition(hasher.hashKey(key), version.partitionCount());
+  }
+
+  public long getQualifiedBuildId(VersionRouting version) {
+    if (!version.buildId().equals(buildId)) {
+      buildId = version.buildId();
+      qualifiedBuildId = buildId.getQualifiedId(routing.name());
+    }
+    return qualifiedBuildId;
+  }
+
+  /** Returns the replicas of a partition; none if the version has left the routing. */
+  public List<Replica> getReplicas(long versionNumber, int partition) {
+    VersionRouting version = routing.findVersion(versionNumber);
+    return version == null ? List.of() : version.partitions().get(partition);
+  }
+
+  private boolean isStaging(long versionNumber) {
+    VersionRouting version = routing.findVersion(versionNumber);
+    return version != null && version.phase() == VersionPhase.STAGING;
+  }
+}

@@ -1,0 +1,48 @@
+package io.flipstore.client.internal.transport;
+
+import io.flipstore.protocol.wire.LookupReport;
+import io.flipstore.protocol.wire.Subscription;
+
+/**
+ * One connection to a server. Frames accumulate until {@link #flushOutput}, and may be written
+ * before it is established. Confined to its event loop.
+ */
+public interface Connection {
+  interface Factory {
+    /** Starts to connect. The pool's listener is never called before this method returns. */
+    Connection openConnection(Endpoint endpoint, ConnectionPool pool, long nowNanos);
+  }
+
+  /** Returns whether the server has accepted the handshake. */
+  boolean isEstablished();
+
+  boolean isGoingAway();
+
+  boolean isFull();
+
+  /** Returns the time since the first request that no input has followed, or 0 if there is none. */
+  long getReplyWaitNanos(long nowNanos);
+
+  long getNanosSinceInput(long nowNanos);
+
+  /** May flush. If that closes the connection, the listener is called before this returns. */
+  void writeLookup(LookupFrame frame, long nowNanos);
+
+  void writePing(long nowNanos);
+
+  void writeSubscribe(Subscription subscription, long nowNanos);
+
+  void writeUnsubscribe();
+
+  boolean acceptsReports();
+
+  /** Returns the number of bytes written. */
+  int writeReport(LookupReport report);
+
+  /** Repeats the handshake if the token has been rotated since the last one. */
+  void refreshToken();
+
+  void flushOutput();
+
+  void close(String reason);
+}

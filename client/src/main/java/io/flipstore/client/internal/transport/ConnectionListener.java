@@ -1,0 +1,24 @@
+package io.flipstore.client.internal.transport;
+
+import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.RoutingPush;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the events of all connections of one event loop, on that loop. */
+public interface ConnectionListener {
+  /** Reports an answer; a null {@code value} means that the key is absent. */
+  void onAnswer(LookupFrame frame, byte @Nullable [] value, long nowNanos);
+
+  /** Reports that the value must be requested in the lane for large values. */
+  void onLargeValue(LookupFrame frame, long nowNanos);
+
+  void onError(Endpoint endpoint, LookupFrame frame, ErrorReply error, long nowNanos);
+
+  void onRouting(Endpoint endpoint, RoutingPush push, long nowNanos);
+
+  /** Follows the events of one socket read. */
+  void onReadComplete();
+
+  void onClose(Endpoint endpoint, List<LookupFrame> unansweredFrames);
+}

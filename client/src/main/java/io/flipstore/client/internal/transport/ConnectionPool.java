@@ -1,0 +1,183 @@
+package io.flipstore.client.internal.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.internal.transport.FallbackGroups.Rank;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerState;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints of one event loop: one per bootstrap address and per server in the routing. */
+public final class ConnectionPool {
+  /** Up to this cluster size, connections to other zones are also opened ahead of use. */
+  private static final int MAX_FULL_MESH_SERVERS = 32;
+
+  /** The connections outside the own zone and the fallback groups that failovers may open. */
+  public static final int MAX_LAST_RESORT_CONNECTIONS = 32;
+
+  private static final long MIN_UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(450);
+
+  /** A server that owes a reply and sends nothing for this long is unresponsive. */
+  public final long unresponsiveNanos;
+
+  public final ClientSettings settings;
+  final TransportState state;
+  public final EventLoop eventLoop;
+  final ConnectionListener listener;
+  final Connection.Factory connectionFactory;
+  public final SplittableRandom random;
+
+  private final long fallbackSeed;
+
+  // Separate limiters, so that a zone that is known to be dead does not delay other reconnects.
+  private final ReconnectLimiter availableServerLimiter;
+  private final ReconnectLimiter unavailableServerLimiter;
+
+  private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+  private Map<String, Endpoint> endpointsByAddress = new HashMap<>();
+  private List<Endpoint> endpoints = List.of();
+  private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
+  private long lastInputNanos;
+
+  public ConnectionPool(
+      TransportState state,
+      EventLoop eventLoop,
+      ConnectionListener listener,
+      Connection.Factory connectionFactory,
+      SplittableRandom random) {
+    this.state = state;
+    settings = state.settings;
+    unresponsiveNanos = Math.max(MIN_UNRESPONSIVE_NANOS, settings.timeout().toNanos() * 9 / 20);
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+    this.connectionFactory = connectionFactory;
+    this.random = random;
+    fallbackSeed = random.nextLong();
+    availableServerLimiter = new ReconnectLimiter(eventLoop);
+    unavailableServerLimiter = new ReconnectLimiter(eventLoop);
+  }
+
+  public @Nullable Endpoint findEndpoint(int serverNumber) {
+    return serverNumber < endpointsByNumber.length ? endpointsByNumber[serverNumber] : null;
+  }
+
+  /** Returns a mutable copy. */
+  public List<Endpoint> listEndpoints() {
+    return new ArrayList<>(endpoints);
+  }
+
+  /** Adds, updates and removes endpoints to match {@code routing}. */
+  public void applyRouting(Routing routing, long nowNanos) {
+    Map<String, Endpoint> unclaimed = endpointsByAddress;
+    endpointsByAddress = new HashMap<>();
+    for (String address : state.settings.bootstrap()) {
+      claimEndpoint(address, unclaimed, nowNanos).isPreconnected = false;
+    }
+    int highestNumber = routing.servers().keySet().stream().reduce(-1, Math::max);
+    endpointsByNumber = new Endpoint[highestNumber + 1];
+    String zone = state.settings.zone();
+    boolean isFullMesh =
+        routing.servers().size() <= MAX_FULL_MESH_SERVERS
+            || routing.servers().values().stream().noneMatch(server -> server.zone().equals(zone));
+    FallbackGroups fallbackGroups =
+        new FallbackGroups(
+            routing.servers().values().stream()
+                .filter(server -> !server.zone().equals(zone))
+                .toList(),
+            fallbackSeed);
+    for (ServerInfo server : routing.servers().values()) {
+      Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
+      endpointsByNumber[server.number()] = endpoint;
+      endpoint.applyState(server.state(), nowNanos);
+      endpoint.zone = server.zone();
+      endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
+      endpoint.fallbackRank =
+          isFullMesh || !endpoint.isCrossZone ? Rank.PRIMARY : fallbackGroups.getRank(server);
+      endpoint.hasTransferTurn = routing.hasTransferTurn(server);
+      endpoint.isPreconnected =
+          state.settings.isWarmUpEnabled() && (isFullMesh || !endpoint.isCrossZone);
+      endpoint.preconnect(nowNanos);
+    }
+    endpoints = List.copyOf(endpointsByAddress.values());
+    // Closing retries lookups, which must not happen in the middle of a routing change.
+    unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
+  }
+
+  public void recordInput(long nowNanos) {
+    lastInputNanos = nowNanos;
+  }
+
+  /** Returns whether any connection has received anything after {@code nanos}. */
+  public boolean hasInputSince(long nanos) {
+    return lastInputNanos - nanos > 0;
+  }
+
+  ReconnectLimiter getReconnectLimiter(ServerState serverState) {
+    return serverState == ServerState.UNAVAILABLE
+        ? unavailableServerLimiter
+        : availableServerLimiter;
+  }
+
+  void recordHandshake() {
+    availableServerLimiter.recordHandshake();
+    unavailableServerLimiter.recordHandshake();
+  }
+
+  /** Returns whether {@code endpoint} has a connection, or one more is within the limit. */
+  public boolean isWithinConnectionLimit(Endpoint endpoint) {
+    return endpoint.fallbackRank != Rank.LAST_RESORT
+        || endpoint.getConnection() != null
+        || endpoints.stream()
+                .filter(other ->
+                    other.fallbackRank == Rank.LAST_RESORT && other.getConnection() != null)
+                .count()
+            < MAX_LAST_RESORT_CONNECTIONS;
+  }
+
+  /** Runs each endpoint's periodic checks and returns the number of established connections. */
+  public int maintainConnections(long nowNanos) {
+    int establishedCount = 0;
+    for (Endpoint endpoint : endpoints) {
+      endpoint.maintainConnection(nowNanos);
+      establishedCount += endpoint.isEstablished() ? 1 : 0;
+    }
+    return establishedCount;
+  }
+
+  /** Returns whether a connection that is opened ahead of use is still in its first handshake. */
+  public boolean isPreconnecting() {
+    return endpoints.stream()
+        .anyMatch(
+            endpoint -> endpoint.isPreconnected && !endpoint.isEstablished() && !endpoint.isDown());
+  }
+
+  void scheduleFlush(Connection connection) {
+    unflushedConnections.add(connection);
+  }
+
+  public void flushConnections() {
+    for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
+      connection.flushOutput();
+    }
+  }
+
+  private Endpoint claimEndpoint(String address, Map<String, Endpoint> unclaimed, long nowNanos) {
+    return endpointsByAddress.computeIfAbsent(
+        address,
+        unused -> {
+          Endpoint existing = unclaimed.remove(address);
+          return existing != null
+              ? existing
+              : new Endpoint(address, /* isForLargeValues= */ false, this, nowNanos);
+        });
+  }
+}

@@ -1,0 +1,273 @@
+package io.flipstore.client.internal.transport;
+
+import io.flipstore.client.internal.transport.FallbackGroups.Rank;
+import io.flipstore.protocol.routing.ServerState;
+import io.flipstore.protocol.wire.Lane;
+import io.flipstore.protocol.wire.LoadSignal;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One server address: its connection, keep-alive and reconnect backoff. Confined to one loop. */
+public final class Endpoint {
+  /**
+   * A server is congested while it asks clients to send more than this share of its load elsewhere.
+   */
+  public static final double CONGESTED_SHARE = 0.5;
+
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /**
+   * Longer than the interval between a sparse client's hedges, each of which would need a
+   * handshake.
+   */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** Outlasts four retransmissions, so that a congested link does not cause reconnects. */
+  private static final long MIN_REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  public final String address;
+
+  /**
+   * Whether this is the second endpoint of its address, which only holds the connection of {@link
+   * Lane#LARGE_VALUE}.
+   */
+  final boolean isForLargeValues;
+
+  public final LoadSignal load = new LoadSignal();
+  private final ConnectionPool pool;
+  private final long pingIntervalNanos;
+
+  // Derived from routing by the pool.
+  public ServerState state = ServerState.SERVING;
+  public String zone = "";
+  public boolean isCrossZone;
+  public Rank fallbackRank = Rank.PRIMARY;
+  public boolean hasTransferTurn;
+  boolean isPreconnected;
+
+  private @Nullable Connection connection;
+  private @Nullable ConnectionFailure lastFailure;
+  private boolean isDown;
+  private boolean isRemoved;
+  private boolean isReconnectScheduled;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long lastUseNanos;
+  private @Nullable Endpoint largeValueEndpoint;
+  private long lastProbeNanos;
+  private long laggingRevision;
+  private long laggingSinceNanos;
+
+  Endpoint(String address, boolean isForLargeValues, ConnectionPool pool, long nowNanos) {
+    this.isForLargeValues = isForLargeValues;
+    this.address = address;
+    this.pool = pool;
+    pingIntervalNanos = applyJitter(pool.settings.pingInterval().toNanos());
+    lastUseNanos = nowNanos;
+    lastProbeNanos = nowNanos;
+  }
+
+  public long getReplyWaitNanos(long nowNanos) {
+    return connection == null ? 0 : connection.getReplyWaitNanos(nowNanos);
+  }
+
+  /** Returns whether a lookup can be sent. */
+  public boolean isUsable() {
+    return !isDown && (connection == null || !connection.isFull());
+  }
+
+  /** Returns whether it has owed a reply for almost half of the timeout. */
+  public boolean isUnresponsive(long nowNanos) {
+    return getReplyWaitNanos(nowNanos) >= pool.unresponsiveNanos;
+  }
+
+  /** Returns whether the connection for large values is not unresponsive. */
+  public boolean isSendingLargeValues(long nowNanos) {
+    return largeValueEndpoint != null && !largeValueEndpoint.isUnresponsive(nowNanos);
+  }
+
+  public boolean isCongested(long nowNanos) {
+    return load.getShare(nowNanos) > CONGESTED_SHARE;
+  }
+
+  /** Sends a ping unless a reply is already awaited. */
+  public void pingIfIdle(long nowNanos) {
+    if (getReplyWaitNanos(nowNanos + 1) == 0) {
+      acquireConnection(nowNanos).writePing(nowNanos);
+    }
+  }
+
+  public boolean isInRotation() {
+    return state == ServerState.SERVING && (connection == null || !connection.isGoingAway());
+  }
+
+  /**
+   * Sends one ping when the server is halfway to counting as unresponsive. That keeps the last
+   * replica of a partition usable if only one read is stuck.
+   */
+  public void pingBeforeUnresponsive(long nowNanos) {
+    long replyWaitNanos = getReplyWaitNanos(nowNanos);
+    if (connection != null
+        && replyWaitNanos > pool.unresponsiveNanos / 2
+        && nowNanos - lastProbeNanos > replyWaitNanos) {
+      lastProbeNanos = nowNanos;
+      connection.writePing(nowNanos);
+    }
+  }
+
+  /**
+   * Records that the server's routing {@code revision} is below the client's, and returns whether
+   * its next heartbeat is worth waiting for. It is not if the server has no routing, or has stopped
+   * receiving it.
+   */
+  public boolean recordRoutingLag(long revision, long nowNanos) {
+    if (revision != laggingRevision) {
+      laggingRevision = revision;
+      laggingSinceNanos = nowNanos;
+    }
+    return revision != 0 && nowNanos - laggingSinceNanos < MAX_ROUTING_LAG_NANOS;
+  }
+
+  public @Nullable Connection getConnection() {
+    return connection;
+  }
+
+  /** Returns the current connection, starting one if there is none. */
+  public Connection acquireConnection(long nowNanos) {
+    lastUseNanos = nowNanos;
+    if (connection == null) {
+      connection = pool.connectionFactory.openConnection(this, pool, nowNanos);
+    }
+    return connection;
+  }
+
+  public Connection acquireConnection(Lane lane, long nowNanos) {
+    if (lane != Lane.LARGE_VALUE) {
+      return acquireConnection(nowNanos);
+    }
+    if (largeValueEndpoint == null) {
+      largeValueEndpoint = new Endpoint(address, /* isForLargeValues= */ true, pool, nowNanos);
+    }
+    return largeValueEndpoint.acquireConnection(nowNanos);
+  }
+
+  public boolean isEstablished() {
+    return connection != null && connection.isEstablished();
+  }
+
+  /** Returns whether the server is known to be unreachable. A successful handshake readmits it. */
+  public boolean isDown() {
+    return isDown;
+  }
+
+  /** Returns why the last connection closed, or null if a handshake has succeeded since. */
+  public @Nullable ConnectionFailure getLastFailure() {
+    return lastFailure;
+  }
+
+  /**
+   * Readmits a server that returns to rotation at once, since a rolling restart stops the other
+   * replica next.
+   */
+  void applyState(ServerState newState, long nowNanos) {
+    if (isDown && newState == ServerState.SERVING && state != ServerState.SERVING) {
+      isDown = false;
+      backoffNanos = MIN_BACKOFF_NANOS;
+      if (isPreconnected) {
+        acquireConnection(nowNanos);
+      }
+    }
+    state = newState;
+  }
+
+  void recordHandshake() {
+    isDown = false;
+    lastFailure = null;
+    backoffNanos = MIN_BACKOFF_NANOS;
+    pool.recordHandshake();
+  }
+
+  public void recordClose(ConnectionFailure failure, boolean wasEstablished) {
+    connection = null;
+    lastFailure = failure;
+    // The loss of an established connection does not show that the next one will fail.
+    isDown |= !wasEstablished;
+    if (!isRemoved && !isReconnectScheduled && (isDown || isPreconnected)) {
+      scheduleReconnect();
+    }
+  }
+
+  void preconnect(long nowNanos) {
+    if (isPreconnected && connection == null && !isReconnectScheduled) {
+      acquireConnection(nowNanos);
+    }
+  }
+
+  /** Closes an unresponsive or unused connection, and pings an idle one. */
+  void maintainConnection(long nowNanos) {
+    if (largeValueEndpoint != null) {
+      largeValueEndpoint.maintainConnection(nowNanos);
+    }
+    Connection current = connection;
+    if (current == null) {
+      return;
+    }
+    long replyWaitNanos = current.getReplyWaitNanos(nowNanos);
+    long timeoutNanos = Math.max(MIN_REPLY_TIMEOUT_NANOS, pool.settings.timeout().toNanos());
+    long idleTimeoutNanos = fallbackRank == Rank.LAST_RESORT ? timeoutNanos : IDLE_TIMEOUT_NANOS;
+    if (replyWaitNanos > timeoutNanos) {
+      isDown = true;
+      current.close("no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms");
+    } else if (!isPreconnected && nowNanos - lastUseNanos > idleTimeoutNanos) {
+      current.close("connection was idle");
+    } else {
+      current.refreshToken();
+      if (replyWaitNanos == 0 && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
+        current.writePing(nowNanos);
+      }
+    }
+  }
+
+  /** Closes the connection permanently. */
+  public void close() {
+    isRemoved = true;
+    isDown = true;
+    if (largeValueEndpoint != null) {
+      largeValueEndpoint.close();
+    }
+    if (connection != null) {
+      connection.close("server was removed from the routing");
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
+  private void scheduleReconnect() {
+    isReconnectScheduled = true;
+    pool.eventLoop.schedule(
+        () -> pool.getReconnectLimiter(state).submitReconnect(this::tryReconnect),
+        applyJitter(backoffNanos),
+        TimeUnit.NANOSECONDS);
+    long limitNanos =
+        state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
+    backoffNanos = Math.min(limitNanos, 2 * backoffNanos);
+  }
+
+  private boolean tryReconnect() {
+    isReconnectScheduled = false;
+    if (isRemoved || connection != null) {
+      return false;
+    }
+    if (!pool.isWithinConnectionLimit(this)) {
+      scheduleReconnect();
+      return false;
+    }
+    acquireConnection(System.nanoTime());
+    return true;
+  }
+
+  private long applyJitter(long maxNanos) {
+    return pool.random.nextLong(maxNanos / 2, maxNanos);
+  }
+}

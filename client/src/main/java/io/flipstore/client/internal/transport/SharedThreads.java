@@ -1,0 +1,54 @@
+package io.flipstore.client.internal.transport;
+
+import io.flipstore.protocol.net.Addresses;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The daemon threads that all clients of a JVM share. They start on first use and end when unused.
+ */
+public final class SharedThreads {
+
+  /** Reads token files, which must not block an event loop. */
+  static final Executor BLOCKING_EXECUTOR = createExecutor(2, "flipstore-client-blocking");
+
+  /** Decodes routing updates, in the order of their arrival. */
+  public static final Executor ROUTING_EXECUTOR = createExecutor(1, "flipstore-client-routing");
+
+  static final AddressResolver RESOLVER = new AddressResolver(Addresses::resolveAddress);
+
+  private static final String EVENT_LOOP_NAME = "flipstore-client-io";
+  static final int LARGE_VALUE_THREAD_COUNT = 2;
+
+  public static final SharedEventLoops IO_LOOPS =
+      new SharedEventLoops(
+          EVENT_LOOP_NAME,
+          () ->
+              Integer.getInteger(
+                  "flipstore.client.threads",
+                  Math.min(16, Runtime.getRuntime().availableProcessors())));
+  static final SharedEventLoops LARGE_VALUE_LOOPS =
+      new SharedEventLoops("flipstore-client-large-value", () -> LARGE_VALUE_THREAD_COUNT);
+
+  private SharedThreads() {}
+
+  public static boolean isEventLoopThread() {
+    return Thread.currentThread().getName().startsWith(EVENT_LOOP_NAME);
+  }
+
+  private static Executor createExecutor(int threadCount, String threadName) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(threadName, true));
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

@@ -1,0 +1,2 @@
+/** Connections to servers: sockets, handshakes, keep-alives and reconnects. */
+package io.flipstore.client.internal.transport;

@@ -1,0 +1,91 @@
+package io.flipstore.client.internal.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReconnectLimiterTest {
+  private static final int SERVER_COUNT = 999;
+
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final ReconnectLimiter limiter = new ReconnectLimiter(channel.eventLoop());
+  private IntPredicate isServerUp = server -> false;
+  private int attemptCount;
+  private int handshakeCount;
+
+  @BeforeEach
+  void freezeClock() {
+    channel.freezeTime();
+  }
+
+  @Test
+  void limitsAttemptRateWhileAllServersAreDown() {
+    submitAllServers();
+    advanceMillis(10_000);
+    assertThat(attemptCount)
+        .isEqualTo(ReconnectLimiter.MAX_TOKENS + 10 * ReconnectLimiter.TOKENS_PER_SECOND);
+  }
+
+  @Test
+  void reachesEveryReturnedServerWhileTwoThirdsStayDown() {
+    submitAllServers();
+    advanceMillis(10_000);
+    isServerUp = server -> server % 3 == 0;
+    advanceMillis(1000);
+    assertThat(handshakeCount).isEqualTo(SERVER_COUNT / 3);
+  }
+
+  @Test
+  void keepsTokenOfSkippedReconnect() {
+    for (int count = 0; count < SERVER_COUNT; count++) {
+      limiter.submitReconnect(() -> false);
+    }
+    submitAllServers();
+    assertThat(attemptCount).isEqualTo(ReconnectLimiter.MAX_TOKENS);
+  }
+
+  @Test
+  void stopsRefillsWhenNoReconnectWaits() {
+    isServerUp = server -> true;
+    submitAllServers();
+    advanceMillis(1000);
+    assertThat(handshakeCount).isEqualTo(SERVER_COUNT);
+    assertThat(channel.runScheduledPendingTasks()).isEqualTo(-1);
+  }
+
+  private void submitAllServers() {
+    for (int server = 0; server < SERVER_COUNT; server++) {
+      submitServer(server);
+    }
+  }
+
+  /** Submits an attempt that ends after 10 ms, and is submitted again if it fails. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void submitServer(int server) {
+    limiter.submitReconnect(() -> {
+      attemptCount++;
+      channel.eventLoop().schedule(() -> finishAttempt(server), 10, TimeUnit.MILLISECONDS);
+      return true;
+    });
+  }
+
+  private void finishAttempt(int server) {
+    if (isServerUp.test(server)) {
+      handshakeCount++;
+      limiter.recordHandshake();
+    } else {
+      submitServer(server);
+    }
+  }
+
+  private void advanceMillis(int millis) {
+    for (int count = 0; count < millis; count++) {
+      channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+      channel.runScheduledPendingTasks();
+    }
+  }
+}

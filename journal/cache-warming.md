@@ -23,3 +23,59 @@ lookups/s of 100,000 records, in alternating runs:
 
 The goal of 1.25 times the steady p99 held in one run of three. The cause of the others was not isolated. One candidate is that the
 warmer finds a rate-limited disk's limit only by reaching it.
+
+## Repeating hits in place of scanning the cache
+
+**Problem.** Under Zipf load every swap waited the full 30 s. The scan loaded every cached key, also those that were requested once, and held
+the flip until it had finished, whatever the disk could carry.
+
+| Option | Outcome |
+|---|---|
+| Estimate the disk's capacity from its latency | Not built. A throttled disk is fast until it reaches its limit |
+| A setting for the disk's capacity | Not built. It has no safe default |
+| Scan only frequent entries | Not built. Frequencies saturate at 7, so they do not give the rate of the remaining misses |
+| **Repeat the live cache hits in the new version** (`63dbf23`) | Chosen. Hot keys come first, each file is warmed from its arrival, and the reads are those that a flip would add. A flip waits only while the warmer omits more than 1,000 reads/s |
+
+Three details failed first. These are single runs on a loaded machine, so they do not show each change's gain by itself.
+
+- Lowering the rate after the warmer's own slow reads gave 8.0 and 0.2 s of warming in two swaps. One slow read cannot tell a saturated disk
+  from an outlier. The rate now follows the share of lookups whose read takes over 2 ms, against that share before the swap.
+- A tolerance of 0.2% of lookups delayed 0.67% in `WarmingRateTest`'s model of a throttled disk. With 0.1% it is under 0.5%.
+- Dividing the allowance evenly among 20 tables gave 6.1 s of warming. Since `aa3d4f6` the server's total must exceed it too: 1.9 to 2.5 s on a quieter machine.
+
+Three alternating runs of `run-scenario SCENARIO servers=CHECKOUT echo_steps= generations=2 preloaded_generations=1 'steps=wait:10 swap'` on one
+32-core virtual machine. `swap-zipf` also had `keys=10000000 server_cores=3 load_cores=2 warm_up=12`. The scenarios ran at the same time on separate cores
+(8, 14 and 10), and the first and last shared a disk. No lookup failed.
+
+| Measure | `8320343` | `aa3d4f6` | Goal |
+|---|---|---|---|
+| `swap-zipf`: publish to live without the download, s | 34.7; 34.9; 34.7 | 4.0; 4.2; 4.3 | 5: met |
+| Its warming, s | 30.1; 30.1; 30.0 | 0; 0.1; 0 | |
+| Its download, s | 1.7; 1.7; 1.2 | 5.2; 5.1; 5.6 | |
+| Its p99, steady / swap, ms | 2.70 / 2.14; 3.84 / 4.58; 0.72 / 2.06 | 0.83 / 2.24; 1.04 / 2.66; 2.62 / 2.53 | |
+| `swap-tables`: the last of 20 tables, without its download, s | 34.0; 37.3; 18.3 | 9.5; 9.5; 10.5 | 10: met in two runs of three |
+| Its warming, s | 27.2; 30.0; 12.3 | 2.6; 2.0; 3.3 | |
+| Its swap p99, ms | 110; 440; 176 | 63; 449; 61 | |
+| `cached-flip`: p99, steady / swap, ms | 0.76 / 1.20; 0.72 / 1.17; 0.78 / 1.10 | 0.60 / 1.14; 0.49 / 1.06; 0.47 / 1.16 | |
+| Its ratio | 1.58; 1.61; 1.42 | 1.92; 2.16; 2.46 | 1.25: missed |
+| Its warming, s | 10.9; 10.8; 10.9 | 11.9; 11.8; 11.8 | |
+
+The slower download comes from pacing by deadline, and gives warming more time.
+
+**The miss in `cached-flip`.** The swap's p99 is level with the release's, and the steady p99 is lower, so the swap adds more: 0.55 to 0.69 ms against 0.33 to 0.44.
+In a run on another machine the windows had 0.16, 0.51 and 0.17 ms. The second holds the publish, the download and most of the warming, and the third holds the flip.
+So the flip itself is within the goal. The cause in the second window was not isolated. One candidate is that up to eight loader threads start together on the server's four cores.
+
+**The tail in `swap-tables`** is far over the limit in both releases. Twenty JVMs start at once on the cores that the servers and the generator use, which is the
+likely cause. It was not isolated either.
+
+## The other waits of a swap
+
+| Wait | Time | Decision |
+|---|---|---|
+| Start of the command, and checks | 1.0 s; 2.6 to 3.6 s for 20 commands at once | Kept |
+| Admission and the publish record | At most 0.1 s | Kept |
+| An idle server's next heartbeat | By its setting, at most 0.5 s in a small fleet. It counts as download | Kept: it bounds the leader's load |
+| Soak time | 3 s | Kept: it is the canary check |
+| A heartbeat round trip after each zone's flip | 0.5 to 0.7 s for three zones | Kept: the leader hears from one zone before the next flips |
+| Drain | 0.5 s | It now runs during the last zone's observation (`31affe2`). With one zone, canary and drain fell from 3.5 to 3.0 s |

@@ -12,6 +12,7 @@ import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.client.internal.transport.LookupFrame;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorReply;
+import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.RoutingPush;
@@ -160,10 +161,9 @@ final class ModelClient implements ConnectionListener {
       server.requestCount++;
       ByteBuf bytes = model.frameBuffer.clear();
       attempt.writeFrame(bytes, 1);
-      bytes.readerIndex(bytes.writerIndex() - 2 * Integer.BYTES - 1);
-      long timeoutNanos = 1000 * bytes.readUnsignedInt();
-      long maxWaitNanos = 1000 * bytes.readUnsignedInt();
-      Lane lane = Lane.values()[bytes.readByte()];
+      long timeoutNanos = Frames.getLookupTimeoutNanos(bytes, 0);
+      long maxWaitNanos = Frames.getLookupMaxWaitNanos(bytes, 0);
+      Lane lane = Frames.getLookupLane(bytes, 0);
       Runnable answer =
           () ->
               sendReply(nowNanos -> {

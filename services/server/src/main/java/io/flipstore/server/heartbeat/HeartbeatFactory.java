@@ -55,7 +55,9 @@ public final class HeartbeatFactory {
     return new Heartbeat(
         identity,
         ++sequence,
-        isStopping || process.isCertificateExpired(),
+        isStopping
+            || io.flipstore.server.lookup.request.Degradation.isDegraded()
+            || process.isCertificateExpired(),
         position.revision(),
         position.digests(),
         routingStore.getHighestRevision(),

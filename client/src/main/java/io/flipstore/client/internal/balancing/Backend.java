@@ -20,9 +20,6 @@ public final class Backend<T extends TimerQueue.Entry> {
 
   private static final long LOSS_MEMORY_NANOS = SECONDS.toNanos(10);
 
-  private static final boolean TRUSTS_ROUTING =
-      Boolean.getBoolean("flipstore.reported.degradation");
-
   public final Endpoint endpoint;
 
   private final SendWindow<T> interactiveWindow;
@@ -81,8 +78,7 @@ public final class Backend<T extends TimerQueue.Entry> {
    * avoided for twice as long as it has been losing. That suits busy and sparse clients alike.
    */
   public boolean isEjected(long nowNanos) {
-    return !TRUSTS_ROUTING
-        && isLosing
+    return isLosing
         && nowNanos - lastLossNanos
             < Math.max(
                 endpoint.getReplyWaitNanos(nowNanos),

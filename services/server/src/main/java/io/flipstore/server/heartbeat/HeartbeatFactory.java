@@ -55,9 +55,7 @@ public final class HeartbeatFactory {
     return new Heartbeat(
         identity,
         ++sequence,
-        isStopping
-            || io.flipstore.server.lookup.request.Degradation.isDegraded()
-            || process.isCertificateExpired(),
+        isStopping || process.isCertificateExpired(),
         position.revision(),
         position.digests(),
         routingStore.getHighestRevision(),

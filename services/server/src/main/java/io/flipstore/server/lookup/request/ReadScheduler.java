@@ -73,7 +73,6 @@ public final class ReadScheduler implements DiskReader.Listener {
   /** Starts, queues or refuses the first read of a lookup. */
   void admitRead(DiskRead read, long nowNanos) {
     read.connection.addPendingLookup();
-    Degradation.recordLoadShare(congestion.getSignal().getShare(nowNanos));
     read.connection.reportLoad(congestion.getSignal(), nowNanos);
     int aheadCount =
         Long.bitCount(~freeSlotBits)

@@ -65,6 +65,7 @@ The slower download comes from pacing by deadline, and gives warming more time.
 **The miss in `cached-flip`.** The swap's p99 is level with the release's, and the steady p99 is lower, so the swap adds more: 0.55 to 0.69 ms against 0.33 to 0.44.
 In a run on another machine the windows had 0.16, 0.51 and 0.17 ms. The second holds the publish, the download and most of the warming, and the third holds the flip.
 So the flip itself is within the goal. The cause in the second window was not isolated. One candidate is that up to eight loader threads start together on the server's four cores.
+One run with at most three threads warmed as fast, but the machine was too loaded to judge its tail, so that change was not kept.
 
 **The tail in `swap-tables`** is far over the limit in both releases. Twenty JVMs start at once on the cores that the servers and the generator use, which is the
 likely cause. It was not isolated either.

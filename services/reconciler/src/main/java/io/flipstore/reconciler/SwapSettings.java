@@ -28,10 +28,16 @@ public record SwapSettings(
     Duration stragglerTimeout,
     Duration settleTime,
     Duration drainTime) {
+  /**
+   * The count of a configuration that states none. New clusters state theirs, so a change here
+   * would affect only existing clusters, whose second groups would get no more servers.
+   */
+  private static final int UNSTATED_GROUPS_PER_ZONE = 2;
+
   public static final SwapSettings DEFAULTS =
       new SwapSettings(
           Duration.ofMinutes(30),
-          2,
+          UNSTATED_GROUPS_PER_ZONE,
           true,
           Duration.ofSeconds(30),
           Duration.ofSeconds(1),

@@ -52,6 +52,20 @@ class MainTest {
   }
 
   @Test
+  void initAndPlanDefaultToOneGroupPerZone() {
+    assertThat(
+            runCommand(
+                "init --dir DIR --insecure --coordinators localhost --servers localhost --bucket data"))
+        .isZero();
+    assertThat(directory.resolve("node.yaml"))
+        .content()
+        .containsPattern("groups_per_zone: \"?1\\b");
+
+    assertThat(runCommand("plan --keys 1B --rate 1k")).isZero();
+    assertThat(stdout.toString()).containsPattern("Groups per zone +1 +2");
+  }
+
+  @Test
   void failureIsOneLineWithExitCodeOne() {
     assertThat(runCommand("local stop --dir DIR")).isEqualTo(1);
     assertThat(stderr.toString()).startsWith("error: No local cluster in").hasLineCount(1);

@@ -27,7 +27,7 @@ record ClusterDefinition(
         UUID.randomUUID().toString(),
         TokenSet.generateToken(),
         false,
-        2,
+        ClusterFiles.DEFAULT_GROUPS_PER_ZONE,
         List.of(),
         Topology.EMPTY);
   }

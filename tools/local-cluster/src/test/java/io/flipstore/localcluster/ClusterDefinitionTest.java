@@ -22,13 +22,18 @@ class ClusterDefinitionTest {
   }
 
   @Test
+  void newClusterHasOneGroupPerZone() {
+    assertThat(initial.groupsPerZone()).isEqualTo(1);
+  }
+
+  @Test
   void keepsOptionsThatAreNotGivenAgain() {
     ClusterDefinition changed =
         initial.withOptions(
             createOptions()
                 .basePort(9000)
                 .gatewaysEnabled(false)
-                .groupsPerZone(1)
+                .groupsPerZone(2)
                 .addOverrides("swap.deadline=1m"));
 
     assertThat(changed.topology().getNode("server-a-0").port()).isEqualTo(9010);

@@ -178,6 +178,7 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, A
             .coordinatorCount(1)
             .zoneCount(1)
             .serversPerZone(2)
+            .groupsPerZone(2)
             .gatewaysEnabled(false);
     customizer.accept(options);
     cluster = LocalCluster.start(options);

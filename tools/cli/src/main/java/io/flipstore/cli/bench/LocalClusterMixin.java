@@ -2,6 +2,7 @@ package io.flipstore.cli.bench;
 
 import io.flipstore.cli.UsageException;
 import io.flipstore.localcluster.LocalClusterOptions;
+import io.flipstore.localcluster.init.ClusterFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,10 @@ final class LocalClusterMixin {
       description = "Default: ${DEFAULT-VALUE}.")
   private int serversPerZone = 4;
 
-  @Option(names = "--groups-per-zone", paramLabel = "N", description = "Default: 2.")
+  @Option(
+      names = "--groups-per-zone",
+      paramLabel = "N",
+      description = "Default: " + ClusterFiles.DEFAULT_GROUPS_PER_ZONE + ".")
   private Optional<Integer> groupsPerZone = Optional.empty();
 
   @Option(names = "--base-port", paramLabel = "PORT", description = "Default: a free range.")

@@ -72,8 +72,8 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--groups-per-zone",
       paramLabel = "N",
-      description = "Copies of each table in a zone. Default: 2.")
-  private int groupsPerZone = 2;
+      description = "Copies of each table in a zone. Default: ${DEFAULT-VALUE}.")
+  private int groupsPerZone = ClusterFiles.DEFAULT_GROUPS_PER_ZONE;
 
   @Option(
       names = "--set",

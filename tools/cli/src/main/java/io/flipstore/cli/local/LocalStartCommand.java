@@ -8,6 +8,7 @@ import io.flipstore.localcluster.LocalCluster;
 import io.flipstore.localcluster.LocalClusterOptions;
 import io.flipstore.localcluster.LocalNode;
 import io.flipstore.localcluster.NodeRole;
+import io.flipstore.localcluster.init.ClusterFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ final class LocalStartCommand implements Callable<Integer> {
   @Option(
       names = "--groups-per-zone",
       paramLabel = "N",
-      description = "Copies of each table in a zone. Default: 2.")
+      description =
+          "Copies of each table in a zone. Default: " + ClusterFiles.DEFAULT_GROUPS_PER_ZONE + ".")
   private Optional<Integer> groupsPerZone = Optional.empty();
 
   @Option(names = "--servers-per-zone", paramLabel = "N", description = "Default: 4.")

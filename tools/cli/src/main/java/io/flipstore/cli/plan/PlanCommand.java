@@ -3,6 +3,7 @@ package io.flipstore.cli.plan;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
+import io.flipstore.localcluster.init.ClusterFiles;
 import io.flipstore.reconciler.sizing.FleetSizing;
 import io.flipstore.reconciler.sizing.Measurements;
 import io.flipstore.reconciler.sizing.ServerCapacity;
@@ -67,7 +68,7 @@ final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--groups-per-zone",
       paramLabel = "COUNT",
-      defaultValue = "2",
+      defaultValue = "" + ClusterFiles.DEFAULT_GROUPS_PER_ZONE,
       description = "Copies in each zone.")
   private int groupsPerZone;
 

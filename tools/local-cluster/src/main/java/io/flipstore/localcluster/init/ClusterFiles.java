@@ -24,6 +24,9 @@ import java.util.regex.Pattern;
 
 /** The directory that holds a cluster's configuration files, tokens and certificates. */
 public final class ClusterFiles {
+  /** The default of a new cluster, whose configuration always states its count. */
+  public static final int DEFAULT_GROUPS_PER_ZONE = 1;
+
   private static final String TOKENS_FILE = "tokens.yaml";
   private static final List<String> READER_OVERRIDES = List.of("blob_store=", "coordinators=");
   private static final Pattern HOST_NAME =

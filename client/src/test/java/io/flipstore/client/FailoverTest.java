@@ -138,7 +138,7 @@ class FailoverTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"PONG", "LOOKUP", "ERROR", "ROUTING"})
+  @EnumSource(names = {"PONG", "RESERVED", "TIMED_LOOKUP", "ERROR", "ROUTING"})
   void retriesElsewhereAfterMalformedReply(FrameType type) {
     FlipstoreClient client = connectToAllServers();
     preferred.lookupHandler = lookup -> lookup.sendEmptyFrame(type);

@@ -147,12 +147,6 @@ class LookupTest {
   }
 
   @Test
-  void presentsItsTimeoutRoundedUpToMilliseconds() {
-    cluster.connectClient(builder -> builder.timeout(Duration.ofSeconds(7).plusNanos(1)));
-    waitUntil(() -> cluster.servers.get(0).getPresentedTimeouts().equals(List.of(7001)));
-  }
-
-  @Test
   void presentsRotatedTokenOnOpenConnections(@TempDir Path directory) throws IOException {
     Path tokenFile = Files.writeString(directory.resolve("token"), "first\n");
     cluster.servers.forEach(server -> server.acceptedTokens = Set.of("first", "second"));

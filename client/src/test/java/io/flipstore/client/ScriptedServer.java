@@ -131,10 +131,6 @@ final class ScriptedServer {
     return "127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
-  List<Integer> getPresentedTimeouts() {
-    return peers.stream().map(peer -> peer.timeoutMillis).toList();
-  }
-
   List<String> getPresentedTokens() {
     return peers.stream().map(peer -> peer.token).toList();
   }
@@ -177,7 +173,6 @@ final class ScriptedServer {
   private final class Peer extends ByteToMessageDecoder {
     final Channel channel;
     volatile String token = "";
-    volatile int timeoutMillis;
     volatile boolean isSubscribed;
     long revision;
 
@@ -214,7 +209,6 @@ final class ScriptedServer {
       if (type == FrameType.HELLO) {
         Hello hello = Hello.readPayload(Frames.slicePayload(frame, 0));
         token = hello.token();
-        timeoutMillis = hello.timeoutMillis();
       }
       if (!acceptedTokens.contains(token)) {
         sendFrame(out -> new ErrorReply(ErrorCode.UNAUTHENTICATED, 0, 0, "").writeFrame(out, 0));

@@ -12,6 +12,7 @@ import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.NodeContext;
 import io.flipstore.runtime.auth.Right;
@@ -149,7 +150,7 @@ final class TestServer {
   /** Returns the value, {@code ABSENT}, or the error code and the successor version. */
   String lookUpKey(long version, Manifest build, int keyIndex) throws IOException {
     ByteBuf request = Unpooled.buffer();
-    ClientFrames.createHello("").writeFrame(request);
+    new Hello("").writeFrame(request);
     ClientFrames.writeLookup(
         request,
         1,

@@ -150,7 +150,7 @@ public final class PromiseCheck implements Callable<Integer> {
       long remainingSeconds = startWithinSeconds - getElapsedSeconds(startNanos);
       if (scenario.getOptions().isUpgrade() && oldInstallationDirectory == null) {
         System.out.println("SKIP " + scenario.getName() + ": needs --old-installation");
-      } else if (scenario.getOptions().upgradesInAnyOrder()
+      } else if (scenario.getOptions().mixesReleases()
           && new Installation(requireNonNull(oldInstallationDirectory)).isFirstRelease()) {
         System.out.println(
             "SKIP " + scenario.getName() + ": needs an --old-installation of 0.2.0 or later");

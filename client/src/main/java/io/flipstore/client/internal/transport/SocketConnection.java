@@ -374,9 +374,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
 
   private void writeHello(ByteBuf out) {
     presentedToken = pool.state.credentials.getToken();
-    // Rounded up, so that a server never abandons a lookup before the client does.
-    long timeoutMillis = pool.settings.timeout().plusNanos(999_999).toMillis();
-    new Hello(presentedToken, (int) Math.min(timeoutMillis, Integer.MAX_VALUE)).writeFrame(out);
+    new Hello(presentedToken).writeFrame(out);
   }
 
   private ByteBuf getOutput() {

@@ -13,11 +13,8 @@ public enum FrameType {
    * A refused request: {@link ErrorReply}. With request id 0 the server then closes the connection.
    */
   ERROR,
-  /**
-   * A request for one key of one version. Answered by {@link #VALUE}, {@link #ABSENT} or {@link
-   * #ERROR}.
-   */
-  LOOKUP,
+  /** Never sent. It keeps the ordinal of the lookup frame of protocol version 1. */
+  RESERVED,
   /** The payload is the value. */
   VALUE,
   /** The version has no such key. No payload. */
@@ -39,8 +36,8 @@ public enum FrameType {
    */
   GOAWAY,
   /**
-   * A {@link #LOOKUP} with its time limits and {@link Lane}. Only a connection that has sent one
-   * receives the frames below.
+   * A request for one key of one version, with its time limits and {@link Lane}. Answered by {@link
+   * #VALUE}, {@link #ABSENT}, {@link #LARGE_VALUE} or {@link #ERROR}.
    */
   TIMED_LOOKUP,
   /** {@link LoadSignal}, sent ahead of replies while the server is congested. */
@@ -48,9 +45,5 @@ public enum FrameType {
   /** The reply that asks to repeat the lookup in {@link Lane#LARGE_VALUE}. No payload. */
   LARGE_VALUE,
   /** {@link LookupReport}, sent only if {@link HelloReply#acceptsReports}. It has no reply. */
-  REPORT;
-
-  public boolean isLookup() {
-    return this == TIMED_LOOKUP || this == LOOKUP;
-  }
+  REPORT
 }

@@ -14,15 +14,10 @@ import io.netty.buffer.ByteBuf;
  * | frame size | type | request id | payload
  * +------------+------+------------+---------
  *
- *  9         17         25
- * +---------+----------+-----
- * | version | build id | key                   payload of LOOKUP
- * +---------+----------+-----
- *
- *      -9        -5         -1
- * -----+---------+----------+------+
- *  key | timeout | max wait | lane |           TIMED_LOOKUP adds this; times are in microseconds
- * -----+---------+----------+------+
+ *  9         17         25   -9        -5         -1
+ * +---------+----------+-----+---------+----------+------+
+ * | version | build id | key | timeout | max wait | lane |   payload of TIMED_LOOKUP;
+ * +---------+----------+-----+---------+----------+------+   times are in microseconds
  * </pre>
  *
  * <p>The frame size includes the header. The build id is the result of {@link
@@ -31,7 +26,7 @@ import io.netty.buffer.ByteBuf;
  */
 public final class Frames {
   public static final int PROTOCOL_VERSION = 2;
-  private static final int MIN_PROTOCOL_VERSION = 1;
+
   public static final int CONNECTION_REQUEST_ID = 0;
 
   /**
@@ -105,12 +100,6 @@ public final class Frames {
     out.writeInt(requestId);
   }
 
-  public static void writeLookup(
-      ByteBuf out, int requestId, long version, long buildId, byte[] key) {
-    writeHeader(out, FrameType.LOOKUP, requestId, LOOKUP_KEY_OFFSET - HEADER_BYTES + key.length);
-    out.writeLong(version).writeLong(buildId).writeBytes(key);
-  }
-
   /**
    * Writes a TIMED_LOOKUP frame.
    *
@@ -135,18 +124,14 @@ public final class Frames {
     Fields.writeEnum(out.writeInt(toMicros(timeoutNanos)).writeInt(toMicros(maxWaitNanos)), lane);
   }
 
-  /**
-   * Returns the key length of a LOOKUP or TIMED_LOOKUP frame. Call it first: it checks the frame's
-   * size.
-   */
+  /** Returns the key length of a TIMED_LOOKUP frame. Call it first: it checks the frame's size. */
   public static int getLookupKeyLength(ByteBuf in, int frameIndex) {
     int frameSize = in.getInt(frameIndex);
-    FrameType type = getType(in, frameIndex);
-    int fixedBytes = LOOKUP_KEY_OFFSET + (type == FrameType.TIMED_LOOKUP ? TRAILER_BYTES : 0);
+    int fixedBytes = LOOKUP_KEY_OFFSET + TRAILER_BYTES;
     if (frameSize < fixedBytes || frameSize > fixedBytes + Limits.MAX_KEY_BYTES) {
       throw new ProtocolException(
-          "%s frame has %d bytes, expected %d to %d"
-              .formatted(type, frameSize, fixedBytes, fixedBytes + Limits.MAX_KEY_BYTES));
+          "TIMED_LOOKUP frame has %d bytes, expected %d to %d"
+              .formatted(frameSize, fixedBytes, fixedBytes + Limits.MAX_KEY_BYTES));
     }
     return frameSize - fixedBytes;
   }
@@ -185,14 +170,9 @@ public final class Frames {
   }
 
   public static void checkProtocolVersion(int actualVersion) {
-    if (actualVersion < MIN_PROTOCOL_VERSION || actualVersion > PROTOCOL_VERSION) {
+    if (actualVersion != PROTOCOL_VERSION) {
       throw new ProtocolException(
-          "Unsupported wire protocol version "
-              + actualVersion
-              + ", expected "
-              + MIN_PROTOCOL_VERSION
-              + " to "
-              + PROTOCOL_VERSION);
+          "Unsupported wire protocol version " + actualVersion + ", expected " + PROTOCOL_VERSION);
     }
   }
 }

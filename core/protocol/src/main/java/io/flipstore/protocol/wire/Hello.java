@@ -3,33 +3,21 @@ package io.flipstore.protocol.wire;
 import io.netty.buffer.ByteBuf;
 
 /**
- * The payload of {@link FrameType#HELLO}: magic number, protocol version, token and timeout.
+ * The payload of {@link FrameType#HELLO}: magic number, protocol version and token. Further bytes,
+ * which clients of release 0.2.0 send, are ignored.
  *
  * @param token the bearer token, or the empty string for none
- * @param timeoutMillis the time after which the client abandons a lookup, or {@link
- *     #UNKNOWN_TIMEOUT}. The field is optional: clients of release 0.1.0 omit it, and its servers
- *     ignore it
  */
-public record Hello(String token, int timeoutMillis) {
-  public static final int UNKNOWN_TIMEOUT = 0;
+public record Hello(String token) {
 
   private static final int MAGIC = 0x464C4950; // "FLIP"
-
-  public Hello(String token) {
-    this(token, UNKNOWN_TIMEOUT);
-  }
 
   public void writeFrame(ByteBuf out) {
     Frames.writeFrame(
         out,
         FrameType.HELLO,
         Frames.CONNECTION_REQUEST_ID,
-        () -> {
-          Fields.writeString(out.writeInt(MAGIC).writeShort(Frames.PROTOCOL_VERSION), token);
-          if (timeoutMillis != UNKNOWN_TIMEOUT) {
-            Fields.writeVarint(out, timeoutMillis);
-          }
-        });
+        () -> Fields.writeString(out.writeInt(MAGIC).writeShort(Frames.PROTOCOL_VERSION), token));
   }
 
   public static Hello readPayload(ByteBuf payload) {
@@ -40,12 +28,11 @@ public record Hello(String token, int timeoutMillis) {
           String.format("Magic number is %08x, expected %08x", magic, MAGIC));
     }
     Frames.checkProtocolVersion(payload.readUnsignedShort());
-    String token = Fields.readString(payload);
-    return new Hello(token, payload.isReadable() ? Fields.readVarint(payload) : UNKNOWN_TIMEOUT);
+    return new Hello(Fields.readString(payload));
   }
 
   @Override
   public String toString() {
-    return "Hello[token=<redacted>, timeoutMillis=" + timeoutMillis + "]";
+    return "Hello[token=<redacted>]";
   }
 }

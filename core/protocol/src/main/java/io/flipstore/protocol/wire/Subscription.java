@@ -16,14 +16,20 @@ public record Subscription(
    * wire format.
    */
   public enum LargeUpdateMode {
-    /** Like small ones. It applies if the payload ends after the revision. */
-    ONE_FRAME,
+    /** Refused. It keeps the ordinal of the only mode of protocol version 1. */
+    RESERVED,
 
     /** Not at all: the push has only the revision, so that the client downloads from one server. */
     OMIT,
 
     /** In fragments for the next push, and then as {@link #OMIT}. */
     FRAGMENT_ONCE
+  }
+
+  public Subscription {
+    if (mode == LargeUpdateMode.RESERVED) {
+      throw new ProtocolException("The mode of SUBSCRIBE is 0, expected 1 or 2");
+    }
   }
 
   public Subscription(long revision, LargeUpdateMode mode) {
@@ -45,9 +51,7 @@ public record Subscription(
     Fields.requireBytes(payload, Long.BYTES);
     return new Subscription(
         payload.readLong(),
-        payload.isReadable()
-            ? Fields.readEnum(payload, LargeUpdateMode.values())
-            : LargeUpdateMode.ONE_FRAME,
+        Fields.readEnum(payload, LargeUpdateMode.values()),
         payload.isReadable() && payload.readBoolean());
   }
 }

@@ -19,36 +19,30 @@ class FramesTest {
     assertThat(decodeFrames(encodeFrames()))
         .containsExactly(
             new Hello("token"),
-            new Hello("token", 1000),
             new HelloReply("cluster", "server"),
             ERROR,
-            List.of(3, 5L, -6L),
-            List.of(4, 9000L, 3000L, Lane.BATCH),
+            List.of(4, 5L, -6L, 9000L, 3000L, Lane.BATCH),
             1.0,
             9L,
             List.of(10L, 300, 1));
   }
 
   @Test
-  void appendsTheTimeoutToTheHelloOfTheFirstRelease() {
+  void ignoresTheTimeoutThatTheSecondReleaseAppendsToHello() {
     String payload = "464c4950" + "0002" + "0174";
     ByteBuf out = Unpooled.buffer();
     new Hello("t").writeFrame(out);
     assertThat(ByteBufUtil.hexDump(Frames.slicePayload(out, 0))).isEqualTo(payload);
-    new Hello("t", 1000).writeFrame(out.clear());
-    assertThat(ByteBufUtil.hexDump(Frames.slicePayload(out, 0))).isEqualTo(payload + "e807");
     assertThat(
-            Hello.readPayload(
-                Unpooled.wrappedBuffer(
-                    ByteBufUtil.decodeHexDump("464c4950" + "0001" + "0174e807"))))
-        .isEqualTo(new Hello("t", 1000));
+            Hello.readPayload(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(payload + "e807"))))
+        .isEqualTo(new Hello("t"));
   }
 
   @Test
   void namesBothVersionsOnAMismatch() {
     ByteBuf frames = encodeFrames().setShort(Frames.HEADER_BYTES + Integer.BYTES, 3);
     assertThatThrownBy(() -> decodeFrames(frames))
-        .hasMessage("Unsupported wire protocol version 3, expected 1 to 2");
+        .hasMessage("Unsupported wire protocol version 3, expected 2");
   }
 
   @Test
@@ -79,10 +73,8 @@ class FramesTest {
   private static ByteBuf encodeFrames() {
     ByteBuf out = Unpooled.buffer();
     new Hello("token").writeFrame(out);
-    new Hello("token", 1000).writeFrame(out);
     new HelloReply("cluster", "server").writeFrame(out);
     ERROR.writeFrame(out, 1);
-    Frames.writeLookup(out, 2, 5, -6, new byte[3]);
     Frames.writeTimedLookup(out, 3, 5, -6, new byte[4], 9000, 3000, Lane.BATCH);
     LoadSignal load = new LoadSignal();
     load.setShare(1, 0);
@@ -104,14 +96,11 @@ class FramesTest {
             case HELLO -> Hello.readPayload(payload);
             case HELLO_REPLY -> HelloReply.readPayload(payload);
             case ERROR -> ErrorReply.readPayload(payload);
-            case LOOKUP ->
-                List.of(
-                    Frames.getLookupKeyLength(in, index),
-                    Frames.getLookupVersion(in, index),
-                    Frames.getLookupBuildId(in, index));
             case TIMED_LOOKUP ->
                 List.of(
                     Frames.getLookupKeyLength(in, index),
+                    Frames.getLookupVersion(in, index),
+                    Frames.getLookupBuildId(in, index),
                     Frames.getLookupTimeoutNanos(in, index),
                     Frames.getLookupMaxWaitNanos(in, index),
                     Frames.getLookupLane(in, index));

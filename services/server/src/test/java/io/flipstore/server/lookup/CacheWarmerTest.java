@@ -12,6 +12,7 @@ import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.server.lookup.cache.RecordCache;
@@ -54,7 +55,7 @@ class CacheWarmerTest {
             new RoutingLog(),
             (file, failure) -> {});
     connection = new BlockingConnection(server.listen());
-    connection.sendFrames(ClientFrames.createHello("")::writeFrame);
+    connection.sendFrames(new Hello("")::writeFrame);
     receiveReply(connection);
   }
 

@@ -2,7 +2,6 @@ package io.flipstore.server.lookup;
 
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
-import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.Lane;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -13,10 +12,6 @@ public final class ClientFrames {
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
   private ClientFrames() {}
-
-  public static Hello createHello(String token) {
-    return new Hello(token, (int) TIMEOUT.toMillis());
-  }
 
   public static void writeLookup(
       ByteBuf out, int requestId, long version, long buildId, byte[] key) {

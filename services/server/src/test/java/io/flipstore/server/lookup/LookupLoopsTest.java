@@ -11,6 +11,7 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.runtime.ByteSize;
@@ -178,7 +179,7 @@ class LookupLoopsTest {
     BlockingConnection connection =
         new BlockingConnection(socketFactory.createSocket(address.getAddress(), address.getPort()));
     // Frames follow HELLO without a wait, so they arrive before, during and after the hand-off.
-    connection.sendFrames(ClientFrames.createHello("")::writeFrame);
+    connection.sendFrames(new Hello("")::writeFrame);
     connection.sendFrames(new Subscription(0, Subscription.LargeUpdateMode.OMIT)::writeFrame);
     BitSet answeredIds = new BitSet();
     while (answeredIds.cardinality() < KEY_COUNT) {

@@ -16,6 +16,7 @@ import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
+import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.RoutingPush;
@@ -239,7 +240,8 @@ class LookupServerTest {
 
   @Test
   void tablesWithTheSameBuildIdAndVersionKeepTheirOwnDataAndRights() throws IOException {
-    assertAnswer("key-5", lookUpKey(BUILD_ID.value(), "key-5"));
+    assertThat(readError(lookUpKey(BUILD_ID.value(), "key-5")).code())
+        .isEqualTo(ErrorCode.UNKNOWN_VERSION);
     try (OpenPartition other = openOtherBuildWithSameId()) {
       server.setCatalog(
           List.of(
@@ -366,13 +368,31 @@ class LookupServerTest {
   }
 
   @Test
+  void refusesAClientOfProtocolVersion1AndNamesBothVersions() throws IOException {
+    try (BlockingConnection old = new BlockingConnection(address)) {
+      old.sendFrames(out -> {
+        new Hello("reader").writeFrame(out);
+        out.setShort(Frames.HEADER_BYTES + Integer.BYTES, 1);
+      });
+      assertThat(readError(receiveReply(old)))
+          .isEqualTo(
+              new ErrorReply(
+                  ErrorCode.PROTOCOL_ERROR,
+                  0,
+                  0,
+                  "Unsupported wire protocol version 1, expected 2"));
+      assertThatThrownBy(old::receiveFrame).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
   void refusesLookupsWithoutAnAcceptedToken() throws IOException {
     try (BlockingConnection other = new BlockingConnection(address)) {
       sendLookups(other, 1, requestId -> "key-5");
       assertThat(readError(receiveReply(other)).code()).isEqualTo(ErrorCode.PROTOCOL_ERROR);
     }
     try (BlockingConnection other = new BlockingConnection(address)) {
-      other.sendFrames(ClientFrames.createHello("unknown")::writeFrame);
+      other.sendFrames(new Hello("unknown")::writeFrame);
       assertThat(readError(receiveReply(other)).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
     }
     acceptedToken = "rotated";
@@ -477,7 +497,7 @@ class LookupServerTest {
   }
 
   private static BlockingConnection exchangeHello(BlockingConnection opened) throws IOException {
-    opened.sendFrames(ClientFrames.createHello("reader")::writeFrame);
+    opened.sendFrames(new Hello("reader")::writeFrame);
     assertThat(HelloReply.readPayload(Frames.slicePayload(receiveReply(opened), 0)))
         .isEqualTo(new HelloReply("cluster", "server"));
     return opened;

@@ -24,7 +24,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
   private static final int MAX_ELECTION_COUNT = 8;
 
   /** {@code helm upgrade} replaces applications, sidecars and coordinators before any server. */
-  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true, upgradesInAnyOrder = true)
+  @Scenario(coordinatorCount = 3, hasTls = true, isUpgrade = true, mixesReleases = true)
   void upgradeInHelmOrder() {
     load.getCallers().startJavaCallers();
     cluster.upgradeCommands();
@@ -46,7 +46,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
       coordinatorCount = 3,
       hasTls = true,
       isUpgrade = true,
-      upgradesInAnyOrder = true,
+      mixesReleases = true,
       usesOldClient = true)
   void upgradeInReverseHelmOrder() {
     load.getCallers().startJavaCallers();
@@ -63,7 +63,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
   }
 
   /** Old members must form a quorum on, and finish the swaps of, an upgraded leader's state. */
-  @Scenario(coordinatorCount = 3, isUpgrade = true, upgradesInAnyOrder = true)
+  @Scenario(coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
   void upgradeWithAlternatingLeaders() {
     load.getCallers().startJavaCallers();
     cluster.upgradeCommands();
@@ -95,7 +95,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     cluster.startNodes(upgraded);
   }
 
-  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, upgradesInAnyOrder = true)
+  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
   void upgradeCommandsFirst() {
     cluster.upgradeCommands();
     runCommands(2);
@@ -103,7 +103,7 @@ record UpgradeOrderScenarios(Cluster cluster, Operator operator, Load load) {
     runServerAndDatasetCommands();
   }
 
-  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, upgradesInAnyOrder = true)
+  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
   void upgradeCommandsLast() {
     cluster.upgradeNodes("blob-service", "coordinator", "server");
     // The old builder must also accept a live build of the new one as its base.

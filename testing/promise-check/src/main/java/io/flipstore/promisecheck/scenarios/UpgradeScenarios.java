@@ -42,7 +42,7 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
   }
 
   /** The old gateway stands for the deployed clients, which are upgraded last. */
-  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true)
+  @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
   void upgradeOneNodeAtATime() {
     cluster.upgradeInstallation();
     cluster.restartNodes("blob-service", "server");
@@ -63,6 +63,7 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
       coordinatorCount = 3,
       hasTls = true,
       isUpgrade = true,
+      mixesReleases = true,
       usesOldClient = true)
   void upgradeUnderOldClients() {
     load.getCallers().startJavaCallers();

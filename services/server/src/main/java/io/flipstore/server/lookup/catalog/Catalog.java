@@ -15,15 +15,11 @@ public final class Catalog {
   /** An open-addressed table that is never more than half full. */
   private final @Nullable CatalogEntry[] slots;
 
-  /** The build id under which each slot's entry is found. */
-  private final long[] slotBuildIds;
-
   private final Map<String, List<CatalogEntry>> servedVersions;
 
   /** Creates a catalog whose versions keep their traffic from {@code previous}. */
   public Catalog(List<ServedVersion> versions, @Nullable Catalog previous) {
     slots = new CatalogEntry[Integer.highestOneBit(versions.size() + 1) * 8];
-    slotBuildIds = new long[slots.length];
     List<CatalogEntry> entries = new ArrayList<>();
     for (ServedVersion served : versions) {
       long buildId = served.buildId().getQualifiedId(served.table());
@@ -31,17 +27,7 @@ public final class Catalog {
           previous == null ? null : previous.findEntry(served.version(), buildId);
       entries.add(new CatalogEntry(served, buildId, earlier));
     }
-    // During a rolling upgrade, clients of release 0.1.0 send unqualified ids. Such an id is
-    // answered only if one table has it, and a qualified id of the same value replaces it.
-    entries.stream()
-        .collect(
-            Collectors.groupingBy(entry -> List.of(entry.version, entry.served.buildId().value())))
-        .forEach((key, matches) -> {
-          if (matches.size() == 1) {
-            putEntry(key.getLast(), matches.getFirst());
-          }
-        });
-    entries.forEach(entry -> putEntry(entry.buildId, entry));
+    entries.forEach(entry -> slots[findSlot(entry.version, entry.buildId)] = entry);
     servedVersions =
         entries.stream()
             .filter(entry -> !entry.served.isRetired())
@@ -62,23 +48,17 @@ public final class Catalog {
     return slots[findSlot(version, buildId)];
   }
 
-  /** Returns the entry that the LOOKUP frame at {@code frameIndex} names. */
+  /** Returns the entry that the lookup frame at {@code frameIndex} names. */
   public @Nullable CatalogEntry findEntry(ByteBuf in, int frameIndex) {
     return findEntry(
         Frames.getLookupVersion(in, frameIndex), Frames.getLookupBuildId(in, frameIndex));
-  }
-
-  private void putEntry(long buildId, CatalogEntry entry) {
-    int slot = findSlot(entry.version, buildId);
-    slots[slot] = entry;
-    slotBuildIds[slot] = buildId;
   }
 
   private int findSlot(long version, long buildId) {
     int mask = slots.length - 1;
     for (int slot = (int) (buildId + version) & mask; ; slot = (slot + 1) & mask) {
       CatalogEntry entry = slots[slot];
-      if (entry == null || (slotBuildIds[slot] == buildId && entry.version == version)) {
+      if (entry == null || (entry.buildId == buildId && entry.version == version)) {
         return slot;
       }
     }

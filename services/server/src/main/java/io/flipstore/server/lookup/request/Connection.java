@@ -1,6 +1,5 @@
 package io.flipstore.server.lookup.request;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.wire.ErrorCode;
@@ -8,7 +7,6 @@ import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
-import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
@@ -59,9 +57,7 @@ final class Connection extends ByteToMessageDecoder {
   private Predicate<String> readableTables = table -> false;
   private long authorizationExpiryNanos;
   private @Nullable Future<?> clientTimeout;
-  private long helloTimeoutNanos;
   private final LoadSignal reportedLoad = new LoadSignal();
-  private boolean hasSentTimedLookup;
   private @Nullable RoutingSubscriber subscriber;
   private boolean isClosed;
 
@@ -119,7 +115,7 @@ final class Connection extends ByteToMessageDecoder {
           && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
         int frameIndex = in.readerIndex();
         FrameType type = Frames.getType(in, frameIndex);
-        if (type.isLookup() && token != null) {
+        if (type == FrameType.TIMED_LOOKUP && token != null) {
           worker.startLookups(this, in, nowNanos);
         } else {
           handleControlFrame(
@@ -140,31 +136,10 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  /** Sets the lane and time limits of {@code read} from its frame, or else from the HELLO frame. */
-  void readLookupLimits(ByteBuf frames, int frameIndex, DiskRead read) {
-    if (Frames.getType(frames, frameIndex) == FrameType.TIMED_LOOKUP) {
-      read.lane = Frames.getLookupLane(frames, frameIndex);
-      read.timeoutNanos = Frames.getLookupTimeoutNanos(frames, frameIndex);
-      read.maxWaitNanos = Frames.getLookupMaxWaitNanos(frames, frameIndex);
-      hasSentTimedLookup = true;
-    } else {
-      read.lane = Lane.INTERACTIVE;
-      read.timeoutNanos = helloTimeoutNanos;
-      read.maxWaitNanos = helloTimeoutNanos;
-    }
-  }
-
-  /** Returns whether the client knows the LOAD and LARGE_VALUE frames. */
-  boolean hasSentTimedLookup() {
-    return hasSentTimedLookup;
-  }
-
   /** Adds a LOAD frame to the next flush, if the share is above the one that the client knows. */
   void reportLoad(LoadSignal signal, long nowNanos) {
     double share = signal.getShare(nowNanos);
-    if (share > reportedLoad.getShare(nowNanos) + MIN_REPORTED_LOAD_INCREASE
-        && hasSentTimedLookup
-        && !isClosed) {
+    if (share > reportedLoad.getShare(nowNanos) + MIN_REPORTED_LOAD_INCREASE && !isClosed) {
       reportedLoad.setShare(share, nowNanos);
       signal.writeFrame(replies.getBuffer(), nowNanos);
       replies.scheduleFlush();
@@ -218,12 +193,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     switch (type) {
       case HELLO -> {
-        Hello hello = Hello.readPayload(payload);
-        token = hello.token();
-        helloTimeoutNanos =
-            hello.timeoutMillis() == Hello.UNKNOWN_TIMEOUT
-                ? Long.MAX_VALUE
-                : MILLISECONDS.toNanos(hello.timeoutMillis());
+        token = Hello.readPayload(payload).token();
         if (authorizeToken(token, nowNanos)) {
           shared.unauthenticatedChannels.removeChannel(channel);
           shared.endpoint.identity().writeFrame(replies.getBuffer());

@@ -1,12 +1,13 @@
 package io.flipstore.server.lookup.request;
 
+import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Consecutive LOOKUP frames of one connection, with the hashes of their keys. Reused for every
+ * Consecutive lookup frames of one connection, with the hashes of their keys. Reused for every
  * batch, and confined to one event loop.
  */
 final class LookupBatch {
@@ -21,7 +22,7 @@ final class LookupBatch {
 
   int lookupCount;
 
-  /** Consumes frames from {@code in}, which must start with a complete LOOKUP frame. */
+  /** Consumes frames from {@code in}, which must start with a complete lookup frame. */
   void readFrames(ByteBuf in, Catalog catalog) {
     int byteCount = Math.min(in.readableBytes(), frames.capacity());
     in.getBytes(in.readerIndex(), frames.array(), 0, byteCount);
@@ -30,7 +31,7 @@ final class LookupBatch {
     int frameSize;
     while (lookupCount < MAX_LOOKUP_COUNT
         && (frameSize = Frames.getCompleteFrameSize(frames, Frames.MAX_REQUEST_BYTES)) != 0
-        && Frames.getType(frames, frames.readerIndex()).isLookup()) {
+        && Frames.getType(frames, frames.readerIndex()) == FrameType.TIMED_LOOKUP) {
       addLookup(
           frames.readerIndex(), Frames.getLookupKeyLength(frames, frames.readerIndex()), catalog);
       frames.skipBytes(frameSize);

@@ -69,9 +69,9 @@ public final class LookupWorker implements ReadScheduler.Listener {
   }
 
   /**
-   * Consumes one or more LOOKUP frames that had arrived by {@code nowNanos}. The caller flushes.
+   * Consumes one or more lookup frames that had arrived by {@code nowNanos}. The caller flushes.
    *
-   * @param in starts with a complete LOOKUP frame
+   * @param in starts with a complete lookup frame
    */
   void startLookups(Connection connection, ByteBuf in, long nowNanos) {
     Catalog catalog = shared.catalog;
@@ -137,7 +137,9 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
     ReadScheduler scheduler = getScheduler(partition.getDisk());
     DiskRead read = scheduler.acquireRead();
-    connection.readLookupLimits(batch.frames, frameIndex, read);
+    read.lane = Frames.getLookupLane(batch.frames, frameIndex);
+    read.timeoutNanos = Frames.getLookupTimeoutNanos(batch.frames, frameIndex);
+    read.maxWaitNanos = Frames.getLookupMaxWaitNanos(batch.frames, frameIndex);
     read.connection = connection;
     read.requestId = requestId;
     read.entry = entry;
@@ -195,8 +197,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
     if (result == SearchResult.OUT_OF_LINE) {
       Extent extent = searcher.getExtent();
-      if (extent.getReadLength() > read.lane.getMaxReadBytes()
-          && read.connection.hasSentTimedLookup()) {
+      if (extent.getReadLength() > read.lane.getMaxReadBytes()) {
         shared.extents.putExtent(read, extent);
         Frames.writeHeader(
             read.connection.replies.getBuffer(), FrameType.LARGE_VALUE, read.requestId, 0);

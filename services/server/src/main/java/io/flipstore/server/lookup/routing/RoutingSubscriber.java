@@ -116,17 +116,15 @@ final class RoutingSubscriber {
     boolean isLarge =
         push.updates().stream().mapToLong(update -> update.length).sum()
             > RoutingPush.MAX_FRAGMENT_BYTES;
-    LargeUpdateMode pushMode = isLarge ? mode : LargeUpdateMode.ONE_FRAME;
-    if (mode == LargeUpdateMode.FRAGMENT_ONCE) {
-      mode = LargeUpdateMode.OMIT;
-    }
-    if (pushMode != LargeUpdateMode.OMIT && !push.updates().isEmpty()) {
+    boolean isOmitted = isLarge && mode == LargeUpdateMode.OMIT;
+    mode = LargeUpdateMode.OMIT;
+    if (!isOmitted && !push.updates().isEmpty()) {
       pushedRevision = push.revision();
     }
-    switch (pushMode) {
-      case ONE_FRAME -> finishPush(push, push.updates(), startNanos);
-      case OMIT -> finishPush(push, List.of(), startNanos);
-      case FRAGMENT_ONCE -> sendFragment(push, 0, 0, startNanos);
+    if (isLarge && !isOmitted) {
+      sendFragment(push, 0, 0, startNanos);
+    } else {
+      finishPush(push, isOmitted ? List.of() : push.updates(), startNanos);
     }
   }
 

@@ -153,11 +153,11 @@ class LoadSheddingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000,2990", "3000,8990", "2147483647,8990", Hello.UNKNOWN_TIMEOUT + ",8990"})
-  void refusesNoUntimedLookupThatEndsWithinTheTimeout(int timeoutMillis, int keyCount)
+  @CsvSource({"1000,2990", "3000,8990", "2147483647,8990"})
+  void refusesNoLookupOfABurstThatNeedsAllOfItsTimeout(int timeoutMillis, int keyCount)
       throws IOException {
     Client client = connectClient(timeoutMillis);
-    client.lane = null;
+    client.maxWaitMillis = timeoutMillis;
     client.concurrency = keyCount;
     advanceClock(4 * TIMEOUT_MILLIS);
     assertThat(client.answerMillis).hasSize(4 * READS_PER_TIMEOUT);
@@ -281,7 +281,7 @@ class LoadSheddingTest {
     client.maxWaitMillis = timeoutMillis / 2;
     client.channel.pipeline().addLast(new Connection(client.channel, shared, worker));
     ByteBuf out = Unpooled.buffer();
-    new Hello("", timeoutMillis).writeFrame(out);
+    new Hello("").writeFrame(out);
     client.channel.writeInbound(out);
     client.channel.releaseOutbound();
     clients.add(client);
@@ -322,7 +322,6 @@ class LoadSheddingTest {
     int timeoutMillis;
     int maxWaitMillis;
 
-    /** Null selects the LOOKUP frame of protocol version 1. */
     Lane lane = Lane.INTERACTIVE;
 
     int lookupsPerMilli;
@@ -336,19 +335,16 @@ class LoadSheddingTest {
       for (int i = 0; i < lookupCount; i++) {
         sendTimes.add(nowMillis);
         long buildId = BUILD_ID.getQualifiedId("table");
-        if (lane == null) {
-          Frames.writeLookup(out, sendTimes.size(), 1, buildId, key.getBytes(UTF_8));
-        } else {
-          Frames.writeTimedLookup(
-              out,
-              sendTimes.size(),
-              1,
-              buildId,
-              key.getBytes(UTF_8),
-              MILLISECONDS.toNanos(timeoutMillis),
-              MILLISECONDS.toNanos(maxWaitMillis),
-              lane);
-        }
+
+        Frames.writeTimedLookup(
+            out,
+            sendTimes.size(),
+            1,
+            buildId,
+            key.getBytes(UTF_8),
+            MILLISECONDS.toNanos(timeoutMillis),
+            MILLISECONDS.toNanos(maxWaitMillis),
+            lane);
       }
       channel.writeInbound(out);
     }

@@ -243,11 +243,14 @@ class TableBuilderTest {
               manifest.buildId(), manifest.hashSeed(), partition, manifest.getPartitionCount());
       assertThat(manifest.partitions().get(partition))
           .isEqualTo(PartitionFiles.write(reference, spec, records));
+      byte[] expected = Files.readAllBytes(reference);
       byte[] actual =
           store
-              .get(BucketLayout.getPartitionKey(TABLE, manifest.buildId(), partition))
+              .get(
+                  BucketLayout.getPartitionKey(TABLE, manifest.buildId(), partition),
+                  expected.length)
               .orElseThrow();
-      assertThat(Arrays.mismatch(actual, Files.readAllBytes(reference))).isEqualTo(-1);
+      assertThat(Arrays.mismatch(actual, expected)).isEqualTo(-1);
     }
     return manifest;
   }

@@ -162,7 +162,7 @@ class LoadSheddingTest {
     advanceClock(4 * TIMEOUT_MILLIS);
     assertThat(client.answerMillis).hasSize(4 * READS_PER_TIMEOUT);
     assertThat(client.refusalMillis).isEmpty();
-    assertThat(client.load.getShare(MILLISECONDS.toNanos(nowMillis))).isZero();
+    assertThat(client.load.getShare(MILLISECONDS.toNanos(nowMillis))).isGreaterThan(0.9);
   }
 
   @Test

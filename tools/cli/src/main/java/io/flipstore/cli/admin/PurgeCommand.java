@@ -144,7 +144,8 @@ final class PurgeCommand extends TableOrDatasetCommand {
       throw createFailure(
           "Files may remain on "
               + formatList(report.pendingServerIds())
-              + "; run the command again. For a decommissioned server, first erase its disk and run 'flipstore decommission ID --disk-erased'");
+              + "; run the command again. For a decommissioned server, first erase its disk and run 'flipstore decommission ID --disk-erased'."
+              + " For a missing disk, first erase or destroy it, run 'flipstore forget-disk PATH --data-dir DIR' on the server's host and restart the server");
     }
     if (!report.isBucketPurged()) {
       throw createFailure("The purge is not complete at the timeout; run the command again");

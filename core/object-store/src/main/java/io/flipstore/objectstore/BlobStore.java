@@ -20,6 +20,15 @@ public interface BlobStore extends AutoCloseable {
     return new S3BlobStore(new S3Bucket(settings));
   }
 
+  /**
+   * Creates another client of this store, whose connections have a receive buffer of {@code
+   * bufferBytes}. The store then cannot send a burst to a reader that paces itself, but a
+   * connection carries only about one buffer per round trip. The caller closes both clients.
+   */
+  default BlobStore openWithReceiveBuffer(int bufferBytes) throws IOException {
+    return this;
+  }
+
   void put(String key, byte[] content) throws IOException;
 
   /** As {@link #put}, but retries transient errors for minutes. For the result of a long job. */

@@ -38,6 +38,11 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
+  public BlobStore openWithReceiveBuffer(int bufferBytes) throws IOException {
+    return new S3BlobStore(new S3Bucket(bucket.settings, bufferBytes));
+  }
+
+  @Override
   public void put(String key, byte[] content) throws IOException {
     bucket
         .locateObject(key)

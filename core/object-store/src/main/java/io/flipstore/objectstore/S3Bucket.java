@@ -31,12 +31,20 @@ final class S3Bucket implements AutoCloseable {
     List<T> queryServer(S3Location location) throws IOException;
   }
 
+  final BlobStoreSettings settings;
+
   private final String name;
   private final String prefix;
   private final List<String> endpoints;
   private final S3Client client;
 
   S3Bucket(BlobStoreSettings settings) throws IOException {
+    this(settings, 0);
+  }
+
+  /** With a {@code receiveBufferBytes} of 0, the kernel sizes the buffers. */
+  S3Bucket(BlobStoreSettings settings, int receiveBufferBytes) throws IOException {
+    this.settings = settings;
     if (settings.bucket().isEmpty()) {
       throw new IllegalArgumentException("blob_store.bucket is not set");
     }
@@ -52,7 +60,7 @@ final class S3Bucket implements AutoCloseable {
     name = settings.bucket();
     prefix = trimmedPrefix.isEmpty() ? "" : trimmedPrefix + "/";
     endpoints = settings.endpoints();
-    client = S3ClientFactory.createClient(settings);
+    client = S3ClientFactory.createClient(settings, receiveBufferBytes);
   }
 
   S3Location locateObject(String key) {

@@ -2,6 +2,7 @@ package io.flipstore.objectstore;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -12,13 +13,18 @@ import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
+import org.apache.hc.core5.http.io.SocketConfig;
+import org.apache.hc.core5.util.Timeout;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.internal.impl.ConnectionManagerAwareHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -38,7 +44,8 @@ final class S3ClientFactory {
 
   private S3ClientFactory() {}
 
-  static S3Client createClient(BlobStoreSettings settings) throws IOException {
+  static S3Client createClient(BlobStoreSettings settings, int receiveBufferBytes)
+      throws IOException {
     Apache5HttpClient.Builder httpClient =
         Apache5HttpClient.builder()
             .maxConnections(MAX_CONNECTIONS)
@@ -50,7 +57,8 @@ final class S3ClientFactory {
     }
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(httpClient)
+            .httpClientBuilder(defaults ->
+                setReceiveBuffer(httpClient.buildWithDefaults(defaults), receiveBufferBytes))
             .forcePathStyle(!settings.endpoints().isEmpty())
             // Uploads state their checksum in a header, because many S3 servers reject checksum
             // trailers.
@@ -74,6 +82,30 @@ final class S3ClientFactory {
       return builder.build();
     } catch (SdkException e) {
       throw new IOException("Invalid blob_store configuration: " + e.getMessage(), e);
+    }
+  }
+
+  /** The SDK has no such option, and no accessor for its connection pool. */
+  private static SdkHttpClient setReceiveBuffer(SdkHttpClient client, int bufferBytes) {
+    if (bufferBytes == 0) {
+      return client;
+    }
+    try {
+      Field field = Apache5HttpClient.class.getDeclaredField("httpClient");
+      field.setAccessible(true);
+      var pool =
+          (PoolingHttpClientConnectionManager)
+              ((ConnectionManagerAwareHttpClient) field.get(client))
+                  .getHttpClientConnectionManager();
+      pool.setDefaultSocketConfig(
+          SocketConfig.custom()
+              .setSoTimeout(Timeout.of(SOCKET_TIMEOUT))
+              .setTcpNoDelay(true)
+              .setRcvBufSize(bufferBytes)
+              .build());
+      return client;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Apache5HttpClient has no field httpClient", e);
     }
   }
 

@@ -15,6 +15,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +83,41 @@ class S3FaultTest {
     addError(status, code);
     addReply(200, "");
     assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void receiveBufferBoundsTheUnreadBytesOfDownload() throws IOException {
+    int bufferBytes = 128 << 10;
+    int sizeBytes = 16 << 20;
+    replies.add(exchange -> {
+      exchange
+          .getResponseHeaders()
+          .add("Content-Range", "bytes 0-%d/%d".formatted(sizeBytes - 1, sizeBytes));
+      exchange.sendResponseHeaders(206, sizeBytes);
+      exchange.getResponseBody().write(new byte[sizeBytes]);
+      exchange.close();
+    });
+    try (BlobStore bounded = store.openWithReceiveBuffer(bufferBytes);
+        BlobDownload download = bounded.openRange("key", 0, sizeBytes, LONG_TIMEOUT)) {
+      while (download.readNBytes(sizeBytes / 8).length > 0) {
+        assertThat(readReceiveQueueBytes()).isLessThanOrEqualTo(3 * bufferBytes);
+      }
+    }
+  }
+
+  private int readReceiveQueueBytes() throws IOException {
+    String portSuffix = ":%04X".formatted(server.getAddress().getPort());
+    List<String> rows = new ArrayList<>(Files.readAllLines(Path.of("/proc/net/tcp")));
+    if (Files.exists(Path.of("/proc/net/tcp6"))) {
+      rows.addAll(Files.readAllLines(Path.of("/proc/net/tcp6")));
+    }
+    return rows.stream()
+        .map(row -> row.strip().split(" +", -1))
+        .filter(columns -> columns[2].endsWith(portSuffix))
+        .mapToInt(columns -> Integer.parseInt(columns[4].substring(9), 16))
+        .max()
+        .orElseThrow();
   }
 
   @Test

@@ -120,6 +120,8 @@ public final class Server implements AutoCloseable {
               transfers.volumes(),
               state::getInventory);
 
+      closeActions.push(sources::close);
+
       reconciler =
           new FileReconciler(
               transfers,

@@ -34,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Chooses between the blob store and peers, and avoids sources that failed. Thread-safe. */
-public final class FileSources {
+public final class FileSources implements AutoCloseable {
 
   private static final long MIN_PENALTY_NANOS = SECONDS.toNanos(5);
   private static final long MAX_PENALTY_NANOS = SECONDS.toNanos(60);
@@ -67,7 +67,8 @@ public final class FileSources {
       RateLimiter downloadLimiter,
       Supplier<ClusterView> view,
       Volumes volumes,
-      Supplier<Inventory> inventory) {
+      Supplier<Inventory> inventory)
+      throws IOException {
     this.volumes = volumes;
     this.inventory = inventory;
     bucket = new BucketSource(blobStore, settings, statistics, downloadLimiter);
@@ -90,7 +91,7 @@ public final class FileSources {
         .daemon()
         .start(() -> {
           try (InputStream input =
-              bucket.blobStore().openRange(key, 0, 1, settings.progressTimeout())) {
+              bucket.pacedStore.openRange(key, 0, 1, settings.progressTimeout())) {
             input.transferTo(OutputStream.nullOutputStream());
           } catch (IOException e) {
             LOG.info("The warm-up request to the blob store failed: {}", Errors.describe(e));
@@ -103,6 +104,11 @@ public final class FileSources {
     return PatchSpec.findInManifest(manifest, partition)
         .map(spec -> new PatchSource(bucket, volumes, inventory, spec))
         .orElse(null);
+  }
+
+  @Override
+  public void close() {
+    bucket.pacedStore.close();
   }
 
   public RemoteFile locateFile(FileKey file) {

@@ -37,7 +37,8 @@ record PeerSource(
           byteCount -> {
             statistics.downloadedBytes.add(byteCount);
             statistics.peerDownloadedBytes.add(byteCount);
-          });
+          },
+          _ -> {});
     } catch (HttpException e) {
       if (PeerUploads.isRoutineRefusal(e)) {
         return null;

@@ -15,9 +15,16 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   /** The most that one read of a JDK socket returns. */
   private static final int MAX_READ_BYTES = 128 << 10;
 
+  /** TLS returns 16 KiB at a time, and each wait for the limiter costs a context switch. */
+  private static final int MIN_ACQUIRED_BYTES = 64 << 10;
+
+  private static final long MIN_SAMPLE_NANOS = 1_000_000_000;
+
   private final ServerSettings settings;
   private final RateLimiter downloadLimiter;
   private final LongConsumer byteCounter;
+  private final LongConsumer rateListener;
+  private int unacquiredBytes;
   private byte[] heapBuffer = new byte[0];
   private boolean isOpen = true;
 
@@ -25,15 +32,18 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   private long windowBlockedNanos;
   private long windowBytes;
 
+  /** {@code rateListener} gets the bytes per second of a source that keeps its reader waiting. */
   public SourceStream(
       InputStream input,
       ServerSettings settings,
       RateLimiter downloadLimiter,
-      LongConsumer byteCounter) {
+      LongConsumer byteCounter,
+      LongConsumer rateListener) {
     super(input);
     this.settings = settings;
     this.downloadLimiter = downloadLimiter;
     this.byteCounter = byteCounter;
+    this.rateListener = rateListener;
   }
 
   @Override
@@ -55,6 +65,9 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   @Override
   public void close() throws SourceException {
     isOpen = false;
+    if (windowBlockedNanos >= MIN_SAMPLE_NANOS) {
+      rateListener.accept(computeBytesPerSecond());
+    }
     try {
       super.close();
     } catch (IOException e) {
@@ -76,16 +89,25 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
     if (byteCount > 0) {
       windowBytes += byteCount;
       byteCounter.accept(byteCount);
-      downloadLimiter.acquireBytes(byteCount);
+      unacquiredBytes += byteCount;
+      if (unacquiredBytes >= MIN_ACQUIRED_BYTES) {
+        downloadLimiter.acquireBytes(unacquiredBytes);
+        unacquiredBytes = 0;
+      }
     }
     return byteCount;
+  }
+
+  private long computeBytesPerSecond() {
+    return (long) (windowBytes * 1e9 / windowBlockedNanos);
   }
 
   private void checkRate() throws SourceException {
     if (windowBlockedNanos < settings.progressTimeout().toNanos()) {
       return;
     }
-    long bytesPerSecond = (long) (windowBytes * 1e9 / windowBlockedNanos);
+    long bytesPerSecond = computeBytesPerSecond();
+    rateListener.accept(bytesPerSecond);
     long minBytesPerSecond = settings.minDownloadRate().bytes();
     if (bytesPerSecond < minBytesPerSecond) {
       throw new SourceException(

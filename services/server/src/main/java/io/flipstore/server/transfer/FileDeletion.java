@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * in one journal commit and one burst of discard requests, which delays reads.
  */
 final class FileDeletion extends Transfer {
-  private static final long STEP_BYTES = 2 << 20;
+  private static final long STEP_BYTES = 512 << 10;
+  private static final long SYNC_BYTES = 2 << 20;
 
   /**
    * Freeing a byte is charged to the budget as this fraction of writing one. With online discard it
@@ -106,7 +107,7 @@ final class FileDeletion extends Transfer {
                 stepBytes / COST_DIVISOR,
                 () -> {
                   channel.truncate(nextSizeBytes);
-                  if (stepBytes == STEP_BYTES) {
+                  if (stepBytes == STEP_BYTES && nextSizeBytes % SYNC_BYTES < STEP_BYTES) {
                     // Otherwise one later journal commit would free the blocks of many steps.
                     channel.force(true);
                   }

@@ -1,4 +1,86 @@
-# Pacing that needs no configured rate
+# Pacing by deadline
+
+**Problem.** Release 0.2.0 downloaded as fast as a p90 of 2 ms allowed. It spent the latency tail on finishing in seconds, although the user has 30 minutes.
+
+**Decision** (fff1e05). The rate is the larger of a base rate and the rate that finishes by half of the deadline. The baseline pauses and the link probes are deleted:
+the baseline is now the time before the transfer, so it cannot rise with it, and the network's base rate bounds the load on the link.
+
+- Admission needs what a server can do. A paced download is only a lower bound, so the estimate starts at 1 GB/s and falls only when a high limit is missed.
+- A server at its base rate would be a straggler beside idle ones at full speed, so heartbeats carry the paced rate.
+- At first a late download aimed at half of the remaining time. In the simulation, with turns, the last bytes then slowed down and the swap took 979 s instead of under 900.
+
+## The curve
+
+The machines' noise exceeds the effect, so a temporary build (the patch in 534725d4) changed the parameters every second, in random order, during continuous swaps.
+A four-core server answered 25,000 uncached lookups/s. Latencies are the medians of one-second windows, in ms: 5 to 7 windows on a machine with up to 8% steal time,
+and 3 to 6 on a quiet one. That resolves little below 0.2 ms on the quiet machine, and no p99 on the noisy one.
+
+| Limit; operation size | Quiet: MB/s, p90, p99 | Noisy: MB/s, p90, p99 |
+|---|---|---|
+| No transfer | 0, 0.39, 0.73 | 0, 1.12, 2.65 |
+| **100 MB/s; 128 KiB** | 100, 0.42, 0.92 | 99, 1.08, 2.68 |
+| 160 MB/s; 256 KiB on the quiet machine, else 128 | 160, 0.51, 0.99 | 158, 0.97, 3.34 |
+| 250 MB/s; **128** and 256 KiB | | 237, 0.99, 2.90 and 247, 1.69, 3.44 |
+| None, or 780 MB/s on the noisy machine; **512 KiB** | 992, 0.73, 1.47 | 488, 1.08, 2.74 |
+| The same; 1 MiB | 1,122, 1.36, 2.48 | 660, 2.42, 4.45 |
+| None; two operations at once of 256 and of 512 KiB | 980, 0.73, 1.77 and 1,223, 1.20, 2.06 | |
+| None; the next thread spins for the permit; 512 KiB and 1 MiB | 1,067, 1.06, 2.24 and 1,325, 1.61, 2.51 | |
+| The same for a patch | 641, 0.70, 1.26 and 783, 1.09, 1.82 | |
+
+100 MB/s adds about the allowed 0.2 ms, so it is the network's base rate. The disk's 250 MB/s is what 10 GB in 45 s needs; it does not come from a curve.
+I ran the paced patches only beside idle-priority loops that kept the virtual CPUs awake, expecting less noise. The loops raised the p99 from 0.7 to 3.3 ms and
+slowed the transfers to under 80 MB/s, so those cases were lost.
+
+| Other option, by itself | Result | Kept |
+|---|---|---|
+| At 100 MB/s: 32, 64, 256 KiB | p99 2.07, 3.08, 2.41 against 2.68, within the noise. Server CPU 162%, 157%, 144% against 144% | No |
+| At 100 MB/s: one core for transfers; no SHA-256; no fsync; fsync every 4 MiB | p99 2.58; 3.67; 3.21; 2.63, within the noise | No |
+| `transfer_priority=idle` | 10 MB/s | No |
+| Deletion at 250 MB/s: 2 MiB steps with fsync; without; 512 KiB without | p90 1.00; 0.76; 0.75, against 0.68 with none. At 200 MB/s the first and last were level | 512 KiB, with an fsync every 2 MiB for file systems with a journal. This also rests on the fio figures in swap-tail-latency.md |
+
+Block reuse and the costs of JIT compilation, GC and opening files were not measured.
+
+## Bursts on the network
+
+A reader that paces itself does not pace the sender. In a model (`receive-buffers.py` in 534725d4), four connections read 100 MB/s through a 1.5 Gbit/s
+token bucket that pings shared. This is one run on a loaded machine, so only the byte counts are firm.
+
+| Connections | Unread bytes per connection | Ping p99, ms |
+|---|---|---|
+| Reused; new for each file | 0.9-2.2 MB; 2.2 MB | 7.9; 8.5 |
+| Reused after a download at full speed | 3-22 MB | 10.2 |
+| **A receive buffer of 128 KiB** (b021bced) | 0.25 MB | 3.9 |
+
+The SDK has no such option, so one field is read by reflection. Downloads from peers keep the kernel's buffers.
+
+## Against the earlier releases
+
+One 32-core AMD EPYC virtual machine with at most 0.1% steal time ran the code of e554d211, 8320343 and b06cec4 alternately, with swaps of 2 GB. Latencies are those of
+the worst 5-second window, deletion included. The last two runs did not fit in the time limit, and there was no echo. No lookup failed.
+
+```sh
+S='keys=40000000;builders_per_host=1;builder_java_options=-Xmx8g;warm_up=6;echo_steps=;window=5;status_interval_millis=250;steps=wait:10 swap'
+testing/benchmarks/compare-swaps 3 "swap;$S" "swap-patched;$S;generations=5" "swap;$S" \
+  "swap;$S;servers=$PWD/../8320343;client=$PWD" "swap;$S;servers=$PWD/../b06cec4" \
+  -- 0 3 '2;transfer_rate=160MB' '4;transfer_rate=160MB' 1 '0;publish_options=--urgent'
+```
+
+| Case | MB/s | Steady p99 | Added p99 | Swap p90 | Swap p99.9 |
+|---|---|---|---|---|---|
+| Defaults | 100 | 2.59, 1.79, 1.75 | 0.32, 0.61, 0.36 | 0.50, 0.46, 0.51 | 5.5, 5.5, 5.1 |
+| 8320343, defaults | 961, 1,264, 1,161 | 2.06, 1.50, 1.26 | 1.43, 1.68, 2.50 | 0.82, 0.74, 0.79 | 5.7, 6.3, 6.8 |
+| Fixed rate | 160 | 2.21, 1.61, 1.14 | 0.70, 0.61, 0.82 | 0.58, 0.48, 0.48 | 5.7, 6.0, 6.2 |
+| b06cec4, fixed rate | 160 | 2.86, 1.80, 2.32 | -0.01, 0.62, -0.61 | 0.58, 0.71, 0.44 | 5.9, 6.3, 3.8 |
+| Patched, defaults | 246, 239 | 1.33, 1.33 | 0.70, 1.04 | 0.48, 0.48 | 5.5, 6.6 |
+| `--urgent` | 945, 861 | 1.92, 1.03 | 0.93, 2.15 | 0.70, 0.70 | 5.2, 6.1 |
+
+- **0.2 ms is missed.** In all ten runs of the new code, the worst swap window was the first, in which the publish runs and the download starts. Without it, the
+  defaults add -0.22, 0.32 and -0.18 ms. The cause in that window was not isolated.
+- **A p99.9 under 3 ms is missed**, and so it is without a swap (3.8-6.3). The warm-up of 6 s was too short: steady windows were still falling, which understates every added p99.
+- **Half of what b06cec4 adds is missed.** At the same rate, the swap p99 is level: 2.0-2.9 against 1.7-2.9.
+- **`--urgent` meets 2 and 5 ms**, though its download fills only half of a window. It reaches 65-72% of fio's 1,319 MB/s, so **80% is missed**. `write_size=1MiB` gives 13% more.
+
+## The pacer of release 0.2.0, which this replaced
 
 **Problem.** Release 0.1.0 staged at most 160 MB/s, and cut that whenever the p99 of reads passed 2 ms. On a noisy host it stayed at its
 minimum of 40 MB/s although the transfer was not the cause. 2 TB within the deadline needs 1.4 GB/s.
@@ -6,7 +88,7 @@ minimum of 40 MB/s although the transfer was not the cause. 2 TB within the dead
 All machines were virtual, and their speed changed by 2x within minutes. Latencies are in ms. Unless stated otherwise, a server answers
 25,000 uncached lookups/s, and a latency is the median of one-second windows.
 
-## The roofline
+### The roofline
 
 `measure-write-roofline` on the quieter of two 8-core machines, three rounds:
 
@@ -21,7 +103,7 @@ All machines were virtual, and their speed changed by 2x within minutes. Latenci
 A read waits for the bytes that are in flight, and each request has a fixed cost. So one large write at a time beats several small ones.
 A patch also reads its base, which lowered the roofline to 600-940 MB/s on two other such machines.
 
-## Each experiment by itself
+### Each experiment by itself
 
 | Change | Result | Kept |
 |---|---|---|
@@ -39,7 +121,7 @@ The server's switches for these are in commit 5731fb9. Of the server's CPU durin
 The copies between the socket and the aligned buffer remain, because the S3 client offers only a stream. With TLS, one machine took 2.9-3.7 CPU-seconds per GB
 in place of 2.1-2.4, and staged 352-527 MB/s in place of 592-776. Its bucket shared the 8 cores. A second, noisier machine staged 160-211 MB/s with TLS.
 
-## The disk's controller
+### The disk's controller
 
 It compares reads with a baseline from before the transfer and from a 30 ms pause each second. It controls the p90: writes shift the whole
 distribution, while a p99 from such short pauses is mostly noise.
@@ -52,7 +134,7 @@ distribution, while a p99 from such short pauses is mostly noise.
   stall ended hundreds of slow reads at once, and a margin of 15% was less than the error of the baseline. One interval now lowers the rate by at
   most 10%, and a high baseline may double. In a model of such a machine, these two changes together took the rate from 73% to 100% of the source's.
 
-## The network
+### The network
 
 Without a fixed limit, a download saturates a link that is slower than the disk, and the server cannot see that queue. Two 4-core servers with
 links of 1 Gbit/s answered 17,000 lookups/s from another machine. The p99 is that of the worst 5-second window, and was 10-16 without a transfer:
@@ -65,7 +147,7 @@ links of 1 Gbit/s answered 17,000 lookups/s from another machine. The p99 is tha
 The first version (be489f9) reduced the rate at every delayed probe, and noise held one run at 40 MB/s. A queue now counts only while
 downloads get less than their limit. A smaller receive buffer would bound the queue with no probes, but the S3 client exposes no plain socket.
 
-## Are writes what limits the tail?
+### Are writes what limits the tail?
 
 Not between these machines. With no cap on the link, swap p99 over steady p99 was 1.6, 1.6 and 2.2 at 88, 147 and 221 MB/s. It was about 1 at 40 MB/s and
 3.4 unpaced at 317. With the partitions in memory, so that nothing was written to any disk, it was 3.6 at 239 MB/s and 1.1 to 1.4 at 107-140, against the windows
@@ -73,13 +155,13 @@ before the swap. The network there is a tunnel that uses the server's cores. On 
 download and had half its p90 (1.0 against 2.2, unpaced). So the layered format, which saves only writes, was not built.
 Writes do limit the staging rate: these disks give no 1.4 GB/s beside the reads of a base.
 
-## What is left
+### What is left
 
 With both controllers and the tolerance of stalls, four swaps on the uncapped link staged 136, 146, 111 and 137 MB/s, at 2.7, 1.7, 2.3 and 2.3 times the
 steady p99. That is no better than the three runs above, and may be worse: those were not alternated with these. On such machines the goals
 conflict, since only the run at 40 MB/s came near 1.15 times. The default favors the swap time, and `transfer_rate` gives the other choice.
 
-## Staging before the tolerance of stalls
+### Staging before the tolerance of stalls
 
 32-core AMD EPYC virtual machine, three runs of 4 GB at 84bc45e, before the pacer's tolerance of stalls (ecc321b). Latencies are in ms: the median and the worst of one-second windows.
 

@@ -13,6 +13,7 @@ import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
+import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.server.lookup.catalog.ServedVersion;
@@ -30,6 +31,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -44,6 +46,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +59,7 @@ class LookupLoopsTest {
   private static final long QUALIFIED_BUILD_ID = SPEC.buildId().getQualifiedId("table");
   private static final int LOOP_COUNT = 4;
   private static final int KEY_COUNT = 6000;
+  private static final int LARGE_VALUE_COUNT = 12;
 
   @TempDir Path directory;
 
@@ -134,7 +138,7 @@ class LookupLoopsTest {
     PartitionFiles.write(
         file,
         SPEC,
-        IntStream.rangeClosed(1, KEY_COUNT)
+        IntStream.rangeClosed(1, KEY_COUNT + LARGE_VALUE_COUNT)
             .mapToObj(id -> Map.entry(createKey(id), createValue(id).getBytes(UTF_8)))
             .toList());
     partition = server.openPartition(file, SPEC.buildId(), 0, new Disk(0), true);
@@ -171,6 +175,40 @@ class LookupLoopsTest {
     assertThat(answeringThreadNames)
         .hasSize(LOOP_COUNT)
         .allMatch(name -> name.startsWith("lookup"));
+    assertLargeValues(address);
+  }
+
+  private void assertLargeValues(InetSocketAddress address) throws IOException {
+    try (BlockingConnection connection = openLargeValueConnection(address)) {
+      connection.sendFrames(new Hello("")::writeFrame);
+      receiveReply(connection);
+      BitSet pendingIds = new BitSet();
+      pendingIds.set(KEY_COUNT + 1, KEY_COUNT + 1 + LARGE_VALUE_COUNT);
+      for (int id : pendingIds.stream().toArray()) {
+        connection.sendFrames(out ->
+            ClientFrames.writeLookup(
+                out, id, 1, QUALIFIED_BUILD_ID, createKey(id), Lane.LARGE_VALUE));
+      }
+      while (!pendingIds.isEmpty()) {
+        ByteBuf frame = receiveReply(connection);
+        int id = Frames.getRequestId(frame, 0);
+        assertThat(pendingIds.get(id)).isTrue();
+        assertThat(Frames.slicePayload(frame, 0).toString(UTF_8)).isEqualTo(createValue(id));
+        pendingIds.clear(id);
+      }
+    }
+  }
+
+  private BlockingConnection openLargeValueConnection(InetSocketAddress address)
+      throws IOException {
+    Socket socket = new Socket(address.getAddress(), address.getPort());
+    socket.getOutputStream().write(Frames.LARGE_VALUE_PREFACE);
+    assertThat(new BlockingConnection(socket).receiveByte()).isEqualTo(Frames.LARGE_VALUE_PREFACE);
+    return new BlockingConnection(
+        socketFactory instanceof SSLSocketFactory tlsFactory
+            ? tlsFactory.createSocket(
+                socket, address.getHostString(), address.getPort(), /* autoClose= */ true)
+            : socket);
   }
 
   /** Returns the open connection, so that no later one takes over its loop. */
@@ -206,6 +244,6 @@ class LookupLoopsTest {
   }
 
   private static String createValue(int id) {
-    return ("value-" + id).repeat(id % 500 == 0 ? 5000 : 1);
+    return ("value-" + id).repeat(id > KEY_COUNT ? 50_000 : id % 500 == 0 ? 5000 : 1);
   }
 }

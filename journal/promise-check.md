@@ -182,3 +182,36 @@ Each of these scenarios passes with its fix.
 | `roll-back-with-downloads` | `wait` exits with 0, and 671 lookups fail |
 | `publish-one-table-of-older-generation` | The publish succeeds, and 116 chains mix two generations |
 | `poll-removed-key-during-canary` | The push of a good build fails |
+
+## After the rewrites of failover and pacing
+
+Commit `e57dd80` passed all 118 scenarios at the first attempt, with the upgrades from `8320343`. It had 13,382,296 answers, and 85,477 errors in periods
+that allow them. With 90 processes on 22 shared cores, it took 896 s.
+
+**Review of changed tests.** A model that had written none of them read each change since `8320343` that removes or replaces a line of a test, up to `3cd121e`.
+It left out the benchmarks. The verdicts are model-labelled.
+
+| Change | Verdict |
+|---|---|
+| `LookupLoopsTest` shrank its values from 500 KB to 50 KB | Weaker: it sent no large value over TLS or a fallback transport. Restored, on the connection for large values |
+| `CacheWarmerTest` waits until the keys are cached, not only until warming ends | Weaker: it cannot notice an early end. Warming now ends once the disk carries the misses, so the old assertion no longer holds. `HitMirrorTest` now checks that measure |
+| `PacingTest` allows 1 s instead of 20 ms to halve the rate, and has no recovery through a new baseline. `LinkPacingTest` is deleted | Weaker, and not restored, because both controllers are deleted. The other cases have counterparts |
+| The simulation's gateway restart ignores routings from before a restore that reached no server | Accepted. The product refuses that restore without `--force`, and only a server that kept running while cut off still has a lease. It does narrow P2, as guarantees.md says |
+| `OverloadTest` only bounds the connections when no server responds | As strict. The bound is the same, a new case must reach it exactly, and `usesEveryGroupBeforeItFailsALookup` is unchanged |
+| `TailLatencyTest` | Stricter: several seeds, and no exemption for sparse clients with batches |
+| `RetryBudgetTest` replaces `ExtraRequestBudgetTest` | Stricter: a burst of 13 instead of 90. The tokens reserved for retries are a deleted mechanism |
+| `LoadSheddingTest` | Stricter: a burst may use its whole timeout. It expected no load signal only for protocol 1 |
+| `LookupServerTest` fills the queue with 4,000 values of 50 KB instead of 200 of 1 MB | As strict. The bytes are the same, and it still requires overload errors |
+| `ScenarioRunnerTest` replaces `BenchScriptsTest` | Stricter. A wrong answer still fails the command, and it adds a swap |
+| `PlanCommandTest` | As strict. It passes the old defaults as options, and scales the patch case with the same assertions |
+| `BucketCleanerTest` lost the purge without the right to list versions, and the simulation forces its random purges | As strict. That purge must now fail, and a forced purge is the old behaviour. The refusals have new tests |
+| `BlobStoreContractTest`, `ColumnChecksTest` | As strict: the actual checksum instead of none, and a renamed key form |
+| `LoopScalerTest`, the halved rate out of turn, the timeout in HELLO | Deleted with their mechanisms |
+
+**Promises without a test.** These come from comparing the requirements, guarantees.md and the 0.3.0 changelog with the tests' names and text.
+
+- Only benchmarks can show the latency limits, the transfer rate and the scale, or that flips and large values delay no other lookups.
+- Nothing tests that a transfer leaves room for lookups on a slow link.
+- No scenario has power loss, packet loss, clock drift or a suspended machine. The last two have unit tests.
+- No test was found for shortening `swap.deadline` while longer leases last.
+- Suspended bucket versioning is tested only against fakes.

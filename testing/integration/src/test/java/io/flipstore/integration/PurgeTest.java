@@ -128,7 +128,7 @@ class PurgeTest {
 
     assertThat(
             CLUSTER.runCommand("purge", "abandoned", "--yes", "--wait").assertExitCode(1).stderr())
-        .contains(serverId, "--disk-erased");
+        .contains(serverId, "--disk-erased", "forget-disk");
 
     CLUSTER.runCommand("decommission", serverId, "--disk-erased").assertSuccess();
     CLUSTER.runCommand("purge", "abandoned", "--yes", "--wait").assertSuccess();

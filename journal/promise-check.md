@@ -186,7 +186,7 @@ Each of these scenarios passes with its fix.
 ## After the rewrites of failover and pacing
 
 Commit `e57dd80` passed all 118 scenarios at the first attempt, with the upgrades from `8320343`. It had 13,382,296 answers, and 85,477 errors in periods
-that allow them. With 90 processes on 22 shared cores, it took 896 s.
+that allow them. With 90 processes on 22 shared cores, it took 896 s. Commit `3cd121e` passed the five scenarios that run only when named.
 
 **Review of changed tests.** A model that had written none of them read each change since `8320343` that removes or replaces a line of a test, up to `3cd121e`.
 It left out the benchmarks. The verdicts are model-labelled.

@@ -14,11 +14,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Checks that builds that would give wrong answers do not stay live on real servers. */
 class FailedSwapTest {
+  /** The canary check judges the hit rate of at least 50 distinct keys. */
+  private static final int KEY_COUNT = 100;
+
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster(options -> options.zoneCount(2).serversPerZone(1).groupsPerZone(1));
@@ -57,18 +63,22 @@ class FailedSwapTest {
 
   @Test
   void hitRateCollapseRollsBackBeforeTheSecondZoneFlips() throws Exception {
-    CLUSTER.pushTable("cookies", Map.of("popular", "value"));
+    CLUSTER.pushTable("cookies", createRows("popular"));
     CLUSTER.runCommand("policy", "cookies", "--soak-time", "2m").assertSuccess();
-    Path wrongKeys = CLUSTER.writeCsv(Map.of("POPULAR", "value"));
+    Path wrongKeys = CLUSTER.writeCsv(createRows("POPULAR"));
     try (FlipstoreClient client =
             CLUSTER.prepareClient("a").timeout(Duration.ofSeconds(10)).build();
         ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
       for (int index = 0; index < 500; index++) {
-        assertThat(client.get("cookies", "popular").isPresent()).isTrue();
+        assertThat(client.get("cookies", "popular" + (index % KEY_COUNT)).isPresent()).isTrue();
       }
+      AtomicInteger lookupCount = new AtomicInteger();
       Future<?> lookups =
           executor.scheduleWithFixedDelay(
-              () -> client.get("cookies", "popular"), 0, 2, TimeUnit.MILLISECONDS);
+              () -> client.get("cookies", "popular" + (lookupCount.getAndIncrement() % KEY_COUNT)),
+              0,
+              2,
+              TimeUnit.MILLISECONDS);
 
       JsonNode result =
           CLUSTER
@@ -80,13 +90,19 @@ class FailedSwapTest {
       assertThat(result.get("reason").asText()).contains("hit rate fell from 100.0% to 0.0%");
       await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> client.get("cookies", "popular").version() == 3);
-      assertThat(client.get("cookies", "popular").isPresent()).isTrue();
+          .until(() -> client.get("cookies", "popular0").version() == 3);
+      assertThat(client.get("cookies", "popular0").isPresent()).isTrue();
       assertThat(lookups).as("a failed lookup would have ended the task").isNotDone();
     }
     CoordinatorClient coordinator =
         CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
     assertThat(coordinator.getVersionStatus("cookies", 2).timings().activatedAtMillis())
         .containsOnlyKeys("a");
+  }
+
+  private static Map<String, String> createRows(String keyPrefix) {
+    return IntStream.range(0, KEY_COUNT)
+        .boxed()
+        .collect(Collectors.toMap(index -> keyPrefix + index, _ -> "value"));
   }
 }

@@ -85,6 +85,11 @@ public final class Backend<T extends TimerQueue.Entry> {
                 Math.min(MAX_EJECTION_NANOS, 2 * (lastLossNanos - firstLossNanos)));
   }
 
+  /** Returns whether keys of large batches, or large values, are in flight. */
+  public boolean hasBulkLookups() {
+    return !batchWindow.isIdle() || !largeValueWindow.isIdle();
+  }
+
   public boolean isSheddingLoad(long nowNanos) {
     return endpoint.load.getShare(nowNanos) > 0;
   }

@@ -24,6 +24,8 @@ final class HedgeDelay {
 
   private static final long MIN_UNSUSPECTED_NANOS = MILLISECONDS.toNanos(16);
 
+  private static final long MIN_BULK_NANOS = MILLISECONDS.toNanos(8);
+
   private final long minNanos;
   private final long maxNanos;
   private double meanNanos;
@@ -54,6 +56,14 @@ final class HedgeDelay {
    */
   long getUnsuspectedNanos() {
     return Math.min(maxNanos, Math.max(MIN_UNSUSPECTED_NANOS, 2 * delayNanos));
+  }
+
+  /**
+   * Returns the delay for a server with this client's bulk lookups, whose backlog would make it
+   * lose races.
+   */
+  long getBulkNanos() {
+    return Math.min(maxNanos, Math.max(MIN_BULK_NANOS, delayNanos));
   }
 
   /** Returns the delay for a server that lost its last race, whose lookups are probes. */

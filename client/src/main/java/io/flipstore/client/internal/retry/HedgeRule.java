@@ -112,6 +112,9 @@ final class HedgeRule {
     if (!isSuspected || attempt.lookup.tokenCount > 0) {
       return budget.scaleDelay(delay.getUnsuspectedNanos());
     }
-    return backend.isLosing() ? delay.getLosingNanos() : delay.getNanos();
+    if (backend.isLosing()) {
+      return delay.getLosingNanos();
+    }
+    return backend.hasBulkLookups() ? delay.getBulkNanos() : delay.getNanos();
   }
 }

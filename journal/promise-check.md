@@ -215,3 +215,5 @@ It left out the benchmarks. The verdicts are model-labelled.
 - No scenario has power loss, packet loss, clock drift or a suspended machine. The last two have unit tests.
 - No test was found for shortening `swap.deadline` while longer leases last.
 - Suspended bucket versioning is tested only against fakes.
+
+Commit `3cd121e`, without wire protocol 1 and with one group per zone as the default, passed all 118 scenarios, with 14.1 million answers.

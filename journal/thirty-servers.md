@@ -21,3 +21,18 @@ Each server had 24 GB for versions of 10 GB. Rollback files are evicted only as 
 servers reported "Disk full" for their last files and were treated as stragglers. That delayed the third and fourth swaps by an unmeasured time.
 The next run should use larger disks, and eviction should leave a margin. The full disks also broke the copying of a new installation, which ended the
 attempt at 1 million lookups/s before it began. A later attempt saturated the network: the echo's p99 reached 385 ms, and 4 lookups timed out.
+
+## With pacing by deadline
+
+`run-scenario thirty-servers` on commit e72961b with its prototype disabled: 30 four-core servers, TLS, 60 clients, 500,000 lookups a second, single runs, up to 62% steal time. No lookup failed in 274 million.
+
+| Run | Time | Worst p99 in ms |
+|---|---|---|
+| 8% of the rows changed, defaults | 111 s: checks 12, download 95 at 142 MB/s, 6% downloaded | 51 in the swap, 33 outside it. Eleven of the twelve swap windows were below 33 |
+| Every value changed, `--urgent` | 67 s: checks 11, download 53 at 222 MB/s | 50 in the swap, 20 outside it; the echo had 46 |
+| A slow disk, a killed server and a killed leader in turn, with a swap that needed no download | 16 s | 26, 25 and 33; 253 and 22 before the faults |
+| A zone killed, no swap | | 30; 61 before it |
+| 1,000,000 lookups a second, with a swap that needed no download | 16 s | 424; 254 before it |
+
+The patched swap is slower than the 79 s of release 0.2.0. It wrote 142 MB/s although its base rate is 250; I did not isolate whether the latency feedback or the CPU limited it.
+The checks include starting 20 `publish` commands on the four cores of a coordinator. A full rewrite at the default rate ran only on nine servers: 82 MB/s, and 25 against 19 ms.

@@ -70,7 +70,7 @@ Each of 31 rules or constants was disabled in turn, in the model with one seed, 
 | Preferring a window with room; a reserve of three tokens instead of two | 9; 8 |
 | Two late answers in a row; the shorter delay of probes; clamping outliers | 7 each |
 | Scaling the delay with the reserve; faster adaptation after a slow duplicate; holding a batch behind a long round trip | 6 each |
-| Thirteen others | 3 to 5 |
+| Eighteen others | 3 to 5 |
 
 Five changed nothing and were removed. Nine seeds then showed that two of them matter, and they returned: rescuing the last keys of a batch, and moving a delayed batch away from a slow server.
 So one seed is too few for this method, and the thirteen small effects are weak evidence. The policy did not become smaller than that of 0.2.0.
@@ -78,10 +78,23 @@ So one seed is too few for this method, and the thirteen small effects are weak 
 ## Bulk traffic and overload
 
 Beside 10,000-key batches, 37% of the answers still crossed zones, because an idle remote replica won races against the client's own backlog. Treating such a server as unsuspected gave 0.0%, but failed three model cases.
-A hedge delay of at least 8 ms while bulk lookups are in flight passes them.
+A hedge delay of at least 8 ms while bulk lookups are in flight passes them, and gave 2.5% on a busy machine.
 
 With a throttled disk (5,000-6,000 reads a second, nine clients), goodput at 200% and 300% was 92-104%, with at most 1.044 requests per lookup and no failure from 1 s after the overload.
 With CPU-bound servers, batches reached 101-105%, but single keys only 77% at 200%, and 31% at 300%, where the load generator was saturated.
+
+## It fails with 336 servers per zone
+
+`run-scenario thousand-servers` on commit e72961b: 1,008 server processes on 36 machines, 2,000 clients in 72 processes, TLS and 500,000 lookups a second.
+
+- With eight clients of a process connecting at once, `build()` failed at its 10 s limit. The second attempt connected two at once and allowed 120 s.
+- All 20 tables reached the new version through the faults. But **23-46% of the lookups failed** on the six load hosts that I read, starting in the warm-up, with up to 1.4 requests per lookup. None of their answers was wrong.
+- All six ran out of file descriptors. A process had 28 clients, and so 9,400 connections in its own zone.
+- The probable cause, not confirmed: hedges open connections to other zones on demand, each with a TLS handshake, and e57dd80 keeps those for ten idle minutes instead of one. That is another loop in which slowness adds work.
+  The model has neither the cost of handshakes nor a descriptor limit. No older client ran as a control, so overloaded hosts are not ruled out either.
+- Next to try: no prompt hedge to a server without a connection, and a budget for connections that open on demand.
+
+One server machine was lost, so the runner made no summary of all hosts. An earlier set-up of this run failed while my model tests were loading the leader's machine.
 
 ## Open
 

@@ -217,3 +217,4 @@ It left out the benchmarks. The verdicts are model-labelled.
 - Suspended bucket versioning is tested only against fakes.
 
 Commit `3cd121e`, without wire protocol 1 and with one group per zone as the default, passed all 118 scenarios, with 14.1 million answers.
+Commit `37a36cb`, the last change to the product, passed the same 118 scenarios, with 15.5 million answers.

@@ -58,7 +58,12 @@ public final class VersionRule {
       TableRouting table, @Nullable String zone, long minVersion) {
     long delivered = floor.get();
     Long active = zone == null ? null : table.activeVersions().get(zone);
-    long lowerBound = Math.max(Math.max(delivered, minVersion), active == null ? 0 : active);
+    long lowerBound =
+        Math.max(
+            Math.max(delivered, minVersion),
+            active != null
+                ? active
+                : table.activeVersions().values().stream().min(Long::compare).orElse(0L));
     for (VersionRouting candidate : table.versions()) {
       if (candidate.version() >= lowerBound && isRequestable(candidate, delivered)) {
         return candidate;

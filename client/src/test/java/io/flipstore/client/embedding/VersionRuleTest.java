@@ -46,6 +46,14 @@ class VersionRuleTest {
         .isEqualTo(ROUTING.findVersion(expectedVersion));
   }
 
+  @ParameterizedTest
+  @CsvSource({"a,4", "c,4", ",4"})
+  void selectsNewVersionInAnyZoneOnceAllZonesHaveFlipped(String zone, long expectedVersion) {
+    TableRouting draining = new TableRouting("table", Map.of("a", 4L, "b", 4L), ROUTING.versions());
+    assertThat(rule.selectVersion(draining, zone, 0))
+        .isEqualTo(draining.findVersion(expectedVersion));
+  }
+
   @Test
   void refusesDeliveryBelowFloor() {
     assertThat(Stream.of(2, 2, 4, 2, 4).map(rule::tryDeliver))

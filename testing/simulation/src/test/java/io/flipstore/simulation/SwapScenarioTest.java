@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.adminapi.status.PublishResult;
@@ -15,8 +16,10 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +49,35 @@ class SwapScenarioTest extends ScenarioFixture {
         .extracting(VersionStatus::stage)
         .containsExactly(VersionState.RETAINED, VersionState.ACTIVE);
     assertThat(getReconciler().getStatus().events()).noneMatch(ClusterEvent::isWarning);
+  }
+
+  @Test
+  void newClientReadsALiveVersionWithTheRoutingOfAnyServer() {
+    swapTo(createSmallBuild());
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    assertNewClientsReadOnceLive(version);
+
+    RollbackRequest rollback = new RollbackRequest(TABLE, null, cluster.createIdempotencyKey());
+    assertNewClientsReadOnceLive(cluster.requestRollback(rollback).version());
+  }
+
+  private void assertNewClientsReadOnceLive(long version) {
+    assertThat(
+            cluster.scheduler.runUntil(
+                () ->
+                    getReconciler().getVersionStatus(TABLE, version).outcome() == SwapOutcome.LIVE,
+                MINUTE_MILLIS,
+                1))
+        .isTrue();
+    for (String zone : Arrays.asList("a", "b", "c", "without-servers", null)) {
+      assertThat(cluster.servers)
+          .as("the version that a new client of zone %s selects", zone)
+          .extracting(server ->
+              new VersionRule()
+                  .selectVersion(server.routing.tables().get(TABLE), zone, 0)
+                  .version())
+          .containsOnly(version);
+    }
   }
 
   @Test

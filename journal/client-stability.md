@@ -96,6 +96,13 @@ With CPU-bound servers, batches reached 101-105%, but single keys only 77% at 20
 
 One server machine was lost, so the runner made no summary of all hosts. An earlier set-up of this run failed while my model tests were loading the leader's machine.
 
+Two attempts to reproduce it on eight cores (commit 5a8cc3e1; 600 clients, TLS, 14,000 lookups a second) saturated those cores, and most lookups failed in both. Neither had a control.
+
+- With 102 servers there were 1.21 requests per lookup, and failures took up to 123 s to be reported.
+- With 36 servers there were 1.01. A heap inspection during the warm-up took 15 s and disturbed this run. Just before it, the cores were already saturated, and the compiler threads of a load process were running.
+
+So cold JVMs on too few cores are a second suspect. The next attempt should start at a low rate until the code is compiled, and give the load its own cores.
+
 ## Open
 
 - The model's batch cases have little margin. Goodput is about 90-92% against a limit of 90%, and small changes move single cases across it: bulk delays of 5 and 10 ms failed one and two cases at 88.6-89.8%.

@@ -218,3 +218,14 @@ It left out the benchmarks. The verdicts are model-labelled.
 
 Commit `3cd121e`, without wire protocol 1 and with one group per zone as the default, passed all 118 scenarios, with 14.1 million answers.
 Commit `37a36cb`, the last change to the product, passed the same 118 scenarios, with 15.5 million answers.
+
+## A stale read after `--wait`
+
+`ColumnChecksTest` once read the previous version directly after `push --wait`. A client without a zone selected the lowest version that was still served. The leader retires that version and reports
+`live` in one step, and servers learn of it a heartbeat later. Such a client now selects at least the lowest version that is active in any zone (20e635a1), which needs no wait.
+`SwapScenarioTest.newClientReadsALiveVersionWithTheRoutingOfAnyServer` fails without that change. By reading, `drop` also returns before the servers know of it; that is not fixed.
+
+## Review of two changed tests
+
+A reviewer who did not write them found both as strict as before. `FailedSwapTest` (f2d0c2fd) keeps its assertions, and requests 100 keys because a rollback caused by one key was the bug.
+`TableBuilderTest` (6790c728) still compares every byte.

@@ -152,7 +152,12 @@ final class ModelClient implements ConnectionListener {
       this.endpoint = endpoint;
       server = model.getServer(endpoint.address);
       maxConnectionCount = Math.max(maxConnectionCount, ++connectionCount);
-      sendRequest(() -> sendReply(nowNanos -> isEstablished = true));
+      model.link.transmitPackets(model.handshakePacketCount, model.nowNanos);
+      sendRequest(() ->
+          sendReply(nowNanos -> {
+            isEstablished = true;
+            endpoint.recordHandshake(nowNanos);
+          }));
     }
 
     @Override

@@ -67,6 +67,9 @@ final class QueueingModel {
   long timeoutNanos = SECOND;
   long pingCount;
 
+  /** The cost of opening a connection, in packets on {@link #link}. */
+  int handshakePacketCount;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
@@ -189,6 +192,14 @@ final class QueueingModel {
     return findServers(filter).stream().mapToDouble(server -> (double) server.requestCount).sum();
   }
 
+  /** Starts {@code clientsPerZone} further clients in each zone, all at once. */
+  void startClients(int clientsPerZone) {
+    for (String zone : ZONES) {
+      IntStream.range(0, clientsPerZone).forEach(index -> clients.add(new ModelClient(this, zone)));
+    }
+    publishRouting(Map.of());
+  }
+
   private void addServer(ModelServer server) {
     int number = servers.size();
     servers.add(server);
@@ -212,7 +223,7 @@ final class QueueingModel {
   }
 
   void runUntil(long endNanos) {
-    while (events.element().timeNanos() <= endNanos) {
+    while (!events.isEmpty() && events.element().timeNanos() <= endNanos) {
       Event event = events.remove();
       nowNanos = event.timeNanos();
       event.action().run();

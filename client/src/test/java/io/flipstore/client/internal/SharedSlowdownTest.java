@@ -105,7 +105,7 @@ class SharedSlowdownTest {
     model.link.packetsPerSecond = factor * LOAD * ModelLink.PACKETS_PER_LOOKUP;
   }
 
-  private static void assertHarmless(Result result) {
+  static void assertHarmless(Result result) {
     assertThat(result.errorShare()).as("errorShare of %s", result).isZero();
     assertThat(result.extraShare() + result.pingShare()).as("%s", result).isLessThan(0.05);
     assertThat(result.crossZoneShare()).as("crossZoneShare of %s", result).isLessThan(0.02);

@@ -175,6 +175,8 @@ final class RetryPolicy {
         router.tryStartSuccessor(lookup, table, nowNanos);
       }
     } else if (isDue
+        // A TLS handshake costs as much as 30 lookups.
+        && (next.endpoint.getConnection() != null || attempt.isAtRisk(nowNanos))
         && (isLost || next.getWindow(lookup.lane).hasRoom())
         && !isCompetingForCapacity(attempt, next, attempt.isAtRisk(nowNanos), nowNanos)) {
       chargeDuplicate(lookup, counters.hedgeCount);

@@ -10,6 +10,7 @@ import io.flipstore.protocol.routing.ServerState;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints of one event loop: one per bootstrap address and per server in the routing. */
 public final class ConnectionPool {
-  /** Up to this cluster size, connections to other zones are also opened ahead of use. */
+  /** Up to this cluster size, a client connects to every server at its start. */
   private static final int MAX_FULL_MESH_SERVERS = 32;
+
+  private static final int MAX_CONCURRENT_HANDSHAKES = MAX_FULL_MESH_SERVERS;
 
   /** The connections outside the own zone and the fallback groups that failovers may open. */
   public static final int MAX_LAST_RESORT_CONNECTIONS = 32;
@@ -104,10 +107,13 @@ public final class ConnectionPool {
           isFullMesh || !endpoint.isCrossZone ? Rank.PRIMARY : fallbackGroups.getRank(server);
       endpoint.hasTransferTurn = routing.hasTransferTurn(server);
       endpoint.isPreconnected =
-          state.settings.isWarmUpEnabled() && (isFullMesh || !endpoint.isCrossZone);
-      endpoint.preconnect(nowNanos);
+          state.settings.isWarmUpEnabled() && endpoint.fallbackRank == Rank.PRIMARY;
+      endpoint.isStandby = !isFullMesh && endpoint.isCrossZone;
     }
-    endpoints = List.copyOf(endpointsByAddress.values());
+    endpoints = new ArrayList<>(endpointsByAddress.values());
+    // Clients that start together must not connect to the servers in the same order.
+    Collections.rotate(endpoints, Math.floorMod(fallbackSeed, endpoints.size()));
+    preconnectEndpoints(/* isStandby= */ false, MAX_CONCURRENT_HANDSHAKES, nowNanos);
     // Closing retries lookups, which must not happen in the middle of a routing change.
     unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
   }
@@ -127,7 +133,8 @@ public final class ConnectionPool {
         : availableServerLimiter;
   }
 
-  void recordHandshake() {
+  void recordHandshake(long nowNanos) {
+    preconnectEndpoints(/* isStandby= */ false, MAX_CONCURRENT_HANDSHAKES, nowNanos);
     availableServerLimiter.recordHandshake();
     unavailableServerLimiter.recordHandshake();
   }
@@ -150,14 +157,33 @@ public final class ConnectionPool {
       endpoint.maintainConnection(nowNanos);
       establishedCount += endpoint.isEstablished() ? 1 : 0;
     }
+    preconnectEndpoints(/* isStandby= */ false, MAX_CONCURRENT_HANDSHAKES, nowNanos);
+    // At a fixed slow rate, so that neither a fault nor a slowdown causes a burst of handshakes.
+    preconnectEndpoints(/* isStandby= */ true, /* maxHandshakeCount= */ 1, nowNanos);
     return establishedCount;
+  }
+
+  /**
+   * Opens connections ahead of use until {@code maxHandshakeCount} handshakes are in progress.
+   * Thousands of clients may start together, and without a limit their handshakes would all time
+   * out in the servers' queues.
+   */
+  private void preconnectEndpoints(boolean isStandby, int maxHandshakeCount, long nowNanos) {
+    long handshakeCount = endpoints.stream().filter(Endpoint::isConnecting).count();
+    for (Endpoint endpoint : endpoints) {
+      if (handshakeCount < maxHandshakeCount
+          && endpoint.isStandby == isStandby
+          && endpoint.tryPreconnect(nowNanos)) {
+        handshakeCount++;
+      }
+    }
   }
 
   /** Returns whether a connection that is opened ahead of use is still in its first handshake. */
   public boolean isPreconnecting() {
     return endpoints.stream()
         .anyMatch(
-            endpoint -> endpoint.isPreconnected && !endpoint.isEstablished() && !endpoint.isDown());
+            endpoint -> endpoint.isPreconnected && !endpoint.isStandby && endpoint.isConnecting());
   }
 
   void scheduleFlush(Connection connection) {

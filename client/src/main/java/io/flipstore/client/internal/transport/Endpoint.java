@@ -19,10 +19,7 @@ public final class Endpoint {
   private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /**
-   * Longer than the interval between a sparse client's hedges, each of which would need a
-   * handshake.
-   */
+  /** Applies to connections that open on demand, each of which costs a handshake. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** Outlasts four retransmissions, so that a congested link does not cause reconnects. */
@@ -47,6 +44,12 @@ public final class Endpoint {
   public Rank fallbackRank = Rank.PRIMARY;
   public boolean hasTransferTurn;
   boolean isPreconnected;
+
+  /**
+   * Whether it is in another zone of a large cluster. Such connections are many and rarely used, so
+   * they open slowly, and only TCP keep-alive probes them.
+   */
+  boolean isStandby;
 
   private @Nullable Connection connection;
   private @Nullable ConnectionFailure lastFailure;
@@ -175,18 +178,18 @@ public final class Endpoint {
     if (isDown && newState == ServerState.SERVING && state != ServerState.SERVING) {
       isDown = false;
       backoffNanos = MIN_BACKOFF_NANOS;
-      if (isPreconnected) {
+      if (isPreconnected && !isStandby) {
         acquireConnection(nowNanos);
       }
     }
     state = newState;
   }
 
-  void recordHandshake() {
+  public void recordHandshake(long nowNanos) {
     isDown = false;
     lastFailure = null;
     backoffNanos = MIN_BACKOFF_NANOS;
-    pool.recordHandshake();
+    pool.recordHandshake(nowNanos);
   }
 
   public void recordClose(ConnectionFailure failure, boolean wasEstablished) {
@@ -199,10 +202,17 @@ public final class Endpoint {
     }
   }
 
-  void preconnect(long nowNanos) {
-    if (isPreconnected && connection == null && !isReconnectScheduled) {
-      acquireConnection(nowNanos);
+  /** Returns whether a handshake is in progress with a server that is not known to be down. */
+  boolean isConnecting() {
+    return connection != null && !connection.isEstablished() && !isDown;
+  }
+
+  boolean tryPreconnect(long nowNanos) {
+    if (!isPreconnected || connection != null || isReconnectScheduled) {
+      return false;
     }
+    acquireConnection(nowNanos);
+    return true;
   }
 
   /** Closes an unresponsive or unused connection, and pings an idle one. */
@@ -224,7 +234,9 @@ public final class Endpoint {
       current.close("connection was idle");
     } else {
       current.refreshToken();
-      if (replyWaitNanos == 0 && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
+      if (!isStandby
+          && replyWaitNanos == 0
+          && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
         current.writePing(nowNanos);
       }
     }

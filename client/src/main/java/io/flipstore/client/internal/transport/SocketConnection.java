@@ -278,7 +278,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
           pool.listener.onRouting(
               endpoint, RoutingPush.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
       case HELLO_REPLY ->
-          handleHelloReply(HelloReply.readPayload(Frames.slicePayload(in, frameIndex)));
+          handleHelloReply(HelloReply.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
       case LARGE_VALUE -> pool.listener.onLargeValue(inFlight.removeFrame(requestId), nowNanos);
       case LOAD -> endpoint.load.readPayload(Frames.slicePayload(in, frameIndex), nowNanos);
       case GOAWAY -> isGoingAway = true;
@@ -299,12 +299,12 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     }
   }
 
-  private void handleHelloReply(HelloReply reply) {
+  private void handleHelloReply(HelloReply reply, long nowNanos) {
     serverClusterId = reply.clusterId();
     acceptsReports = reply.acceptsReports();
     checkClusterId();
     isEstablished = true;
-    endpoint.recordHandshake();
+    endpoint.recordHandshake(nowNanos);
   }
 
   private void checkClusterId() {

@@ -223,7 +223,11 @@ Commit `37a36cb`, the last change to the product, passed the same 118 scenarios,
 
 `ColumnChecksTest` once read the previous version directly after `push --wait`. A client without a zone selected the lowest version that was still served. The leader retires that version and reports
 `live` in one step, and servers learn of it a heartbeat later. Such a client now selects at least the lowest version that is active in any zone (20e635a1), which needs no wait.
-`SwapScenarioTest.newClientReadsALiveVersionWithTheRoutingOfAnyServer` fails without that change. By reading, `drop` also returns before the servers know of it; that is not fixed.
+`SwapScenarioTest.newClientReadsALiveVersionWithTheRoutingOfAnyServer` fails without that change.
+
+A second path remained. The drain waited only for live servers, but a server that has just joined or returned has fresh routing before it counts as live. In the simulation, such a server
+offered routing without the last flip, 1,019 ms old, when the swap was reported live (`swapIsPendingWhileAJoiningServerOffersFreshRoutingWithoutTheFlip`). The drain now also waits until such routing
+is too old for a starting client, which is at most 3 s after the flip. `drop` did not wait for the servers at all, and now uses the same condition.
 
 ## Review of two changed tests
 

@@ -3,6 +3,7 @@ package io.flipstore.client.embedding;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,10 @@ public final class VersionRule {
    * minVersion}, or null if {@code table} has none. A downloading version qualifies only if it has
    * already been delivered, so {@code minVersion} cannot expose one.
    *
+   * <p>A client with no zone, or with a zone that has no active version, uses the lowest active
+   * version of all zones. It therefore moves with the last flip, which every server has before the
+   * swap is reported as live, and not with the later retirement of the previous version.
+   *
    * @param zone the client's zone, or null if it has none
    * @param minVersion the request's version token, or 0; it does not change the floor
    */
@@ -61,9 +66,7 @@ public final class VersionRule {
     long lowerBound =
         Math.max(
             Math.max(delivered, minVersion),
-            active != null
-                ? active
-                : table.activeVersions().values().stream().min(Long::compare).orElse(0L));
+            active != null ? active : getLowestActiveVersion(table));
     for (VersionRouting candidate : table.versions()) {
       if (candidate.version() >= lowerBound && isRequestable(candidate, delivered)) {
         return candidate;
@@ -108,6 +111,10 @@ public final class VersionRule {
    */
   public void mergeInto(VersionRule datasetRule) {
     datasetRule.tryDeliver(floor.getAndSet(Long.MAX_VALUE));
+  }
+
+  private static long getLowestActiveVersion(TableRouting table) {
+    return table.activeVersions().isEmpty() ? 0 : Collections.min(table.activeVersions().values());
   }
 
   private static boolean isRequestable(VersionRouting candidate, long allowedSuccessorVersion) {

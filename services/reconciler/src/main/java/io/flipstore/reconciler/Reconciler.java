@@ -286,11 +286,21 @@ public final class Reconciler {
 
   /** Stops serving a table. Its builds stay in the bucket until retention or a purge ends them. */
   public void dropTable(String table) {
+    cluster.readClock();
     Table dropped = cluster.getTable(table);
+    if (!dropped.getRoutedVersions().isEmpty()) {
+      dropped.getDataset().recordFlip(cluster.nowMillis, cluster.requestRevision());
+    }
     stagedBuilds.unstageBuild(dropped);
     dropped.getDataset().dropTable(dropped, cluster.clock.getEpochMillis());
     cluster.updatePlacementRoles();
     cluster.events.addWarning("Dropped table %s", table);
+  }
+
+  /** Returns whether a client that starts now learns of the table's last flip or drop. */
+  public boolean isRoutingPropagated(String table) {
+    cluster.readClock();
+    return retirement.isFlipPropagated(cluster.getTable(table).getDataset());
   }
 
   /** Notes the highest version in the bucket's drop record of a table. */

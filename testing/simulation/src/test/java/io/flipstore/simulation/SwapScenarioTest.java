@@ -17,6 +17,7 @@ import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.client.embedding.VersionRule;
+import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,14 +63,41 @@ class SwapScenarioTest extends ScenarioFixture {
     assertNewClientsReadOnceLive(cluster.requestRollback(rollback).version());
   }
 
+  @Test
+  void swapIsPendingWhileAJoiningServerOffersFreshRoutingWithoutTheFlip() {
+    swapTo(createSmallBuild());
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    waitUntil(() -> getTableStatus().activeVersions().containsValue(version));
+    SimulatedServer joining = cluster.addServer("a");
+    waitUntil(() -> joining.routing.revision() != 0);
+    joining.dropsRequests = true;
+
+    waitUntil(() -> getReconciler().getVersionStatus(TABLE, version).outcome() == SwapOutcome.LIVE);
+
+    assertThat(joining.routing.tables().get(TABLE).activeVersions()).containsValue(version - 1);
+    assertThat(cluster.getNowMillis() - joining.acceptedMillis)
+        .isGreaterThan(RoutingPush.MAX_FRESH_AGE_MILLIS);
+  }
+
+  @Test
+  void dropIsPropagatedOnceNoServerRoutesTheTable() {
+    swapTo(createSmallBuild());
+    cluster.servers.getFirst().pauseEndMillis = cluster.getNowMillis() + 2_000;
+
+    getReconciler().dropTable(TABLE);
+    waitUntil(() -> getReconciler().isRoutingPropagated(TABLE));
+
+    assertThat(cluster.servers).noneMatch(server -> server.routing.tables().containsKey(TABLE));
+    getReconciler().dropTable(TABLE);
+    assertThat(getReconciler().isRoutingPropagated(TABLE)).as("after a repeated drop").isTrue();
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(cluster.scheduler.runUntil(condition, MINUTE_MILLIS, 1)).isTrue();
+  }
+
   private void assertNewClientsReadOnceLive(long version) {
-    assertThat(
-            cluster.scheduler.runUntil(
-                () ->
-                    getReconciler().getVersionStatus(TABLE, version).outcome() == SwapOutcome.LIVE,
-                MINUTE_MILLIS,
-                1))
-        .isTrue();
+    waitUntil(() -> getReconciler().getVersionStatus(TABLE, version).outcome() == SwapOutcome.LIVE);
     for (String zone : Arrays.asList("a", "b", "c", "without-servers", null)) {
       assertThat(cluster.servers)
           .as("the version that a new client of zone %s selects", zone)

@@ -16,6 +16,7 @@ import io.flipstore.reconciler.Reconciler;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -23,6 +24,9 @@ import java.util.function.Supplier;
 
 /** The routes that need the admin right for a table or for the cluster. */
 final class AdminRoutes {
+  /** Below the request timeout of {@code CoordinatorClient}, which repeats the request. */
+  private static final Duration PROPAGATION_TIMEOUT = Duration.ofMillis(1200);
+
   private final LeaderAccess leader;
   private final AuditLog audit;
 
@@ -113,7 +117,24 @@ final class AdminRoutes {
             change.target(),
             "Table '%s' is no longer served, but the drop is not final until the bucket records it. Repeat the drop"
                 .formatted(change.target()));
+    waitForPropagation(change.target());
     return result;
+  }
+
+  private void waitForPropagation(String table) throws Exception {
+    long startNanos = System.nanoTime();
+    // Each call blocks for one cycle of the leader's loop.
+    while (!leader
+        .requireTerm()
+        .loop()
+        .callReconciler(reconciler -> reconciler.isRoutingPropagated(table))) {
+      if (System.nanoTime() - startNanos >= PROPAGATION_TIMEOUT.toNanos()) {
+        throw new AdminException(
+            AdminException.Code.UNAVAILABLE,
+            "Table '%s' is dropped, but some servers have not acknowledged that yet. Repeat the drop"
+                .formatted(table));
+      }
+    }
   }
 
   private TablePolicy updatePolicy(Exchange exchange) throws Exception {

@@ -32,12 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class Dataset {
   public final String name;
 
-  /** When a zone last flipped, and the routing revision that announces it. */
+  /**
+   * When a zone last flipped or a table was dropped, and the routing revision that announces it.
+   */
   long lastFlipMillis = Timing.DISTANT_PAST;
 
   long lastFlipRevision;
 
-  /** When every live server was first known to hold {@link #lastFlipRevision}. */
+  /** When the servers were first known to hold {@link #lastFlipRevision}. */
   long flipAcknowledgedMillis = Timing.DISTANT_FUTURE;
 
   private record VersionKey(@Nullable String dataset, long number, @Nullable String loneTable) {}

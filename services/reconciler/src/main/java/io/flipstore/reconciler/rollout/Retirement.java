@@ -1,11 +1,11 @@
 package io.flipstore.reconciler.rollout;
 
-import static java.util.Objects.requireNonNull;
-
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,14 +43,27 @@ public final class Retirement {
     }
   }
 
-  /** Clients get routing from servers, so the drain starts once every live server has the flip. */
+  /**
+   * Returns whether the last flip or drop is in the routing of every server that is live, or whose
+   * routing a starting client would still accept as fresh.
+   */
+  public boolean isFlipPropagated(Dataset dataset) {
+    for (Server server : cluster.fleet.getServers()) {
+      // A heartbeat that arrives after the flip confirms only routing that contains it.
+      long confirmedMillis = Math.min(server.lastHeartbeatMillis, dataset.lastFlipMillis);
+      if ((server.heartbeat == null
+              || server.heartbeat.routingRevision() < dataset.lastFlipRevision)
+          && (server.isLive()
+              || cluster.nowMillis - confirmedMillis <= RoutingPush.MAX_FRESH_AGE_MILLIS)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Clients get routing from servers, so the drain starts once those have the flip. */
   public boolean hasDrained(Dataset dataset) {
-    if (dataset.flipAcknowledgedMillis == Timing.DISTANT_FUTURE
-        && cluster.fleet.getServers().stream()
-            .noneMatch(server ->
-                server.isLive()
-                    && requireNonNull(server.heartbeat).routingRevision()
-                        < dataset.lastFlipRevision)) {
+    if (dataset.flipAcknowledgedMillis == Timing.DISTANT_FUTURE && isFlipPropagated(dataset)) {
       dataset.flipAcknowledgedMillis = cluster.nowMillis;
     }
     return cluster.nowMillis - dataset.flipAcknowledgedMillis

@@ -154,7 +154,7 @@ class AdminCommandsTest {
     assertFailure(CLUSTER.runCommand("drop", "obsolete"), "Not confirmed");
     assertThat(readValue("obsolete")).isEqualTo("first");
     runCommand("drop obsolete --yes").assertSuccess();
-    prepareWait().untilAsserted(() -> runCommand("get obsolete k").assertExitCode(1));
+    runCommand("get obsolete k").assertExitCode(1);
     runCommand("purge obsolete --yes --wait").assertSuccess();
     assertThat(listBuilds("obsolete")).isEmpty();
     assertThat(getField(pushValue("obsolete", "second"), "version")).isEqualTo("2");

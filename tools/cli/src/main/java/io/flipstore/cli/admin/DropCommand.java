@@ -17,10 +17,11 @@ final class DropCommand extends TableCommand {
     if (!status.isDropped()) {
       confirmation.requireConfirmation(
           output, table, "Every lookup in table " + table + " will fail");
-      client.dropTable(table);
-      if (status.stagedBuild() != null) {
-        output.printProgress("Removed staged build " + status.stagedBuild().buildId());
-      }
+    }
+    // An earlier drop may have failed before the bucket or the servers had it.
+    client.dropTable(table);
+    if (status.stagedBuild() != null) {
+      output.printProgress("Removed staged build " + status.stagedBuild().buildId());
     }
     output.printResult(
         Map.of("table", table, "is_dropped", true),

@@ -309,8 +309,8 @@ public final class Reconciler {
   }
 
   /**
-   * Bars every build of a table that is not served or about to be, and returns those builds. Unless
-   * {@code isForced}, it refuses after a failed publish.
+   * Bars every build of a table that is not served or about to be, and returns those that were not
+   * barred before. Unless {@code isForced}, it refuses after a failed publish.
    */
   public List<BuildId> purgeTable(String table, boolean isForced) {
     if (!isForced) {

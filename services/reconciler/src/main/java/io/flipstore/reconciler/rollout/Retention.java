@@ -120,6 +120,7 @@ public final class Retention {
     }
   }
 
+  /** Returns the builds that no earlier purge had marked. */
   public List<BuildId> purgeTable(Table table) {
     Set<BuildId> buildsInUse =
         table.getPlacedVersions().stream()
@@ -129,11 +130,13 @@ public final class Retention {
     Set<BuildId> purgedBuilds = new LinkedHashSet<>();
     for (Version version : table.getVersions()) {
       if (!buildsInUse.contains(version.buildId)) {
-        version.addFlag(Flag.PURGED);
+        if (!version.hasFlag(Flag.PURGED)) {
+          version.addFlag(Flag.PURGED);
+          purgedBuilds.add(version.buildId);
+        }
         if (version.getState() == VersionState.RETAINED) {
           version.datasetVersion.evictFiles();
         }
-        purgedBuilds.add(version.buildId);
       }
     }
     StagedBuildRecord staged = table.findStagedBuild();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.TestCluster;
@@ -158,6 +159,23 @@ class AdminCommandsTest {
     runCommand("purge obsolete --yes --wait").assertSuccess();
     assertThat(listBuilds("obsolete")).isEmpty();
     assertThat(getField(pushValue("obsolete", "second"), "version")).isEqualTo("2");
+  }
+
+  @Test
+  void purgeReportsEachBuildOnce() throws Exception {
+    String oldBuild = getField(pushValue("recounted", "old"), "build_id");
+    String liveBuild = getField(pushValue("recounted", "live"), "build_id");
+
+    assertThat(purgeBuilds("recounted")).containsExactly(oldBuild);
+    runCommand("drop recounted --yes").assertSuccess();
+    assertThat(purgeBuilds("recounted")).containsExactly(liveBuild);
+    assertThat(purgeBuilds("recounted")).isEmpty();
+    assertThat(listBuilds("recounted")).isEmpty();
+  }
+
+  private List<String> purgeBuilds(String table) throws Exception {
+    CommandResult purge = runCommand("purge " + table + " --yes --wait --json").assertSuccess();
+    return purge.parseJson().get("build_ids").valueStream().map(JsonNode::asText).toList();
   }
 
   @Test

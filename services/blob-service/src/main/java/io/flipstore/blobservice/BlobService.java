@@ -2,6 +2,7 @@ package io.flipstore.blobservice;
 
 import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ListenException;
 import io.flipstore.runtime.CallbackMetrics;
 import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.Errors;
@@ -66,7 +67,7 @@ final class BlobService implements Closeable {
     try {
       proxy.start();
     } catch (Exception e) {
-      throw new IOException("Cannot listen on " + address + ": " + Errors.describe(e), e);
+      throw new ListenException(address, e);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.flipstore.blobservice;
 
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ListenException;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.Logging;
@@ -86,6 +87,8 @@ public final class BlobServiceMain implements Callable<Integer> {
       LoggerFactory.getLogger(BlobServiceMain.class)
           .info("Serving the S3 API on {}", listenAddress);
       Shutdown.runUntilSignal(service);
+    } catch (ListenException e) {
+      throw e.withSetting("--listen", address.getPort());
     }
     return CommandLine.ExitCode.OK;
   }

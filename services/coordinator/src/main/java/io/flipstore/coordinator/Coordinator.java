@@ -9,6 +9,7 @@ import io.flipstore.coordinator.latency.LatencyStore;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ListenException;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.Errors;
@@ -61,7 +62,12 @@ public final class Coordinator implements AutoCloseable {
                 "flipstore_client_",
                 () -> roles.findTerm().isPresent() ? latency.getTotals() : Map.of()));
     context.getMetricsRegistry().register(new StatusMetrics(roles, context.getDataDirectory()));
-    http = context.createHttpService(address, roles::isReady);
+    try {
+      http = context.createHttpService(address, roles::isReady);
+      ensemble.checkZooKeeperPorts(listensOnAllAddresses);
+    } catch (ListenException e) {
+      throw ensemble.addPortSetting(e);
+    }
     ApiRouter.addRoutes(http, context, roles, roles.getGate(), history);
     CoordinatorClient client = CoordinatorClient.create(configuration, Duration.ZERO);
     new ConsoleRoutes(

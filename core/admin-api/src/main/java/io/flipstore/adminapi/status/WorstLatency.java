@@ -7,4 +7,7 @@ package io.flipstore.adminapi.status;
  * @param zone the zone that had {@code p99Micros}
  * @param errorCount the keys whose lookup failed, in all zones
  */
-public record WorstLatency(int p90Micros, int p99Micros, String zone, long errorCount) {}
+public record WorstLatency(int p90Micros, int p99Micros, String zone, long errorCount) {
+  /** Stands for no zone, and for a zone without servers. It is not a valid zone name. */
+  public static final String OTHER_ZONE = "_other";
+}

@@ -27,12 +27,7 @@ public final class ServerChannels {
         });
     ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw new IOException(
-          "Cannot listen on %s: %s"
-              .formatted(
-                  Addresses.formatAddress(address.getHostString(), address.getPort()),
-                  binding.cause().getMessage()),
-          binding.cause());
+      throw new ListenException(address, binding.cause());
     }
     return binding.channel();
   }

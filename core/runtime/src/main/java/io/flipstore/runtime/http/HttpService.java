@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.flipstore.protocol.net.ListenException;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.RepeatedErrorLog;
@@ -76,10 +77,7 @@ public final class HttpService implements AutoCloseable {
       server.bind(address, ACCEPT_BACKLOG);
     } catch (BindException e) {
       server.stop(0);
-      throw new IOException(
-          "Cannot listen on %s:%d: %s"
-              .formatted(address.getHostString(), address.getPort(), e.getMessage()),
-          e);
+      throw new ListenException(address, e);
     }
     server.setExecutor(executor);
     server.createContext("/", this::handleRequest);

@@ -1,9 +1,13 @@
 package io.flipstore.coordinator.ensemble;
 
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ListenException;
 import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.CoordinatorAddress;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 
 /** The configured coordinators. A member's ZooKeeper id is its index in the list plus one. */
@@ -33,6 +37,44 @@ public record Ensemble(List<CoordinatorAddress> members, CoordinatorAddress self
 
   public long getZooKeeperId(CoordinatorAddress member) {
     return members.indexOf(member) + 1L;
+  }
+
+  /** Returns the address of this member's ZooKeeper client port, which is on loopback. */
+  public InetSocketAddress getClientAddress() {
+    return new InetSocketAddress(
+        InetAddress.getLoopbackAddress(), getApiPort() + CLIENT_PORT_OFFSET);
+  }
+
+  /**
+   * Throws if one of this member's ZooKeeper ports cannot be bound. ZooKeeper binds them on its own
+   * threads after the start gate, and the quorum port only when it leads.
+   */
+  public void checkZooKeeperPorts(boolean listensOnAllAddresses) throws ListenException {
+    checkPort(getClientAddress());
+    for (int offset : List.of(QUORUM_PORT_OFFSET, ELECTION_PORT_OFFSET)) {
+      checkPort(
+          listensOnAllAddresses
+              ? new InetSocketAddress(getApiPort() + offset)
+              : resolveAddress(self, offset));
+    }
+  }
+
+  /** Adds the setting that determines this member's ports to {@code failure}. */
+  public IOException addPortSetting(ListenException failure) {
+    return failure.withSetting(
+        "the entry of %s in the coordinators setting".formatted(self.id()), getApiPort());
+  }
+
+  private int getApiPort() {
+    return Addresses.parseAddress(self.address()).getPort();
+  }
+
+  private static void checkPort(InetSocketAddress address) throws ListenException {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(address);
+    } catch (IOException e) {
+      throw new ListenException(address, e);
+    }
   }
 
   public static InetSocketAddress resolveAddress(CoordinatorAddress member, int portOffset) {

@@ -6,12 +6,12 @@ import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.Ensemble;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ListenException;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.TlsSettings;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.BindException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
@@ -66,10 +66,7 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
     if (tls != null) {
       ZooKeeperProperties.applyTls(tls, disk.getDataDirectory());
     }
-    int apiPort = Addresses.parseAddress(ensemble.self().address()).getPort();
-    clientAddress =
-        new InetSocketAddress(
-            InetAddress.getLoopbackAddress(), apiPort + Ensemble.CLIENT_PORT_OFFSET);
+    clientAddress = ensemble.getClientAddress();
     ProviderRegistry.initialize();
     peer = new QuorumPeer();
     peer.setTxnFactory(disk.openFiles());
@@ -93,7 +90,7 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
       peer.setCnxnFactory(bindClientPort(NIOServerCnxnFactory.class));
     }
     peer.initialize();
-    peer.start();
+    startPeer();
   }
 
   @Override
@@ -141,6 +138,18 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
     }
   }
 
+  /** With TLS, Netty binds the client port here, and throws an undeclared IOException. */
+  private void startPeer() throws IOException {
+    try {
+      peer.start();
+    } catch (Exception e) {
+      if (e instanceof IOException) {
+        throw ensemble.addPortSetting(new ListenException(clientAddress, e));
+      }
+      throw e;
+    }
+  }
+
   private ZooKeeper openSession() throws IOException {
     ZKClientConfig config = new ZKClientConfig();
     config.setProperty(
@@ -165,7 +174,7 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
     try {
       factory.configure(clientAddress, MAX_CLIENT_CONNECTIONS, -1, usesTls);
     } catch (BindException e) {
-      throw new IOException("Cannot listen on " + clientAddress + ": " + e.getMessage(), e);
+      throw ensemble.addPortSetting(new ListenException(clientAddress, e));
     }
     return factory;
   }

@@ -27,12 +27,18 @@ final class LatencyFormatter {
   private static String formatPeriod(@Nullable WorstLatency worst) {
     return worst == null
         ? "no lookups reported"
-        : "p90 %s ms, p99 %s ms (zone %s)%s"
+        : "p90 %s ms, p99 %s ms (%s)%s"
             .formatted(
                 formatMicros(worst.p90Micros()),
                 formatMicros(worst.p99Micros()),
-                worst.zone(),
+                formatZone(worst.zone()),
                 formatErrors(worst));
+  }
+
+  private static String formatZone(String zone) {
+    return zone.equals(WorstLatency.OTHER_ZONE)
+        ? "clients outside the servers' zones"
+        : "zone " + zone;
   }
 
   private static String formatErrors(WorstLatency worst) {

@@ -26,7 +26,7 @@ final class VersionsCommand extends TableOrDatasetCommand {
             "VERSION",
             "BUILD",
             "KIND",
-            "STAGE",
+            "STATE",
             "OUTCOME",
             "RECORDS",
             "SIZE",

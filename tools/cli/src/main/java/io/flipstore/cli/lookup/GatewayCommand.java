@@ -4,6 +4,7 @@ import io.flipstore.cli.NodeOptions;
 import io.flipstore.cli.UsageException;
 import io.flipstore.gateway.Gateway;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ListenException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,11 @@ final class GatewayCommand implements Callable<Integer> {
       throw new UsageException(
           "--listen has port " + address.getPort() + ", expected 1 to " + MAX_HTTP_PORT);
     }
-    nodeOptions.runService(context -> Gateway.start(context, zone, address));
+    try {
+      nodeOptions.runService(context -> Gateway.start(context, zone, address));
+    } catch (ListenException e) {
+      throw e.withSetting("--listen", address.getPort());
+    }
     return 0;
   }
 }

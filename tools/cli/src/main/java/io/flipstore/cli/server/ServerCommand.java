@@ -3,6 +3,8 @@ package io.flipstore.cli.server;
 import io.flipstore.cli.NodeOptions;
 import io.flipstore.cli.UsageException;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.net.Addresses;
+import io.flipstore.protocol.net.ListenException;
 import io.flipstore.server.Server;
 import io.flipstore.server.ServerAddresses;
 import java.util.concurrent.Callable;
@@ -44,7 +46,11 @@ final class ServerCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }
-    nodeOptions.runService(node -> Server.start(node, zone, addresses));
+    try {
+      nodeOptions.runService(node -> Server.start(node, zone, addresses));
+    } catch (ListenException e) {
+      throw e.withSetting("--listen", Addresses.parseAddress(listenAddress).getPort());
+    }
     return 0;
   }
 }

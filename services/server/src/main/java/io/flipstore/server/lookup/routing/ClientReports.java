@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.routing;
 
+import io.flipstore.adminapi.status.WorstLatency;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.wire.LookupReport;
@@ -20,9 +21,6 @@ import java.util.stream.Collectors;
  * routing, so clients cannot make it, or the coordinators' metrics, grow. Thread-safe.
  */
 public final class ClientReports {
-  /** Stands for no zone, and for a zone without servers. It is not a valid zone name. */
-  static final String OTHER_ZONE = "_other";
-
   private static final long MAX_AGE_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final Supplier<Routing> routingSource;
@@ -47,7 +45,7 @@ public final class ClientReports {
       zonesRevision = routing.revision();
       zones = routing.servers().values().stream().map(ServerInfo::zone).collect(Collectors.toSet());
     }
-    String zone = zones.contains(report.zone()) ? report.zone() : OTHER_ZONE;
+    String zone = zones.contains(report.zone()) ? report.zone() : WorstLatency.OTHER_ZONE;
     long timeMillis = getNowMillis() - Math.min(report.ageMillis(), MAX_AGE_MILLIS);
     report
         .tables()

@@ -2,6 +2,7 @@ package io.flipstore.server.lookup.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.adminapi.status.WorstLatency;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.wire.LookupHistogram;
@@ -41,7 +42,7 @@ class ClientReportsTest {
     assertThat(reports.drainReports())
         .singleElement()
         .satisfies(report -> {
-          assertThat(report.zone()).isEqualTo(ClientReports.OTHER_ZONE);
+          assertThat(report.zone()).isEqualTo(WorstLatency.OTHER_ZONE);
           assertThat(report.ageMillis()).isEqualTo(60_000);
           assertThat(report.tables()).containsOnlyKeys("readable");
           assertThat(report.tables().get("readable").getHitCount()).isEqualTo(2);

@@ -46,6 +46,9 @@ whole pandas frame, and `CORP\\ann` for `CORP\ann`. It also refused five ordinar
 | Redshift's manifest | Skipping it by name: parts of an earlier export would then be served | Parse it, and require exactly its files |
 | `name=NULL` | Always null: only DuckDB up to 1.4 means that | An option, except for Spark's file names |
 
+The Spark builder first kept Spark's own inference, and stored the key of `id=02134` as `2134`. It now applies the same rule, but only to the columns that Spark
+reads as integers. Turning Spark's inference off would have changed the type of every date column in existing tables.
+
 A 0.2.0 cluster published a manifest with the new fields, and started from coordinator state that had them.
 
 170 further variants gave no crash. The only silent misread is still the `Total` row. A column that becomes all zeros is not detected, because a

@@ -4,6 +4,7 @@ import static io.flipstore.input.directory.PartitionPath.DUCKDB_NULL_TEXT;
 import static io.flipstore.input.directory.PartitionPath.NULL_TEXT;
 
 import io.flipstore.input.directory.PartitionPath;
+import io.flipstore.input.directory.PartitionTypes;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
@@ -13,9 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe after {@link #resolveTypes}.
  */
 final class PartitionColumns {
-
-  private static final ColumnType STRING = ColumnType.ofInferred(ColumnType.Kind.STRING);
-  private static final ColumnType INTEGER = ColumnType.ofInferred(ColumnType.Kind.INTEGER);
-  private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
-  // A month, day or hour. A longer number with leading zeros is a code, such as a postal code.
-  private static final Pattern PADDED_DIGIT = Pattern.compile("0\\d");
-
   /** One column's value in all rows of a file: a string, a long or null. */
   record Constant(String name, ColumnType type, @Nullable Object value) {}
 
   private final Map<InputFile, Map<String, String>> textsByFile = new HashMap<>();
-  private final Set<String> stringColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final @Nullable List<String> nullTexts;
+  private Set<String> stringColumns = Set.of();
 
   PartitionColumns(Map<InputFile, String> relativePaths, InputSettings settings) {
     nullTexts = settings.csv().nullTexts();
@@ -55,31 +46,9 @@ final class PartitionColumns {
     });
   }
 
-  /**
-   * Decides which columns are integers. Digits fit both types, so a value column keeps the type
-   * that it has in the live version: {@code month=10} follows {@code month=09}.
-   */
   void resolveTypes(ColumnSelection selection, LiveManifestLookup liveManifest) throws IOException {
-    Map<String, String> liveTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    if (!textsByFile.values().stream().allMatch(Map::isEmpty)) {
-      liveManifest.findManifest().stream()
-          .flatMap(manifest -> manifest.statistics().values().stream())
-          .forEach(column -> liveTypes.put(column.name(), column.type()));
-      liveTypes.remove(selection.keyColumn());
-    }
-    for (Map<String, String> texts : textsByFile.values()) {
-      texts.forEach((name, text) -> {
-        if (!text.equals(NULL_TEXT) && !isInteger(text, liveTypes.get(name))) {
-          stringColumns.add(name);
-        }
-      });
-    }
-  }
-
-  private static boolean isInteger(String text, @Nullable String liveType) {
-    return PADDED_DIGIT.matcher(text).matches()
-        ? INTEGER.toString().equals(liveType)
-        : CANONICAL_INTEGER.matcher(text).matches() && !STRING.toString().equals(liveType);
+    stringColumns =
+        PartitionTypes.findStringColumns(textsByFile.values(), selection.keyColumn(), liveManifest);
   }
 
   /** Fails if {@code constant}, a selected column of {@code file}, may be null or text. */
@@ -115,7 +84,7 @@ final class PartitionColumns {
       return new Constant(name, ColumnType.UNKNOWN, null);
     }
     return stringColumns.contains(name)
-        ? new Constant(name, STRING, text)
-        : new Constant(name, INTEGER, Long.valueOf(text));
+        ? new Constant(name, PartitionTypes.STRING, text)
+        : new Constant(name, PartitionTypes.INTEGER, Long.valueOf(text));
   }
 }

@@ -103,7 +103,9 @@ public final class SparkBuildMain implements Callable<Integer> {
     base.ifPresent(builder::base);
     try (SparkSession session =
         SparkSession.builder().appName("flipstore build " + table).getOrCreate()) {
-      Dataset<Row> rows = SparkInput.loadRows(session, format, readerOptions, inputs);
+      Dataset<Row> rows =
+          SparkInput.loadRows(
+              session, format, readerOptions, () -> builder.findLiveManifest(table), inputs);
       System.out.println(
           new ObjectMapper()
               .createObjectNode()

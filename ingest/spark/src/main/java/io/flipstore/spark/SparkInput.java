@@ -7,7 +7,9 @@ import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.ExportMetadata;
 import io.flipstore.input.directory.PartitionPath;
+import io.flipstore.input.directory.PartitionTypes;
 import io.flipstore.input.row.Header;
+import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -31,6 +33,10 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the input paths of {@link SparkBuildMain}, with the checks of {@code flipstore build}. */
@@ -58,11 +64,14 @@ final class SparkInput {
           Map.of(),
           "xml",
           Map.of("mode", "FAILFAST"));
+  private static final Set<DataType> INTEGER_TYPES =
+      Set.of(DataTypes.IntegerType, DataTypes.LongType);
   private static final String STREAMING_LOG = "_spark_metadata";
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[{}\\[\\]*?\\\\]");
 
   private final DataFrameReader reader;
   private final boolean isSingleInput;
+  private final Set<Map<String, String>> directoryTexts = new HashSet<>();
   private final Set<String> nullDirectoryColumns = new HashSet<>();
 
   private SparkInput(DataFrameReader reader, boolean isSingleInput) {
@@ -71,7 +80,11 @@ final class SparkInput {
   }
 
   static Dataset<Row> loadRows(
-      SparkSession session, String format, Map<String, String> userOptions, String... inputs)
+      SparkSession session,
+      String format,
+      Map<String, String> userOptions,
+      LiveManifestLookup liveManifest,
+      String... inputs)
       throws IOException {
     Map<String, String> defaultOptions = FILE_FORMAT_OPTIONS.get(format.toLowerCase(Locale.ROOT));
     DataFrameReader reader = session.read().format(format);
@@ -87,12 +100,49 @@ final class SparkInput {
     for (String input : inputs) {
       paths.addAll(listing.checkInput(configuration, input));
     }
-    Dataset<Row> rows =
-        reader.options(defaultOptions).options(options).load(paths.toArray(String[]::new));
+    reader.options(defaultOptions).options(options);
+    Dataset<Row> rows = listing.loadFiles(paths);
+    if (options.containsKey("basePath")) {
+      // The directories between the base path and an input are columns too.
+      Stream.of(rows.inputFiles())
+          .map(PartitionPath::parsePath)
+          .forEach(listing.directoryTexts::add);
+    }
+    StructType schema = listing.correctDirectoryTypes(rows.schema(), liveManifest);
+    if (!schema.equals(rows.schema())) {
+      reader.schema(schema);
+      rows = listing.loadFiles(paths);
+    }
     if (format.equalsIgnoreCase("csv")) {
       SparkCsvChecks.checkRows(rows, options);
     }
     return listing.convertNullDirectories(rows, options.get("nullValue"));
+  }
+
+  private Dataset<Row> loadFiles(List<String> paths) throws InputException {
+    try {
+      return reader.load(paths.toArray(String[]::new));
+    } catch (Exception e) { // Spark does not declare its checked exceptions.
+      if (String.valueOf(e.getMessage()).contains("CANNOT_MERGE_SCHEMAS")) {
+        throw new InputException(
+            "The files give a column different types, which Spark refuses even if the column has only nulls in a file. 'flipstore build' accepts that case. "
+                + e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  /** Spark infers an integer from any digits, which would turn the key 02134 into 2134. */
+  private StructType correctDirectoryTypes(StructType schema, LiveManifestLookup liveManifest)
+      throws IOException {
+    Set<String> stringColumns = PartitionTypes.findStringColumns(directoryTexts, "", liveManifest);
+    return new StructType(
+        Stream.of(schema.fields())
+            .map(field ->
+                stringColumns.contains(field.name()) && INTEGER_TYPES.contains(field.dataType())
+                    ? DataTypes.createStructField(field.name(), DataTypes.StringType, true)
+                    : field)
+            .toArray(StructField[]::new));
   }
 
   private Dataset<Row> convertNullDirectories(Dataset<Row> rows, @Nullable String nullText)
@@ -124,9 +174,13 @@ final class SparkInput {
     FileSystem fileSystem = pattern.getFileSystem(configuration);
     AncestorChecks ancestorChecks =
         new AncestorChecks("", (directory, includesFiles) -> listNames(fileSystem, directory));
-    // Spark reports a path that does not exist.
-    FileStatus[] matches =
-        Objects.requireNonNullElse(fileSystem.globStatus(pattern), new FileStatus[0]);
+    // Spark reports any other path that does not exist.
+    FileStatus[] matches = findMatches(fileSystem, input);
+    if (matches.length == 0 && findMatches(fileSystem, input + "*").length > 0) {
+      throw new InputException(
+          input
+              + ": no file or directory has this name. To read the names that start with it, append *");
+    }
     for (FileStatus match : matches) {
       Path path = match.getPath();
       ancestorChecks.checkAncestors(input, path.toUri().getPath());
@@ -139,7 +193,7 @@ final class SparkInput {
       Map<String, Path> files = new TreeMap<>();
       addEntries(fileSystem, path, "", checks, files);
       checks.checkEntries();
-      files.keySet().forEach(this::addNullDirectories);
+      files.keySet().forEach(this::addDirectoryColumns);
       boolean hasMetadata =
           files
               .keySet()
@@ -162,13 +216,18 @@ final class SparkInput {
     return List.of(input);
   }
 
-  private void addNullDirectories(String relativePath) {
-    PartitionPath.parsePath(relativePath)
-        .forEach((name, text) -> {
-          if (PartitionPath.isAmbiguousNull(relativePath, text)) {
-            nullDirectoryColumns.add(name);
-          }
-        });
+  private static FileStatus[] findMatches(FileSystem fileSystem, String glob) throws IOException {
+    return Objects.requireNonNullElse(fileSystem.globStatus(new Path(glob)), new FileStatus[0]);
+  }
+
+  private void addDirectoryColumns(String relativePath) {
+    Map<String, String> texts = PartitionPath.parsePath(relativePath);
+    directoryTexts.add(texts);
+    texts.forEach((name, text) -> {
+      if (PartitionPath.isAmbiguousNull(relativePath, text)) {
+        nullDirectoryColumns.add(name);
+      }
+    });
   }
 
   private static void addEntries(

@@ -107,7 +107,7 @@ public final class SparkTableBuilder {
     return id.toString();
   }
 
-  private Optional<Manifest> findLiveManifest(String table) throws IOException {
+  Optional<Manifest> findLiveManifest(String table) throws IOException {
     try (BlobStore store = connector.openStore()) {
       return new BuildRepository(store).readPublishedManifest(table);
     }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.flipstore.input.FileSource;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.File;
 import java.io.IOException;
@@ -81,7 +82,7 @@ class SparkInputTest {
         .containsExactlyInAnyOrder("id", "x", "z");
     SESSION.sql("SELECT 3 AS id, 'text' AS x").write().mode("append").parquet(directory.toString());
     assertThatThrownBy(() -> loadRows("parquet", directory.toString()))
-        .hasMessageContaining("CANNOT_MERGE_SCHEMAS");
+        .hasMessageContainingAll("CANNOT_MERGE_SCHEMAS", "'flipstore build'");
   }
 
   @Test
@@ -94,11 +95,9 @@ class SparkInputTest {
         .option("nullValue", "\\N")
         .csv(output);
     assertThatThrownBy(() -> loadRows("csv", output)).hasMessageContaining("escape=\\");
-    assertThatThrownBy(() -> SparkInput.loadRows(SESSION, "csv", Map.of("escape", "\\"), output))
+    assertThatThrownBy(() -> loadRows("csv", Map.of("escape", "\\"), output))
         .hasMessageContaining("nullValue=\\N");
-    assertThat(
-            SparkInput.loadRows(SESSION, "csv", Map.of("escape", "\\", "nullValue", "\\N"), output)
-                .collectAsList())
+    assertThat(loadRows("csv", Map.of("escape", "\\", "nullValue", "\\N"), output).collectAsList())
         .containsExactly(RowFactory.create("C:\\dir, x", null));
   }
 
@@ -107,13 +106,10 @@ class SparkInputTest {
     String concatenated = writeFile("a.csv", "id,age,income\na,30,500\nid,income,age\nb,720,41\n");
     assertThatThrownBy(() -> loadRows("csv", concatenated))
         .hasMessageContaining("repeats the header");
-    assertThat(
-            SparkInput.loadRows(SESSION, "csv", Map.of("enforceSchema", "false"), concatenated)
-                .count())
+    assertThat(loadRows("csv", Map.of("enforceSchema", "false"), concatenated).count())
         .isEqualTo(3);
     String copy = writeFile("a.tsv", "id\tv\na\tx\\ny\nb\t\\N\n");
-    assertThatThrownBy(() ->
-            SparkInput.loadRows(SESSION, "csv", Map.of("sep", "\t", "nullValue", "\\N"), copy))
+    assertThatThrownBy(() -> loadRows("csv", Map.of("sep", "\t", "nullValue", "\\N"), copy))
         .hasMessageContaining("--escape postgres");
   }
 
@@ -146,10 +142,31 @@ class SparkInputTest {
     writeFile("tier=gold/data_0.json", "{\"id\":\"b\"}");
     assertThatThrownBy(() -> loadRows("json", directory.toString()))
         .hasMessageContaining("nullValue=NULL");
-    assertThat(
-            SparkInput.loadRows(SESSION, "json", Map.of("nullValue", "NULL"), directory.toString())
-                .collectAsList())
+    assertThat(loadRows("json", Map.of("nullValue", "NULL"), directory.toString()).collectAsList())
         .containsExactlyInAnyOrder(RowFactory.create("a", null), RowFactory.create("b", "gold"));
+  }
+
+  @Test
+  void directoryColumnKeepsLeadingZeros() throws IOException {
+    writeFile("id=02134/month=09/day=7/a.csv", "v\nx\n");
+    writeFile("id=10001/month=10/day=8/a.csv", "v\ny\n");
+
+    assertThat(loadRows("csv", directory.toString()).collectAsList())
+        .containsExactlyInAnyOrder(
+            RowFactory.create("x", "02134", "09", 7), RowFactory.create("y", "10001", "10", 8));
+    assertThat(
+            loadRows("csv", Map.of("basePath", directory.toString()), directory + "/id=0*")
+                .collectAsList())
+        .containsExactly(RowFactory.create("x", "02134", "09", 7));
+  }
+
+  @Test
+  void prefixOfFileNamesNamesTheGlob() throws IOException {
+    writeFile("venue_0000_part_00", "id\na\n");
+
+    assertThatThrownBy(() -> loadRows("csv", directory + "/venue_"))
+        .hasMessageContaining("append *");
+    assertThat(loadRows("csv", directory + "/venue_*").count()).isEqualTo(1);
   }
 
   private String writeFile(String name, String text) throws IOException {
@@ -158,6 +175,11 @@ class SparkInputTest {
   }
 
   private static Dataset<Row> loadRows(String format, String input) throws IOException {
-    return SparkInput.loadRows(SESSION, format, Map.of(), input);
+    return loadRows(format, Map.of(), input);
+  }
+
+  private static Dataset<Row> loadRows(String format, Map<String, String> options, String input)
+      throws IOException {
+    return SparkInput.loadRows(SESSION, format, options, LiveManifestLookup.NONE, input);
   }
 }

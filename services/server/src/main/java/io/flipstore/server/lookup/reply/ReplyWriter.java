@@ -116,20 +116,37 @@ final class ReplyWriter {
     return null;
   }
 
-  /** Releases {@code buffer}. It counts against the budget until all earlier replies are sent. */
+  /** Returns whether a copy from {@code buffer} costs more than a socket write of its own. */
+  public static boolean isWrittenWithoutCopy(ByteBuf buffer) {
+    return buffer.capacity() > FLUSH_THRESHOLD_BYTES;
+  }
+
+  /**
+   * Releases {@code buffer}. Unless its value was copied, it counts against the budget until all
+   * earlier replies are sent.
+   */
   public void releaseAfterFlush(ByteBuf buffer) {
     int capacity = buffer.capacity();
+    boolean isCopied = !isWrittenWithoutCopy(buffer);
     buffer.release();
+    if (isCopied) {
+      releaseCapacity(capacity);
+      return;
+    }
     writePending();
     channel
         .writeAndFlush(Unpooled.EMPTY_BUFFER)
-        .addListener(future -> {
-          largeBufferBudget.releaseBytes(capacity);
-          largeBufferBytes -= capacity;
+        .addListener(_ -> {
           sentBufferCount++;
-          capacityListener.run();
+          releaseCapacity(capacity);
         });
     scheduleProgressCheck();
+  }
+
+  private void releaseCapacity(int capacity) {
+    largeBufferBudget.releaseBytes(capacity);
+    largeBufferBytes -= capacity;
+    capacityListener.run();
   }
 
   /**

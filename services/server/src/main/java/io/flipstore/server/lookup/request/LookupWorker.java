@@ -242,7 +242,10 @@ public final class LookupWorker implements ReadScheduler.Listener {
         valueLength);
     ByteBuf out = connection.replies.getBuffer();
     writeAnswerHeader(out, read.requestId, valueLength);
-    if (isFound && read.largeBuffer != null && value == read.data) {
+    if (isFound
+        && read.largeBuffer != null
+        && ReplyWriter.isWrittenWithoutCopy(read.largeBuffer)
+        && value == read.data) {
       connection.replies.writePayload(
           read.largeBuffer.retainedSlice(
               read.largeBuffer.readerIndex() + valueOffset, valueLength));

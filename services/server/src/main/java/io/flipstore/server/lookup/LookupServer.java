@@ -96,7 +96,8 @@ public final class LookupServer implements AutoCloseable {
             () -> shared.catalog,
             () ->
                 new CacheWarmer.LookupCounts(
-                    shared.statistics.getLookupCount(), shared.statistics.getSlowReadCount()));
+                    shared.statistics.getLookupCount(), shared.statistics.getSlowReadCount()),
+            settings.transport() == LookupTransport.IO_URING);
     cacheEraser = new CacheEraser(shared::eraseEntries);
     loops = new LookupLoops(settings, shared, ringOpener);
     getFallbacks().forEach(LOGGER::warn);

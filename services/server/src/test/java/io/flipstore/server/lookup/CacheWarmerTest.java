@@ -35,9 +35,16 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(names = {"IO_URING", "EPOLL"})
 class CacheWarmerTest {
   private static final int HOT_KEY_COUNT = 200;
+
+  @Parameter LookupTransport transport;
 
   @TempDir Path directory;
 
@@ -50,7 +57,7 @@ class CacheWarmerTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     server =
         new LookupServer(
-            new LookupSettings(1, LookupTransport.IO_URING, true, new ByteSize(1 << 20), 0),
+            new LookupSettings(1, transport, true, new ByteSize(1 << 20), 0),
             new LookupEndpoint(address, new HelloReply("", ""), null, ReadAuthorizer.ALLOW_ALL),
             new RoutingLog(),
             (file, failure) -> {});

@@ -51,11 +51,15 @@ public final class CacheWarmer implements AutoCloseable {
   private LookupCounts lastCounts = new LookupCounts(0, 0);
   private long lastRoundEndNanos = System.nanoTime();
 
-  public CacheWarmer(RecordCache cache, Supplier<Catalog> catalog, Supplier<LookupCounts> counts) {
+  public CacheWarmer(
+      RecordCache cache,
+      Supplier<Catalog> catalog,
+      Supplier<LookupCounts> counts,
+      boolean usesIoUring) {
     this.cache = cache;
     this.catalog = catalog;
     this.counts = counts;
-    loader = new KeyLoader(cache, catalog);
+    loader = new KeyLoader(cache, catalog, usesIoUring);
     checkedCatalog = catalog.get();
     loop.start();
   }

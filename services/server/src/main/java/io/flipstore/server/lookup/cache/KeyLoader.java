@@ -3,6 +3,8 @@ package io.flipstore.server.lookup.cache;
 import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.system.IoUring;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,9 +13,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Loads keys into the record cache for {@link CacheWarmer}, with blocking reads. Thread-safe. */
+/**
+ * Loads keys into the record cache for {@link CacheWarmer}, through io_uring or else with blocking
+ * reads on several threads. Thread-safe.
+ */
 final class KeyLoader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(KeyLoader.class);
   private static final double READS_PER_THREAD_SECOND = 5000;
 
   /** Keys to load from one version, with how many needed a disk read and how many got one. */
@@ -40,12 +49,20 @@ final class KeyLoader implements AutoCloseable {
     }
   }
 
+  private interface RecordLoader {
+    void loadRecord(OpenPartition file, long hash, byte[] key);
+  }
+
   private final RecordCache cache;
   private final Supplier<Catalog> catalog;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("cache-loader").daemon().factory());
 
-  KeyLoader(RecordCache cache, Supplier<Catalog> catalog) {
+  private boolean shouldOpenRing;
+  private @Nullable RingLoader ringLoader;
+
+  KeyLoader(RecordCache cache, Supplier<Catalog> catalog, boolean usesIoUring) {
+    shouldOpenRing = usesIoUring;
     this.cache = cache;
     this.catalog = catalog;
   }
@@ -54,12 +71,19 @@ final class KeyLoader implements AutoCloseable {
    * Reads as many uncached keys as {@code readsPerSecond} allows in {@code duration}, and counts
    * the rest.
    */
-  void loadBatches(List<Batch> batches, double readsPerSecond, Duration duration) {
+  synchronized void loadBatches(List<Batch> batches, double readsPerSecond, Duration duration) {
     ReadBudget budget =
         new ReadBudget(
             new AtomicInteger((int) (readsPerSecond * duration.toNanos() / 1e9)),
             System.nanoTime() + duration.toNanos());
-    Stream.generate(() -> CompletableFuture.runAsync(() -> loadKeys(batches, budget), executor))
+    RingLoader ring = findRingLoader();
+    if (ring != null) {
+      loadKeys(batches, budget, ring::startRead);
+      ring.completeReads();
+      return;
+    }
+    Runnable task = () -> loadKeys(batches, budget, new KeyProber(cache, catalog)::loadRecord);
+    Stream.generate(() -> CompletableFuture.runAsync(task, executor))
         .limit((long) Math.ceil(readsPerSecond / READS_PER_THREAD_SECOND))
         .toList()
         .forEach(CompletableFuture::join);
@@ -68,10 +92,34 @@ final class KeyLoader implements AutoCloseable {
   /** Interrupts no thread, because that would close the file that it is reading. */
   @Override
   public void close() {
-    executor.shutdown();
+    if (!executor.isShutdown()) {
+      // A hung disk may block loadBatches.
+      executor.execute(this::closeRing);
+      executor.shutdown();
+    }
   }
 
-  private void loadKeys(List<Batch> batches, ReadBudget budget) {
+  private @Nullable RingLoader findRingLoader() {
+    if (shouldOpenRing) {
+      shouldOpenRing = false;
+      try {
+        ringLoader = new RingLoader(IoUring.open(), new KeyProber(cache, catalog));
+      } catch (IOException e) {
+        LOG.info("Cache warming uses blocking reads: {}", e.getMessage());
+      }
+    }
+    return ringLoader;
+  }
+
+  private synchronized void closeRing() {
+    shouldOpenRing = false;
+    if (ringLoader != null) {
+      ringLoader.close();
+      ringLoader = null;
+    }
+  }
+
+  private void loadKeys(List<Batch> batches, ReadBudget budget, RecordLoader loader) {
     KeyProber prober = new KeyProber(cache, catalog);
     for (Batch batch : batches) {
       for (int index; (index = batch.nextIndex.getAndIncrement()) < batch.keys.size(); ) {
@@ -85,7 +133,7 @@ final class KeyLoader implements AutoCloseable {
         }
         batch.missCount.incrementAndGet();
         if (budget.tryAcquire()) {
-          prober.loadRecord(file, hash, key);
+          loader.loadRecord(file, hash, key);
           batch.readCount.incrementAndGet();
         }
       }

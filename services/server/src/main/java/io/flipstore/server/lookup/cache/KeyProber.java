@@ -54,29 +54,14 @@ public final class KeyProber {
       return ProbeResult.NOT_HELD;
     }
     try (Arena arena = Arena.ofConfined()) {
-      PartitionIndex index = partition.getIndex();
-      long range = index.findRange(hash);
+      long range = partition.getIndex().findRange(hash);
       ByteBuffer data =
           arena
               .allocate(PartitionIndex.getRangeLength(range), PartitionIndex.ALIGNMENT_BYTES)
               .asByteBuffer();
       partition.readBlocking(PartitionIndex.getRangeOffset(range), data);
       data.clear();
-      SearchResult result = searcher.searchBlocks(index, range, data, 0, key, key.length, hash);
-      if (result == SearchResult.OUT_OF_LINE) {
-        // The 64-bit hash matches. The value is too large to cache, and up to 16 MiB to read.
-        return ProbeResult.PRESENT;
-      }
-      boolean isFound = result == SearchResult.FOUND;
-      cache.putValue(
-          partition.getFileId(),
-          hash,
-          key,
-          key.length,
-          isFound ? searcher.getValueBuffer() : data,
-          isFound ? searcher.getValueOffset() : 0,
-          isFound ? searcher.getValueLength() : RecordCache.ABSENT);
-      return isFound ? ProbeResult.PRESENT : ProbeResult.ABSENT;
+      return cacheRecord(partition, hash, key, data);
     } catch (IOException e) {
       // Not reported as damage: the file would be closed, and a fault of the build itself could
       // then not be confirmed on it. Lookups and the scrub report it.
@@ -84,5 +69,27 @@ public final class KeyProber {
     } finally {
       partition.endRead();
     }
+  }
+
+  /** Searches {@code data}, which holds the blocks of {@code hash}, and caches the answer. */
+  ProbeResult cacheRecord(OpenPartition partition, long hash, byte[] key, ByteBuffer data)
+      throws IOException {
+    PartitionIndex index = partition.getIndex();
+    SearchResult result =
+        searcher.searchBlocks(index, index.findRange(hash), data, 0, key, key.length, hash);
+    if (result == SearchResult.OUT_OF_LINE) {
+      // The 64-bit hash matches. The value is too large to cache, and up to 16 MiB to read.
+      return ProbeResult.PRESENT;
+    }
+    boolean isFound = result == SearchResult.FOUND;
+    cache.putValue(
+        partition.getFileId(),
+        hash,
+        key,
+        key.length,
+        isFound ? searcher.getValueBuffer() : data,
+        isFound ? searcher.getValueOffset() : 0,
+        isFound ? searcher.getValueLength() : RecordCache.ABSENT);
+    return isFound ? ProbeResult.PRESENT : ProbeResult.ABSENT;
   }
 }

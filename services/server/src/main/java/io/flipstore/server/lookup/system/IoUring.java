@@ -172,9 +172,29 @@ public final class IoUring implements AutoCloseable {
    * Starts the queued reads and collects the finished ones, in one system call. It does not wait.
    */
   public void submitReads() {
+    submitReads(/* minCompletionCount= */ 0);
+  }
+
+  /** Starts the queued reads, and returns once {@code handler} has received every pending one. */
+  public void completeReads(CompletionHandler handler) {
+    while (getPendingCount() > 0) {
+      submitReads(getPendingCount());
+      handleCompletions(handler);
+    }
+  }
+
+  private void submitReads(int minCompletionCount) {
     RING_INDEX.setRelease(rings, submissionTailOffset, submissionTail);
     long result =
-        Libc.callSystem(callState, SYS_ENTER, descriptor, queuedCount, 0, ENTER_GETEVENTS, 0, 0);
+        Libc.callSystem(
+            callState,
+            SYS_ENTER,
+            descriptor,
+            queuedCount,
+            minCompletionCount,
+            ENTER_GETEVENTS,
+            0,
+            0);
     if (result >= 0) {
       queuedCount -= (int) result;
     } else if (result != -EINTR && result != -EAGAIN && result != -EBUSY && result != -ENOMEM) {

@@ -96,7 +96,7 @@ final class ModelClient implements ConnectionListener {
 
   @Override
   public void onLargeValue(LookupFrame attempt, long nowNanos) {
-    throw new UnsupportedOperationException();
+    dispatcher.handleLargeValue(attempt, nowNanos);
   }
 
   @Override
@@ -142,7 +142,13 @@ final class ModelClient implements ConnectionListener {
     private final ModelServer server;
     private final Set<LookupFrame> inFlight = new LinkedHashSet<>();
     private final Map<Lane, Queue<ModelServer.Read>> queuedReads =
-        Map.of(Lane.INTERACTIVE, new ArrayDeque<>(), Lane.BATCH, new ArrayDeque<>());
+        Map.of(
+            Lane.INTERACTIVE,
+            new ArrayDeque<>(),
+            Lane.BATCH,
+            new ArrayDeque<>(),
+            Lane.LARGE_VALUE,
+            new ArrayDeque<>());
     private long blockedUntilNanos;
     private boolean isEstablished;
     private long awaitingSinceNanos = Long.MAX_VALUE;
@@ -182,7 +188,12 @@ final class ModelClient implements ConnectionListener {
                 onError(endpoint, attempt, new ErrorReply(server.refusalCode, 0, 0, ""), nowNanos);
               });
       sendRequest(() -> {
-        if (model.random.nextDouble() >= server.hungShare) {
+        if (server.hasLargeValues && lane != Lane.LARGE_VALUE) {
+          sendReply(nowNanos -> {
+            inFlight.remove(attempt);
+            onLargeValue(attempt, nowNanos);
+          });
+        } else if (model.random.nextDouble() >= server.hungShare) {
           if (server.congestion.getSignal().getShare(model.nowNanos)
               > endpoint.load.getShare(model.nowNanos) + 0.05) {
             sendReply(unused -> {});

@@ -25,6 +25,9 @@ final class ModelServer {
   /** Whether every lookup is refused. */
   boolean isFull;
 
+  /** Whether every lookup must be repeated in {@link Lane#LARGE_VALUE}. */
+  boolean hasLargeValues;
+
   ErrorCode refusalCode = ErrorCode.OVERLOADED;
 
   /** The share of the lookups that are never answered, as with a hung disk and a working cache. */
@@ -113,8 +116,10 @@ final class ModelServer {
   }
 
   private void completeRead(Read read, long submitNanos) {
-    congestion.recordRead(
-        read.lane(), read.arrivalNanos(), submitNanos, queuedCount > 0, model.nowNanos);
+    if (read.lane() != Lane.LARGE_VALUE) {
+      congestion.recordRead(
+          read.lane(), read.arrivalNanos(), submitNanos, queuedCount > 0, model.nowNanos);
+    }
     read.answer().run();
   }
 

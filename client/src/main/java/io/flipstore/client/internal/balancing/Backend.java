@@ -39,7 +39,7 @@ public final class Backend<T extends TimerQueue.Entry> {
         new SendWindow<>(
             this, /* minSize= */ 48, /* initialSize= */ 128, /* maxSize= */ 8192, nowNanos);
     largeValueWindow =
-        new SendWindow<>(this, /* minSize= */ 8, /* initialSize= */ 8, /* maxSize= */ 8, nowNanos);
+        new SendWindow<>(this, /* minSize= */ 2, /* initialSize= */ 8, /* maxSize= */ 8, nowNanos);
   }
 
   public SendWindow<T> getWindow(Lane lane) {

@@ -32,8 +32,11 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
 
     boolean wasSent();
 
-    /** Returns whether it belongs to a large batch that has used a quarter of its timeout. */
-    boolean isInDelayedBatch(long nowNanos);
+    /**
+     * Returns whether it is for a large batch or value that has waited so long that it may leave
+     * its zone.
+     */
+    boolean isDelayedBulkLookup(long nowNanos);
   }
 
   /** The reasons to avoid a replica. Each outweighs all earlier ones together. */
@@ -150,7 +153,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
         lookup.wasSent()
             ? endpoint.isCrossZone
                 || lookup.suspectsZone(endpoint.zone, /* failoverNanos= */ 0, nowNanos)
-            : lookup.isInDelayedBatch(nowNanos) && (endpoint.isCrossZone || !isSilent);
+            : lookup.isDelayedBulkLookup(nowNanos) && (endpoint.isCrossZone || !isSilent);
     return mayAvoid
         && (isSilent
             || !window.hasRoom()

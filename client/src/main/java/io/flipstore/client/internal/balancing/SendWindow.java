@@ -60,6 +60,11 @@ public final class SendWindow<T extends TimerQueue.Entry> extends TimerQueue.Ent
     return !isIdle() && Math.max(lastLatencyNanos, getStallNanos(nowNanos)) > limitNanos;
   }
 
+  /** Returns how long {@code lookupCount} lookups would take at the current size and latency. */
+  public long predictNanos(int lookupCount) {
+    return (long) (lookupCount / size * (double) lastLatencyNanos);
+  }
+
   public boolean isIdle() {
     return inFlightCount == 0;
   }

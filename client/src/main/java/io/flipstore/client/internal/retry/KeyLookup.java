@@ -77,8 +77,9 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   }
 
   @Override
-  public boolean isInDelayedBatch(long nowNanos) {
-    return lane == Lane.BATCH && nowNanos - request.startNanos > request.timeoutNanos / 4;
+  public boolean isDelayedBulkLookup(long nowNanos) {
+    return lane != Lane.INTERACTIVE
+        && nowNanos - request.startNanos > request.timeoutNanos / (lane == Lane.BATCH ? 4 : 2);
   }
 
   @Override

@@ -94,15 +94,26 @@ final class LookupSender {
 
   /** Resizes the window of an attempt that was answered. */
   void adaptWindow(Attempt attempt, long nowNanos) {
+    attempt.window.recordAnswer(attempt.sentNanos, selectTargetNanos(attempt, nowNanos), nowNanos);
+  }
+
+  private long selectTargetNanos(Attempt attempt, long nowNanos) {
     Request<?> request = attempt.lookup.request;
-    long targetNanos =
-        attempt.lane == Lane.BATCH && !request.hasWaitedLong(nowNanos)
-            ? BATCH_TARGET_NANOS
-            : request.timeoutNanos
-                / (isShedding(request, nowNanos) || attempt.endpoint.isCongested(nowNanos)
-                    ? 16
-                    : attempt.lane == Lane.BATCH ? 8 : 2);
-    attempt.window.recordAnswer(attempt.sentNanos, targetNanos, nowNanos);
+    // A batch of several slices takes long even on idle servers, so its progress decides.
+    boolean isLate =
+        request.keys.length > SLICE_KEYS
+            ? attempt.window.predictNanos(request.unansweredCount)
+                > request.getRemainingNanos(nowNanos) / 3
+            : request.hasWaitedLong(nowNanos);
+    if (attempt.lane == Lane.BATCH && !isLate) {
+      return BATCH_TARGET_NANOS;
+    }
+    if (attempt.lane == Lane.LARGE_VALUE
+        || isShedding(request, nowNanos)
+        || attempt.endpoint.isCongested(nowNanos)) {
+      return request.timeoutNanos / 16;
+    }
+    return request.timeoutNanos / (attempt.lane == Lane.BATCH ? 8 : 2);
   }
 
   /** Gives the slot of {@code attempt} to the lookups that wait for it. */
@@ -284,7 +295,15 @@ final class LookupSender {
     if (!isMoved && !window.hasRoom()) {
       return false;
     }
-    sendOrQueue(lookup, isMoved ? best : current, nowNanos);
+    Backend<KeyLookup> next = isMoved ? best : current;
+    // A large value that arrives after its deadline has taken the bandwidth of one that would not.
+    if (lookup.lane == Lane.LARGE_VALUE
+        && next.getWindow(lookup.lane)
+            .isSlowerThan(request.getRemainingNanos(nowNanos) / 2, nowNanos)) {
+      router.shedRequest(request);
+    } else {
+      sendOrQueue(lookup, next, nowNanos);
+    }
     return true;
   }
 

@@ -127,10 +127,14 @@ final class RetryPolicy {
     // The interval grows with the wait, so that a backlog costs little CPU time.
     long intervalNanos =
         Math.min(maxCheckIntervalNanos, MIN_CHECK_INTERVAL_NANOS + nowNanos - attempt.sentNanos);
+    // A key behind others of its own client stays just short of its hedge delay while they arrive.
+    long queuedNanos = nowNanos - attempt.sentNanos - attempt.getOverdueNanos(nowNanos);
     waitingLookups.scheduleCheck(
         lookup,
         nowNanos
-            + (nanosUntilHedge > 0 ? Math.min(nanosUntilHedge, intervalNanos) : intervalNanos));
+            + (nanosUntilHedge > 0
+                ? Math.min(Math.max(nanosUntilHedge, queuedNanos / 2), intervalNanos)
+                : intervalNanos));
     if (lookup.inFlightCount == 0) {
       retryRefusedLookup(lookup, nowNanos);
     } else {

@@ -8,6 +8,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -26,8 +27,12 @@ final class BulkReaders {
 
   private final LongAdder byteCount = new LongAdder();
   private final LongAdder failureCount = new LongAdder();
+  private final LongAdder warmUpFailureCount = new LongAdder();
+  private final Instant warmUpEnd;
 
-  private BulkReaders() {}
+  private BulkReaders(Instant warmUpEnd) {
+    this.warmUpEnd = warmUpEnd;
+  }
 
   static void writeCsv(Path file, int keyCount, int valueBytes) throws IOException {
     try (Writer writer = Files.newBufferedWriter(file)) {
@@ -45,12 +50,13 @@ final class BulkReaders {
   }
 
   /** Runs the readers {@code TABLE:READER_COUNT:BATCH_SIZE}, and returns a summary. */
-  static String readUntil(FlipstoreClient client, String definition, BooleanSupplier isStopped)
+  static String readUntil(
+      FlipstoreClient client, String definition, Instant warmUpEnd, BooleanSupplier isStopped)
       throws IOException, InterruptedException {
     String[] fields = definition.split(":", 3);
     int readerCount = Integer.parseInt(fields[1]);
     int batchSize = Integer.parseInt(fields[2]);
-    BulkReaders readers = new BulkReaders();
+    BulkReaders readers = new BulkReaders(warmUpEnd);
     long startNanos = System.nanoTime();
     List<Long> callCounts =
         Tasks.mapConcurrently(
@@ -63,11 +69,12 @@ final class BulkReaders {
               }
               return callCount;
             });
-    return "bulk %d MB/s, %d of %d calls failed"
+    return "bulk %d MB/s, %d of %d calls failed (%d in warm-up)"
         .formatted(
             readers.byteCount.sum() * 1000 / (System.nanoTime() - startNanos),
             readers.failureCount.sum(),
-            callCounts.stream().mapToLong(Long::longValue).sum());
+            callCounts.stream().mapToLong(Long::longValue).sum(),
+            readers.warmUpFailureCount.sum());
   }
 
   private void readBatch(FlipstoreClient client, String table, int batchSize) {
@@ -86,6 +93,9 @@ final class BulkReaders {
       }
     } catch (FlipstoreException e) {
       failureCount.increment();
+      if (Instant.now().isBefore(warmUpEnd)) {
+        warmUpFailureCount.increment();
+      }
     }
   }
 }

@@ -72,7 +72,8 @@ final class LoadProcess {
       Future<Integer> endOfInput = Tasks.startTask(input::read);
       if (!clients.isEmpty() && !options.bulkReaders().isEmpty()) {
         System.out.println(
-            BulkReaders.readUntil(clients.getFirst(), options.bulkReaders(), endOfInput::isDone));
+            BulkReaders.readUntil(
+                clients.getFirst(), options.bulkReaders(), start, endOfInput::isDone));
       }
       Tasks.awaitResult(endOfInput);
     }

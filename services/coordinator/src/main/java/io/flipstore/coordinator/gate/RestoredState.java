@@ -61,6 +61,8 @@ record RestoredState(ClusterState state, long highestEpoch, List<String> unreada
   List<String> getTableNames() {
     return state.tables().stream()
         .filter(table -> !table.isDropped())
+        // The bucket also has tables that were built but never staged or published.
+        .filter(table -> !table.versions().isEmpty() || table.stagedBuild() != null)
         .map(TableRecord::name)
         .toList();
   }

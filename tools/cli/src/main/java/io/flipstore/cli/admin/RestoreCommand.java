@@ -33,7 +33,7 @@ final class RestoreCommand extends AdminCommand {
     output.printResult(
         result,
         () ->
-            "Restored tables %s from the bucket and %d of %d servers. Apply policies, freezes and drains again"
+            "Restored tables %s from the bucket and %d of %d servers. Apply drains again, and any policy or freeze that was set while the bucket was down"
                     .formatted(result.tables(), result.witnessCount(), result.serverCount())
                 + result.unreadableObjects().stream()
                     .map(error -> "\nSkipped: " + error)

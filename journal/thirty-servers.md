@@ -36,3 +36,17 @@ attempt at 1 million lookups/s before it began. A later attempt saturated the ne
 
 The patched swap is slower than the 79 s of release 0.2.0. It wrote 142 MB/s although its base rate is 250; I did not isolate whether the latency feedback or the CPU limited it.
 The checks include starting 20 `publish` commands on the four cores of a coordinator. A full rewrite at the default rate ran only on nine servers: 82 MB/s, and 25 against 19 ms.
+
+## Attempt to reproduce the slow patch on one machine
+
+At 250 MB/s a patch needs 3,800 operations of 128 KiB a second, one at a time, so a mean cost of 0.46 ms each would explain 142 MB/s. That is arithmetic, not a measurement.
+A prototype grew the operations up to 512 KiB while threads waited for the disk and not for the rate. One server with TLS and 16,700 lookups/s patched 0.8 GB on
+two pinned cores of a shared machine, once for each row.
+
+| Build | Latency feedback | MB/s | Worst swap p90, ms |
+|---|---|---|---|
+| 5a8cc3e1 | On; off (`read_latency_target=1s`) | 199; 201 | 0.61; 0.60 |
+| Prototype | On; off | 199; 211 | 0.96; 1.09 |
+
+The prototype gained no clear rate and raised the p90, so it was dropped. Neither the feedback nor the operation size limited this machine. Each download lasted 4 s
+in a JVM that had applied no patch before, and was not profiled. The limit on separate machines is still unknown.

@@ -31,3 +31,8 @@ MinIO ran behind a proxy that removed the checksum headers from its replies. The
 The tables of a dataset, the listings of several endpoints and the benchmark's publishes now run concurrently. These three were not timed separately.
 What remains is one `HEAD` for each file. A dry run of 20 tables took 2.8 to 5.5 s with 128 partitions each, and 10.3 to 14.0 s with 2,048. A command that checks nothing
 took 1.0 and 3.0 s. The load average was 185 to 327 on 32 cores, so these are only upper bounds. If the requests matter on a quiet machine, the ETag option removes them.
+
+## The runner's own cost
+The runner started one `publish` JVM for each table. With `publish_through_api`, which `thirty-servers` and `thousand-servers` set, it calls the admin API instead,
+so their checks are not comparable with earlier runs. A whole cluster with TLS ran on four pinned cores of a shared machine, with 20 tables of 128 tiny partitions.
+In single runs, the checks took 6.0 s through the API, then 17.7 s with the commands, then 1.8 s through the API. Only the first of these swaps needed a download.

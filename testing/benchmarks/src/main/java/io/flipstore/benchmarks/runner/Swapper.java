@@ -9,6 +9,7 @@ import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
-/** Swaps all tables to the next generation with the release's own command, and times the swap. */
+/** Swaps all tables to the next generation, and times the swap. */
 final class Swapper {
   /** What the publisher keeps between its actions. */
   private record State(List<Build> builds, List<Publish> publishes, int swapCount) {}
@@ -64,8 +65,7 @@ final class Swapper {
     long startMillis = System.currentTimeMillis();
     List<PhaseTimer> timers =
         builds.stream().map(build -> new PhaseTimer(build.table(), before, startMillis)).toList();
-    Future<List<String>> commands =
-        Tasks.startTask(() -> Tasks.mapConcurrently(builds, builds.size(), this::publishBuild));
+    Future<List<?>> commands = Tasks.startTask(() -> publishBuilds(builds));
     pollUntil(
         "the swap to generation " + generation,
         () -> {
@@ -110,7 +110,16 @@ final class Swapper {
   }
 
   /** Generations are published in rotation, so each gets the present as its data time. */
-  private String publishBuild(Build build) throws IOException, InterruptedException {
+  private List<?> publishBuilds(List<Build> builds) throws IOException, InterruptedException {
+    if (!host.settings().isEnabled("publish_through_api")) {
+      return Tasks.mapConcurrently(builds, builds.size(), this::runPublishCommand);
+    }
+    ApiPublisher publisher =
+        new ApiPublisher(publishOptions, Duration.ofSeconds(host.settings().getInt("timeout")));
+    return Tasks.mapConcurrently(builds, builds.size(), publisher::publishBuild);
+  }
+
+  private String runPublishCommand(Build build) throws IOException, InterruptedException {
     return Commands.runCommand(
         host.getServerRelease().getLauncher(),
         "publish",

@@ -49,4 +49,60 @@ two pinned cores of a shared machine, once for each row.
 | Prototype | On; off | 199; 211 | 0.96; 1.09 |
 
 The prototype gained no clear rate and raised the p90, so it was dropped. Neither the feedback nor the operation size limited this machine. Each download lasted 4 s
-in a JVM that had applied no patch before, and was not profiled. The limit on separate machines is still unknown.
+in a JVM that had applied no patch before, and was not profiled.
+
+## What limits a patch on separate machines
+
+`sample-transfers` prints a server's staged rate, its pacer's limit, the disk's latency and the transfer threads' scheduling delay each second.
+
+Three four-core servers with TLS each patched 2 GB (`thirty-servers keys=40000000 tables=2 generations=7 window=5`, the servers of f34a76ca). All load went to one server,
+and the table has its typical seconds. Each row is one swap.
+
+| Lookups/s; publish | MB/s | Pacer's limit over the base rate | Download; warming, s | Steady; swap p99, ms |
+|---|---|---|---|---|
+| 17,000; defaults | 191-248 | 84-100% | 9.4; 0 | 5.4; 8.6 |
+| 17,000; `--urgent` | 430-601 | None | 4.2; 0 | 4.6; 11.0 |
+| 50,000; defaults | 138-225 | 65-100% | 11.0; 7.9 | 14.9; 22.0 |
+| The same again | 66-197 | 25-100% | 17.3; 18.8 | 7.9; 17.3 |
+| 50,000; `--urgent` | 435-533 | None | 3.2; 20.8 | 6.6; 27.8 |
+
+So applying a patch is not the limit: it takes 1.7 to 3 CPU-seconds per GB, and reaches the 450 MB/s that `plan` assumes. At 50,000 lookups/s the cache warming held the flip for 8 to 21 s.
+
+A full rewrite of 3 GB at 50,000 lookups/s staged 76 MB/s, with a p99 of 73 ms against 23. In a patched swap at 17,000 lookups/s with a slow disk, a kill of the loaded server and a kill of the only coordinator,
+no lookup failed. The slow disk raised the p99 to 344 ms, and the canary phase lasted 27 s, through the faults.
+
+## Thirty servers, with the transfers sampled
+
+One run of `thirty-servers` on the servers and client of 7edcd36a, with 3 three-core coordinators, 30 four-core servers, and 15 four-core hosts for the load and the bucket.
+Their network is a tunnel on their own cores, and their speed varies by a factor of two. The schedule was
+`warm_up=20 'steps=wait:20 swap start-swap wait:10 slow-disk:10 kill:20 kill-leader:10 await-swaps'`. During the second swap, the ten servers of zone c were destroyed.
+
+The machines had to be returned before the runner ended, so it printed no summary. The times are from the coordinators' logs, and the latencies from `bench check` on the load hosts' histories.
+The publish events of the second swap were rebuilt from those logs. **No lookup failed and no answer was wrong, in 235 million.**
+
+| Period | Time | Worst p99 of a zone in 10 s, ms |
+|---|---|---|
+| Echo | | 28 |
+| Steady, just after the warm-up | | 60 |
+| 8% changed, defaults | **175 s**: checks 6, download 165, canary and flip 4. Half of the tables were live after 66 s | 88; 39 to 54 in its last 80 s |
+| A second such swap: before the faults; slow disk; killed server; killed leader | | 49; 55; 56; 44 |
+| The rest of it, with zone c destroyed after 95 s | Live in zones a and b after 256 s | 75 in the first full window, then 39 to 58 |
+
+The swap's p99 is 1.47 times the steady one, so 1.15 is missed. The steady windows were worse than the late windows of the swap, so the true ratio may be near 2.
+With a zone down, a swap stays pending until its deadline, as documented. The runner waits for that, so such a schedule needs a short `deadline`.
+The second swap also had to evict the rollback files, because the disks held only two versions. No server reported a full disk.
+A full rewrite at the defaults and 1 million lookups/s were not run: the two swaps took more than twice the time that I had allowed.
+
+**Why 45 s is missed.** The servers staged their 10 GB in 56 to 167 s, at a median of 123 MB/s. With one copy in each zone, the flip waits for the slowest. They were 66 to 79% busy, with a median of 2% steal time.
+
+| Cause | Evidence |
+|---|---|
+| The latency feedback | The mean limit was under 90% of the base rate on 26 servers, and under 50% on five. The slowest stayed at the floor of 25%, or 62 MB/s, for 97% of its time. So its reads' p90 stayed over the limit even at a quarter of the rate. |
+| One 128 KiB operation at a time | Four servers kept over 90% of the limit and staged only 72 to 140 MB/s. On the slowest of them, a read and a write took 0.87 ms together, which allows 150 MB/s. Its transfer threads also waited 0.9 s per second for a core, against 0.1 on an idle server. |
+| The base rate | Even at 250 MB/s, `plan` gives 45 s for the fullest server's download alone. |
+
+My guess had been steal time. The feedback acted as strongly without it, on servers whose cores were busy. Why the p90 stayed high at the floor was not isolated. Its baseline is frozen when the transfer starts,
+so anything else that starts with a swap, such as cache warming, counts against the transfer.
+
+The pacer was left alone. Both limits spend time that the deadline allows, and neither applies to `--urgent`. The rate that a deadline needs is exempt from the feedback, and enlarges the operations.
+Larger operations at the base rate raised the p90 in the prototype above, and would not have helped the slowest server. The next experiment is this run with `read_latency_target=1s`, to see whether the feedback lowers the tail at all on such machines.

@@ -62,7 +62,7 @@ final class LookupLoops implements AutoCloseable {
               readPool,
               settings.transport() == LookupTransport.IO_URING ? ringOpener : null));
     }
-    lookupLoops.forEach(LookupLoop::shortenTimeSlice);
+    lookupLoops.forEach(LookupLoop::raisePriority);
     acceptLoop =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("accept", true), socketTransport.createIoHandlerFactory());
@@ -81,6 +81,7 @@ final class LookupLoops implements AutoCloseable {
   void runHandshakeTask(Runnable task) {
     handshakePool.execute(() -> {
       if (Libc.IS_AVAILABLE) {
+        Libc.setThreadNiceOffset(0); // The thread inherits the priority of the loop that starts it.
         Libc.setThreadScheduling(Libc.SCHED_BATCH, /* timeSliceNanos= */ 0);
       }
       task.run();

@@ -21,6 +21,12 @@ public final class LookupLoop extends SingleThreadIoEventLoop {
   /** The shortest that Linux allows, so that a lookup preempts transfers and the JIT compiler. */
   private static final long TIME_SLICE_NANOS = 100_000;
 
+  /**
+   * At equal weights, a loop that has used its share of a core waits for the next timer tick, up to
+   * 4 ms. This leaves a competing thread 10% of the core. See journal/swap-tail-causes.md.
+   */
+  private static final int NICE_OFFSET = -10;
+
   private static final long TASK_BUDGET_NANOS = 300_000;
 
   public final LookupWorker worker;
@@ -68,9 +74,13 @@ public final class LookupLoop extends SingleThreadIoEventLoop {
                 handler.createReader(listener, new ThreadPoolDiskReader(readPool, this, listener)));
   }
 
-  public void shortenTimeSlice() {
+  /** Lets the loop preempt other threads, as far as the process is permitted to. */
+  public void raisePriority() {
     if (Libc.IS_AVAILABLE) {
-      execute(() -> Libc.setThreadScheduling(Libc.SCHED_OTHER, TIME_SLICE_NANOS));
+      execute(() -> {
+        Libc.setThreadNiceOffset(NICE_OFFSET);
+        Libc.setThreadScheduling(Libc.SCHED_OTHER, TIME_SLICE_NANOS);
+      });
     }
   }
 

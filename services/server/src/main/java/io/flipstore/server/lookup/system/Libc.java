@@ -33,6 +33,8 @@ public final class Libc {
   private static final int SYS_FALLOCATE = IS_ARM ? 47 : 285;
   private static final int SYS_FADVISE = IS_ARM ? 223 : 221;
   private static final int SYS_MADVISE = IS_ARM ? 233 : 28;
+  private static final int SYS_SETPRIORITY = IS_ARM ? 140 : 141;
+  private static final int SYS_GETPRIORITY = IS_ARM ? 141 : 140;
   private static final int SYS_SCHED_SETATTR = IS_ARM ? 274 : 314;
   private static final int SYS_SCHED_GETATTR = IS_ARM ? 275 : 315;
 
@@ -55,6 +57,11 @@ public final class Libc {
   public static final int SCHED_OTHER = 0;
   public static final int SCHED_BATCH = 3;
   public static final int SCHED_IDLE = 5;
+  private static final int PRIO_PROCESS = 0;
+
+  /** The system call getpriority returns this minus the nice value. */
+  private static final int NICE_BIAS = 20;
+
   private static final int SCHED_ATTR_BYTES = 48;
   private static final int SCHED_POLICY_OFFSET = 4;
   private static final int SCHED_RUNTIME_OFFSET = 24;
@@ -107,6 +114,17 @@ public final class Libc {
       attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, timeSliceNanos);
       return result < 0 ? result : callSystem(SYS_SCHED_SETATTR, 0, attributes.address());
     }
+  }
+
+  /**
+   * Sets the calling thread's nice value to that of the process's main thread plus {@code offset}.
+   * Returns 0 or a negated errno. Lowering the value needs CAP_SYS_NICE or a raised RLIMIT_NICE.
+   */
+  public static int setThreadNiceOffset(int offset) {
+    int result = callSystem(SYS_GETPRIORITY, PRIO_PROCESS, ProcessHandle.current().pid());
+    return result < 0
+        ? result
+        : callSystem(SYS_SETPRIORITY, PRIO_PROCESS, 0, NICE_BIAS - result + offset);
   }
 
   /** Opens {@code path} for reading, with no read-ahead, and returns the file descriptor. */

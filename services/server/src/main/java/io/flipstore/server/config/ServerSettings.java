@@ -56,7 +56,7 @@ public record ServerSettings(
           /* baseDiskRate= */ ByteSize.parse("250MB"),
           /* readLatencyTarget= */ null,
           /* directIo= */ true,
-          /* writeSize= */ ByteSize.parse("512KiB"),
+          /* writeSize= */ ByteSize.parse("1MiB"),
           /* downloadThreads= */ 4,
           TransferPriority.BATCH,
           // Peers take at least half of the load off the blob store. It is off because uploads use

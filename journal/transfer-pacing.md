@@ -55,6 +55,8 @@ The SDK has no such option, so one field is read by reflection. Downloads from p
 
 ## Against the earlier releases
 
+[swap-tail-causes.md](swap-tail-causes.md) has later runs, with swaps of a minute and writes of up to 1 MiB.
+
 One 32-core AMD EPYC virtual machine with at most 0.1% steal time ran the code of e554d211, 8320343 and b06cec4 alternately, with swaps of 2 GB. Latencies are those of
 the worst 5-second window, deletion included. The last two runs did not fit in the time limit, and there was no echo. No lookup failed.
 

@@ -80,3 +80,28 @@ likely cause. It was not isolated either.
 | Soak time | 3 s | Kept: it is the canary check |
 | A heartbeat round trip after each zone's flip | 0.5 to 0.7 s for three zones | Kept: the leader hears from one zone before the next flips |
 | Drain | 0.5 s | It now runs during the last zone's observation (`31affe2`). With one zone, canary and drain fell from 3.5 to 3.0 s |
+
+## Reading through io_uring
+
+**Problem.** The miss in `cached-flip` lies in the warming phase. Samples of `/proc/PID/task/*/schedstat` showed what the server's threads did in each second of it.
+The loader threads slept and woke for every read, and the lookup loops waited behind them. These are single runs with three server cores on a shared machine, in ms per second.
+
+| Loader | Its CPU time | Run-queue wait of the lookup loops; about 10 before the swap |
+|---|---|---|
+| Up to eight threads with blocking reads | 430 to 700 | 200 to 330 |
+| The same with `SCHED_BATCH` | 420 to 580 | 170 to 230 |
+| **One thread that submits groups of 16 reads to io_uring** (`bb745ff3`) | 140 to 230 | 15 to 70 |
+
+The threads remain for servers without io_uring. Three alternating runs of `run-scenario cached-flip echo_steps= generations=2 preloaded_generations=1 warm_up=18 'steps=wait:10 swap'`
+on a dedicated 32-core machine, with two other scenarios on other cores:
+
+| Measure | `7ab0415a` | `9d6fe0f3` |
+|---|---|---|
+| The server's peak CPU use | 148%; 147%; 151% | 107%; 107%; 106% |
+| p99, steady / swap, ms | 0.70 / 1.20; 1.30 / 1.25; 0.64 / 1.18 | 0.67 / 1.31; 1.06 / 1.15; 0.60 / 1.13 |
+| Ratio | 1.72; 0.96; 1.85 | 1.95; 1.09; 1.89 |
+| Warming, s | 11.9; 11.8; 11.9 | 11.8; 11.9; 11.8 |
+
+**The goal is still missed, and the guess that the loaders set the p99 was wrong.** The change stays because it saves 0.4 cores.
+The remaining run-queue wait peaks in the first second of a process's first swap, when the C2 compiler runs for 270 to 630 ms, and again at the deletion, which scans the cache twice.
+Every run above measures a first swap. These peaks are candidates, and the cause was not isolated.

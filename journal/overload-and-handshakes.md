@@ -1,6 +1,6 @@
 # CPU-bound overload, TLS handshakes and loop stalls
 
-All figures are single runs on six pinned cores of a shared machine.
+Unless a section says otherwise, figures are single runs on six pinned cores of a shared machine.
 
 ## A valid CPU-bound scenario
 
@@ -40,7 +40,26 @@ Running the delegated tasks of a handshake on other client threads was tried tog
 A loop was preempted for over 1 ms 349 times. Its core then ran a JIT compiler (179), a handshake (93), the common pool (22), the accept loop (22), the heartbeat (18) or something else (15).
 A loop itself ran for over 1 ms without a switch 45 times. So most stalls come from work that is already on other threads. **The goal is still missed.**
 
-## Large values
+## Overload at `9d6fe0f3`
 
-With 64 readers of 16 MiB values, 1 GiB is in flight, so a 1 s timeout needs over 1.07 GB/s. On these cores the client allocated about 0.6 GB/s, but only 218 MB/s arrived in time,
-and 989 of 1,227 calls failed. By reading the code, such a call counts as admitted after its `LARGE_VALUE` reply, so it is never shed, and is sent however near its deadline is. Nothing was changed.
+Single runs on eight pinned cores of a shared machine. `overload-disk` had `keys=4000000 disk_read_limit=15000 load_heap=1g`.
+
+| Load | `overload-disk`: goodput; requests per lookup | `overload-cpu`: the same |
+|---|---|---|
+| 200% | 104%; 1.012 | 104%; 1.001 |
+| 300% | 102%; 1.012 | 102%; 1.002 |
+| 200%, batches of 100 | 99%; 1.012 | 89%; 1.004 |
+| 300%, batches of 100 | 101%; 1.007 | **65%**; 1.005 |
+| 200%, 10 ms timeout | 106%; 1.023 | 83%; 1.016 |
+
+With the default timeout, no lookup failed from 1 s after the overload. With 10 ms, 112 failed in `overload-disk` and 4,232 in `overload-cpu`. Both also lost lookups in the warm-up, before any overload.
+
+CPU-bound batches at 300% were repeated on a dedicated 32-core machine, beside two other scenarios: 91, 75 and 102%, against 89, 95 and 76% at `7ab0415a`. **The goal of 90% is not met in every run.**
+I guessed that partly answered batches waste the servers' time. Temporary counters in four runs, with a goodput of 96 to 114%, showed that only 1 to 3% of the answers were wasted, all in the second in which shedding began.
+The measured capacity of the one core ranged from 12,000 to 28,000 keys/s between runs, so a change of its speed within a run may explain the low figures. No low run had the counters, so that is not proven.
+
+## Unreachable replicas
+
+From 500 ms after the fault, the slowest of 24,000 errors took 5.05 to 8.85 ms in four runs of `unreachable` on the shared machine. It took 7.9 to 11.3 ms in three runs on the dedicated one, while two other scenarios started.
+**The goal of 5 ms is missed.** The client waits 1 ms before it fails a lookup, so that it can read its sockets after a pause. The rest looks like scheduling: the generator itself sent up to 6.9 ms late,
+and the slowest error of a second took 2.4 to 3.5 ms when it was under 0.5 ms late. Nothing was changed.

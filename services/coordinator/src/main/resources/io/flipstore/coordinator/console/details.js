@@ -13,6 +13,7 @@ import {
   formatLatency,
   formatTime,
   formatTimeRange,
+  formatZone,
   UNKNOWN,
 } from "./format.js";
 import { createPlot, getIntervalStart, getTimeAt } from "./plot.js";
@@ -141,7 +142,7 @@ function createReadout(data) {
       return createElement(
         "p",
         {},
-        createLegendItem(className, `zone ${zone} `),
+        createLegendItem(className, `${formatZone(zone, "zone ")} `),
         point ? describePoint(point) : "no lookups reported",
       );
     }),
@@ -162,7 +163,9 @@ function renderPlots() {
   );
   updateChildren(getElement("#plot-readout"), data ? createReadout(data) : []);
   updateChildren(getElement("#plot-legend"), [
-    ...(data?.lines ?? []).map((line) => createLegendItem(line.className, `zone ${line.zone}`)),
+    ...(data?.lines ?? []).map((line) =>
+      createLegendItem(line.className, formatZone(line.zone, "zone ")),
+    ),
     createLegendItem("swap active", "swap"),
     createLegendItem("swap error", "failed swap"),
     createLegendItem("swap inactive", "swap of another table"),
@@ -247,7 +250,7 @@ function formatWorstLatency(worst) {
     return UNKNOWN;
   }
   const errors = worst.error_count > 0 ? `, ${formatCount(worst.error_count)} failed` : "";
-  return `${formatLatency(worst.p90_micros).replace(" ms", "")} / ${formatLatency(worst.p99_micros)} (${worst.zone})${errors}`;
+  return `${formatLatency(worst.p90_micros).replace(" ms", "")} / ${formatLatency(worst.p99_micros)} (${formatZone(worst.zone)})${errors}`;
 }
 
 /** @param {number} micros */

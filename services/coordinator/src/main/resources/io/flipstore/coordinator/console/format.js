@@ -70,3 +70,12 @@ export function formatNames(names) {
     (hiddenCount > 0 ? ` and ${hiddenCount} more` : "")
   );
 }
+
+/**
+ * Formats the zone of a latency report, which may be `WorstLatency.OTHER_ZONE`.
+ * @param {string} zone
+ * @param {string} prefix precedes the name of a real zone
+ */
+export function formatZone(zone, prefix = "") {
+  return zone === "_other" ? "clients outside the servers' zones" : prefix + zone;
+}

@@ -5,6 +5,7 @@ import {
   formatDuration,
   formatLatency,
   formatTime,
+  formatZone,
   UNKNOWN,
 } from "./format.js";
 
@@ -52,7 +53,9 @@ export function renderTables(status, latencies, selectedName) {
 /** @param {ZoneSummary[]} latencies */
 export function formatWorstP99(latencies) {
   const worst = findWorstZone(latencies);
-  return worst?.window ? `${formatLatency(worst.window.p99_micros)} (${worst.zone})` : UNKNOWN;
+  return worst?.window
+    ? `${formatLatency(worst.window.p99_micros)} (${formatZone(worst.zone)})`
+    : UNKNOWN;
 }
 
 /** @param {ZoneSummary[]} latencies */

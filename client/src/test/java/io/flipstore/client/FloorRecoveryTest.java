@@ -106,7 +106,7 @@ class FloorRecoveryTest {
             VersionRouting.UNPUBLISHED,
             new BuildId(99),
             live.hashSeed(),
-            VersionPhase.STAGING,
+            VersionPhase.DOWNLOADING,
             live.partitions());
     TableRouting table = new TableRouting(TABLE, Map.of("a", 1L), List.of(staged, live));
     for (ScriptedServer server : cluster.servers) {

@@ -187,7 +187,7 @@ final class ScriptedCluster implements AfterEachCallback {
       return VersionPhase.ACTIVATED;
     }
     return version > Collections.max(activeVersions.values())
-        ? VersionPhase.STAGING
+        ? VersionPhase.DOWNLOADING
         : VersionPhase.RETAINED;
   }
 }

@@ -58,7 +58,7 @@ class VersionOrderTest {
   }
 
   @Test
-  void failsOnlyTheRequestWhoseTokenNamesStagingVersion() {
+  void failsOnlyTheRequestWhoseTokenNamesDownloadingVersion() {
     cluster.publishVersions(2, Map.of("a", 1L));
     FlipstoreClient client =
         cluster.connectClient(builder -> builder.timeout(Duration.ofSeconds(1)));
@@ -77,7 +77,7 @@ class VersionOrderTest {
   }
 
   @Test
-  void movesToStagedSuccessorOnlyWhenEveryLeaseHasExpired() {
+  void movesToDownloadedSuccessorOnlyWhenEveryLeaseHasExpired() {
     cluster.publishVersions(2, Map.of("a", 1L));
     FlipstoreClient client = cluster.connectClient();
     cluster.setLookupHandlers(lookup -> refuseFirstVersion(lookup, ErrorCode.LEASE_EXPIRED));
@@ -162,7 +162,7 @@ class VersionOrderTest {
   }
 
   @Test
-  void movesToStagedSuccessorWithoutWaitingForLaggingServer() {
+  void movesToDownloadedSuccessorWithoutWaitingForLaggingServer() {
     Routing routing = cluster.createRouting(2, Map.of("a", 1L));
     cluster.servers.subList(0, 2).forEach(server -> server.publishRouting(routing));
     cluster.setLookupHandlers(lookup -> refuseFirstVersion(lookup, ErrorCode.LEASE_EXPIRED));
@@ -183,7 +183,7 @@ class VersionOrderTest {
   }
 
   @Test
-  void acceptsTokenOfStagedSuccessorOnceLeasesHaveExpired() {
+  void acceptsTokenOfDownloadedSuccessorOnceLeasesHaveExpired() {
     cluster.publishVersions(2, Map.of("a", 1L));
     cluster.setLookupHandlers(lookup -> refuseFirstVersion(lookup, ErrorCode.LEASE_EXPIRED));
     EmbeddedClient shared = cluster.startGatewayClient(false);

@@ -40,7 +40,7 @@ public final class VersionRule {
     for (VersionRouting version : table.versions()) {
       if (version.phase() == VersionPhase.ACTIVATED) {
         tryDeliver(version.version());
-      } else if (version.phase() == VersionPhase.STAGING && version.isAnnounced()) {
+      } else if (version.phase() == VersionPhase.DOWNLOADING && version.isAnnounced()) {
         announcedVersion = Math.max(announcedVersion, version.version());
       }
     }
@@ -119,7 +119,7 @@ public final class VersionRule {
 
   private static boolean isRequestable(VersionRouting candidate, long allowedSuccessorVersion) {
     return candidate.phase() == VersionPhase.ACTIVATED
-        || (candidate.phase() == VersionPhase.STAGING
+        || (candidate.phase() == VersionPhase.DOWNLOADING
             && candidate.version() == allowedSuccessorVersion);
   }
 }

@@ -22,7 +22,7 @@ class VersionRuleTest {
               createVersion(1, VersionPhase.RETAINED),
               createVersion(2, VersionPhase.ACTIVATED),
               createVersion(4, VersionPhase.ACTIVATED),
-              createVersion(5, VersionPhase.STAGING)));
+              createVersion(5, VersionPhase.DOWNLOADING)));
 
   private final VersionRule rule = new VersionRule();
 
@@ -40,7 +40,7 @@ class VersionRuleTest {
 
   @ParameterizedTest
   @CsvSource({"2,0,4", "2,5,4", "4,5,5", "4,0,0", "4,2,0", "4,6,0"})
-  void selectsStagedSuccessorOnlyWhenNamed(
+  void selectsDownloadedSuccessorOnlyWhenNamed(
       long refusedVersion, long successorVersion, long expectedVersion) {
     assertThat(rule.selectSuccessor(ROUTING, refusedVersion, successorVersion))
         .isEqualTo(ROUTING.findVersion(expectedVersion));

@@ -45,7 +45,7 @@ class FloorStoreTest {
         List.of(
             createVersion(7, VersionPhase.ACTIVATED),
             createVersion(8, VersionPhase.ACTIVATED),
-            createVersion(9, VersionPhase.STAGING));
+            createVersion(9, VersionPhase.DOWNLOADING));
     Map<String, TableRouting> tables =
         Map.of(
             "t",

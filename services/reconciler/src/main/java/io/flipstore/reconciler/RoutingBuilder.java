@@ -66,7 +66,7 @@ final class RoutingBuilder {
                               VersionRouting.UNPUBLISHED,
                               null,
                               staged.build(),
-                              VersionPhase.STAGING,
+                              VersionPhase.DOWNLOADING,
                               false,
                               false,
                               isDownloadReadinessDue)),
@@ -152,7 +152,7 @@ final class RoutingBuilder {
 
   private static VersionPhase getPhase(Version version) {
     return switch (version.getState()) {
-      case STAGING -> VersionPhase.STAGING;
+      case STAGING -> VersionPhase.DOWNLOADING;
       case ACTIVE -> VersionPhase.ACTIVATED;
       case RETAINED -> VersionPhase.RETAINED;
       case RESERVED, REMOVED ->
@@ -175,7 +175,7 @@ final class RoutingBuilder {
             build.hashSeed(),
             phase,
             requireNonNull(cluster.placements.get(build.buildId()))
-                .getReplicaLists(phase == VersionPhase.STAGING && !isDownloadReadinessDue))
+                .getReplicaLists(phase == VersionPhase.DOWNLOADING && !isDownloadReadinessDue))
         .withFields(
             TaggedFields.EMPTY
                 .withValue(VersionRouting.IS_UNANNOUNCED, isUnannounced)

@@ -282,7 +282,7 @@ public final class StateRestorer {
   private VersionRecord restoreVersion(TableWitness witness, VersionRouting version) {
     Publication publication =
         createPublication(witness, describeVersion(witness, version), VersionKind.PUBLISH);
-    if (version.phase() == VersionPhase.STAGING) {
+    if (version.phase() == VersionPhase.DOWNLOADING) {
       return new VersionRecord(
           publication,
           VersionState.REMOVED,

@@ -96,7 +96,9 @@ final class ServerMetrics {
         "Present rate of the transfer budget.",
         context::getLimitBytesPerSecond);
     metrics.addCounter(
-        "staged_bytes_total", "Bytes written to new partition files.", statistics.stagedBytes::sum);
+        "staged_bytes_total",
+        "Bytes written to new partition files.",
+        statistics.writtenBytes::sum);
   }
 
   void addStateMetrics(ServingState state, Volumes volumes) {

@@ -48,7 +48,7 @@ class DownloadFaultTest extends ServerFixture {
     blobStore.fault = fault;
 
     coordinator.putVersion(1, heldByPeer, VersionPhase.ACTIVATED, 0, 1);
-    coordinator.putVersion(2, onlyInBlobStore, VersionPhase.STAGING, 1);
+    coordinator.putVersion(2, onlyInBlobStore, VersionPhase.DOWNLOADING, 1);
     server.waitUntilReady(heldByPeer);
     server.assertAnswersKeys(1, heldByPeer);
     waitUntil(
@@ -66,12 +66,12 @@ class DownloadFaultTest extends ServerFixture {
     TestServer server = startServer("server.progress_timeout=3s");
     Manifest build = uploadBuild(1, 500_000);
     blobStore.fault = Fault.TRICKLE;
-    coordinator.putVersion(1, build, VersionPhase.STAGING, false, 0, 1);
+    coordinator.putVersion(1, build, VersionPhase.DOWNLOADING, false, 0, 1);
     waitUntil(() -> assertThat(server.getReport(build).problem()).contains("expected at least"));
 
     blobStore.fault = Fault.NONE;
     seeder.waitUntilReady(build);
-    coordinator.putVersion(1, build, VersionPhase.STAGING, 0, 1);
+    coordinator.putVersion(1, build, VersionPhase.DOWNLOADING, 0, 1);
 
     server.waitUntilReady(build);
     assertThat(server.readMetric("peer_downloaded_bytes_total")).isPositive();

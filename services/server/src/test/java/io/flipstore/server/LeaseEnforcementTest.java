@@ -41,9 +41,9 @@ class LeaseEnforcementTest extends ServerFixture {
   }
 
   @Test
-  void expiredLeaseNamesStagedSuccessor() throws IOException {
+  void expiredLeaseNamesDownloadedSuccessor() throws IOException {
     Manifest successor = uploadBuild(1);
-    coordinator.putVersion(2, successor, VersionPhase.STAGING, 0);
+    coordinator.putVersion(2, successor, VersionPhase.DOWNLOADING, 0);
     server.waitUntilReady(successor);
 
     expireLease();

@@ -29,7 +29,7 @@ class PatchDownloadTest extends ServerFixture {
     Manifest next = uploadPatchedBuild(base, PADDING_BYTES);
     long initialBytes = server.readMetric("downloaded_bytes_total");
 
-    coordinator.putVersion(2, next, VersionPhase.STAGING, 0);
+    coordinator.putVersion(2, next, VersionPhase.DOWNLOADING, 0);
     waitUntil(() -> assertThat(server.getReport(next).partialBytes()).isPositive());
     coordinator.setTransferGroup(1);
     waitUntil(() -> {
@@ -52,11 +52,11 @@ class PatchDownloadTest extends ServerFixture {
     TestServer server = startServer();
     TestServer peer = startServer();
     Manifest next = uploadPatchedBuild(activateBuild(uploadBuild(1, 100_000)), 100_000);
-    coordinator.putVersion(2, next, VersionPhase.STAGING, 1);
+    coordinator.putVersion(2, next, VersionPhase.DOWNLOADING, 1);
     peer.waitUntilReady(next);
 
     blobStore.fault = FaultyBlobStore.Fault.REFUSE;
-    coordinator.putVersion(2, next, VersionPhase.STAGING, 0, 1);
+    coordinator.putVersion(2, next, VersionPhase.DOWNLOADING, 0, 1);
     server.waitUntilReady(next);
 
     server.assertAnswersKeys(2, next);

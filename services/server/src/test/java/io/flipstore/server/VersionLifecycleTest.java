@@ -15,12 +15,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class VersionLifecycleTest extends ServerFixture {
   @Test
-  void stagesRetiresRollsBackAndDeletesVersions() throws IOException {
+  void downloadsRetiresRollsBackAndDeletesVersions() throws IOException {
     TestServer server = startServer();
     Manifest first = activateBuild(uploadBuild(3));
     Manifest second = uploadBuild(5);
 
-    coordinator.putVersion(2, second, VersionPhase.STAGING, 0);
+    coordinator.putVersion(2, second, VersionPhase.DOWNLOADING, 0);
     server.waitUntilReady(second);
     server.assertAnswersKeys(1, first);
     server.assertAnswersKeys(2, second);
@@ -61,8 +61,8 @@ class VersionLifecycleTest extends ServerFixture {
     Manifest large = uploadBuild(1, 16_000_000);
     Manifest small = uploadBuild(1);
     coordinator.setTransferGroup(1);
-    coordinator.putVersion(1, large, VersionPhase.STAGING, 0);
-    coordinator.putVersion(2, small, VersionPhase.STAGING, 0);
+    coordinator.putVersion(1, large, VersionPhase.DOWNLOADING, 0);
+    coordinator.putVersion(2, small, VersionPhase.DOWNLOADING, 0);
     server.waitUntilReady(small);
     server.waitForHeartbeats(5);
     assertThat(blobStore.requestOffsets).hasSize(1);
@@ -107,7 +107,7 @@ class VersionLifecycleTest extends ServerFixture {
     Manifest first = activateBuild(uploadBuild(1, 10_000_000));
     Manifest second = uploadBuild(1, 10_000_000);
 
-    coordinator.putVersion(2, second, VersionPhase.STAGING, 0);
+    coordinator.putVersion(2, second, VersionPhase.DOWNLOADING, 0);
     waitUntil(() -> assertThat(server.getReport(second).problem()).contains("Disk full"));
     server.assertAnswersKeys(1, first);
 

@@ -52,7 +52,7 @@ final class InvariantChecker {
       throw Invariant.P1_ONE_PUBLISHED_BUILD.createViolation(
           server.id + " answered without the published file of version " + version.version());
     }
-    if (version.phase() == VersionPhase.STAGING
+    if (version.phase() == VersionPhase.DOWNLOADING
         && !prefersErrors(table)
         && hasCorruptBuild(table, version.version())) {
       throw Invariant.P1_ONE_PUBLISHED_BUILD.createViolation(
@@ -271,7 +271,7 @@ final class InvariantChecker {
       boolean isFirstFlip =
           version.phase() == VersionPhase.ACTIVATED
               && earlier != null
-              && earlier.phase() == VersionPhase.STAGING;
+              && earlier.phase() == VersionPhase.DOWNLOADING;
       if (isFirstFlip
           && isFirstPublishOfBuild(after.name(), version)
           && isConnected(zone)

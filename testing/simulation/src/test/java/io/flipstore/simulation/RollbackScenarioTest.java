@@ -159,7 +159,7 @@ class RollbackScenarioTest extends ScenarioFixture {
 
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 2"})
-  void expiryErrorNamesOnlyAFullyStagedSuccessor(boolean isCorrupt, long expectedSuccessor) {
+  void expiryErrorNamesOnlyAFullyDownloadedSuccessor(boolean isCorrupt, long expectedSuccessor) {
     swapTo(createSmallBuild());
     getServersOfZone("c").forEach(server -> server.downloadRateFactor = 0);
     cluster.startSwap(TABLE, isCorrupt ? createCorruptBuild() : createSmallBuild());

@@ -38,13 +38,13 @@ class SwapScenarioTest extends ScenarioFixture {
   @Test
   void smallTableFlipsZoneByZoneWithinSeconds() {
     swapTo(createSmallBuild());
-    Set<List<Long>> stages = new LinkedHashSet<>();
-    cluster.commitListeners.add(
-        routing -> stages.add(List.copyOf(routing.tables().get(TABLE).activeVersions().values())));
+    Set<List<Long>> activeVersionSteps = new LinkedHashSet<>();
+    cluster.commitListeners.add(routing ->
+        activeVersionSteps.add(List.copyOf(routing.tables().get(TABLE).activeVersions().values())));
 
     assertThat(swapTo(createSmallBuild())).isLessThan(2_500);
 
-    assertThat(stages)
+    assertThat(activeVersionSteps)
         .containsExactly(
             List.of(1L, 1L, 1L), List.of(2L, 1L, 1L), List.of(2L, 2L, 1L), List.of(2L, 2L, 2L));
     assertThat(getTableStatus().versions())
@@ -191,7 +191,7 @@ class SwapScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  void versionThatCannotBeStagedIsRolledBackAtItsOriginalDeadlineAcrossFailovers() {
+  void versionThatCannotBeDownloadedIsRolledBackAtItsOriginalDeadlineAcrossFailovers() {
     BuildDescription live = createSmallBuild();
     swapTo(live);
     BuildDescription corrupt = createCorruptBuild();

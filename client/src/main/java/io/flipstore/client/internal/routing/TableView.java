@@ -30,13 +30,13 @@ public final class TableView {
   }
 
   /**
-   * Returns the version to request. A token that names a staging version is valid only once the
+   * Returns the version to request. A token that names a downloading version is valid only once the
    * leases on the activated version have expired, so that one is requested, for the error that
    * names its successor. Its answers are never delivered.
    */
   public @Nullable VersionRouting selectVersion(long minVersion) {
     VersionRouting version = selectDeliverableVersion(minVersion);
-    return version == null && isStaging(minVersion)
+    return version == null && isDownloading(minVersion)
         ? selectDeliverableVersion(FlipstoreClient.ANY_VERSION)
         : version;
   }
@@ -67,8 +67,8 @@ public final class TableView {
     return version == null ? List.of() : version.partitions().get(partition);
   }
 
-  private boolean isStaging(long versionNumber) {
+  private boolean isDownloading(long versionNumber) {
     VersionRouting version = routing.findVersion(versionNumber);
-    return version != null && version.phase() == VersionPhase.STAGING;
+    return version != null && version.phase() == VersionPhase.DOWNLOADING;
   }
 }

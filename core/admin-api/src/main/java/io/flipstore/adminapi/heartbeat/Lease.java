@@ -7,8 +7,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Permission to answer from one version. Staged versions have leases too, so that a server answers
- * from one as soon as a client names it.
+ * Permission to answer from one version. Versions that are not yet activated have leases too, so
+ * that a server answers from one as soon as a client names it.
  *
  * @param durationMillis the validity, counted from when the server sent the heartbeat
  * @param deadlineRemainingMillis while the version's swap is pending, the time left for the server

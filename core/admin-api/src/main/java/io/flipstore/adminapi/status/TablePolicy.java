@@ -13,7 +13,7 @@ import java.time.Duration;
  *     more than this; 1 turns the check off
  * @param minHitRateRatio the swap is rolled back if the hit rate falls below this fraction of the
  *     previous version's; 0 turns the check off
- * @param prefersErrorsToStaleData whether a version that cannot be staged is activated at its
+ * @param prefersErrorsToStaleData whether a version that cannot be downloaded is activated at its
  *     deadline regardless, instead of being rolled back, so that no stale data is served. Off
  *     because lookups in its missing partitions fail; turn it on for a table in which a stale value
  *     is worse than an error. See journal/missed-deadline.md.

@@ -31,8 +31,8 @@ public record TableRouting(
 
   /**
    * Returns the name of the dataset whose version numbers this table shares, which for a lone table
-   * is its own name. The tables of a dataset have the same staging and activated versions, except
-   * that a table lacks those before its first build.
+   * is its own name. The tables of a dataset have the same downloading and activated versions,
+   * except that a table lacks those before its first build.
    *
    * <p>The name changes when the table has joined a dataset. Every version of the dataset that can
    * then be requested is above all numbers that its tables had before the join.

@@ -39,7 +39,7 @@ class ServerAcknowledgementsTest {
     }
     VersionRouting version =
         new VersionRouting(
-            versionNumber, new BuildId(1), 0, VersionPhase.STAGING, List.of(List.of()));
+            versionNumber, new BuildId(1), 0, VersionPhase.DOWNLOADING, List.of(List.of()));
     return new Routing(
         "test",
         revision,

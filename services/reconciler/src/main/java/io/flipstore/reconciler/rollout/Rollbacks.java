@@ -111,7 +111,7 @@ public final class Rollbacks {
                 targets.size() == 1 ? "was" : "were",
                 cluster.getNextVersionNumber(dataset));
     for (DatasetVersion version : dataset.getVersions()) {
-      // A build that failed to stage was never judged, so a later rollback may still choose it.
+      // A build that failed to download was never judged, so a later rollback may still choose it.
       boolean isAbandoned =
           version.wasActivated() || (kind == VersionKind.ROLLBACK && version.isServed());
       if (isAbandoned

@@ -117,7 +117,9 @@ public final class Table {
         .toList();
   }
 
-  /** Returns the highest version in {@code state}. At most one is reserved and one is staging. */
+  /**
+   * Returns the highest version in {@code state}. At most one is reserved and one is downloading.
+   */
   public @Nullable Version findNewest(VersionState state) {
     Version newest = null;
     for (Version version : getPlacedVersions()) {
@@ -130,10 +132,10 @@ public final class Table {
 
   /** Returns the newest active version, or the rollback that is about to replace it. */
   public @Nullable Version findCurrentVersion() {
-    Version staging = findNewest(VersionState.STAGING);
+    Version downloading = findNewest(VersionState.STAGING);
     Version live = findNewest(VersionState.ACTIVE);
-    return live == null || (staging != null && staging.datasetVersion.isRollback())
-        ? staging
+    return live == null || (downloading != null && downloading.datasetVersion.isRollback())
+        ? downloading
         : live;
   }
 

@@ -84,7 +84,7 @@ public record FleetSizing(
     long effectiveCount = count < copyCount ? count : count - count % copyCount;
     double indexBytes =
         (2 * liveBytes + swapBytes) / FILE_BYTES_PER_RAW_BYTE * INDEX_BYTES_PER_RAW_BYTE;
-    double stagingBytesPerSecond = transfers.computeBytesPerSecond(swapBytes / effectiveCount);
+    double writeBytesPerSecond = transfers.computeBytesPerSecond(swapBytes / effectiveCount);
 
     return new FleetSizing(
         count,
@@ -98,9 +98,8 @@ public record FleetSizing(
         Math.round(worstLookupsPerSecond / effectiveCount),
         Math.round(swapBytes / effectiveCount),
         Math.round(transfers.computeSeconds(swapBytes / effectiveCount)),
-        Math.round(stagingBytesPerSecond),
-        Math.round(
-            (double) count / input.groupsPerZone() * stagingBytesPerSecond * downloadFraction),
+        Math.round(writeBytesPerSecond),
+        Math.round((double) count / input.groupsPerZone() * writeBytesPerSecond * downloadFraction),
         input.groupsPerZone(),
         Math.round(swapBytes * downloadFraction / effectiveCount),
         DailyTraffic.computeTraffic(

@@ -8,6 +8,6 @@ public enum Limit {
   DOWNLOAD_RATE,
   /** Fewer servers could not write a swap's files before its deadline. */
   DISK_WRITE_RATE,
-  /** Fewer servers could not stage a day's rebuilds in a day. */
+  /** Fewer servers could not transfer a day's rebuilds in a day. */
   REBUILD_RATE
 }

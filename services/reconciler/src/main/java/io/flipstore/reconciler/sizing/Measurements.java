@@ -11,8 +11,8 @@ public final class Measurements {
   /** The default of {@link ServerCapacity#downloadBytesPerSecond()}. */
   public static final long MAX_DOWNLOAD_BYTES_PER_SECOND = 700_000_000;
 
-  /** The default of {@link ServerCapacity#stagingBytesPerSecond()}. */
-  public static final long MAX_STAGING_BYTES_PER_SECOND = 450_000_000;
+  /** The default of {@link ServerCapacity#writeBytesPerSecond()}. */
+  public static final long MAX_WRITE_BYTES_PER_SECOND = 450_000_000;
 
   /** The highest ratio in docs/internals/format.md, that of incompressible 9-byte records. */
   static final double FILE_BYTES_PER_RAW_BYTE = 1.025;

@@ -4,12 +4,12 @@ package io.flipstore.reconciler.sizing;
  * The most that one server can do inside the latency limits, and the base rates at which it
  * transfers when no deadline needs more.
  *
- * @param stagingBytesPerSecond the rate at which it can write files, patched or downloaded
+ * @param writeBytesPerSecond the rate at which it can write files, patched or downloaded
  */
 public record ServerCapacity(
     long diskBytes,
     long lookupsPerSecond,
     long downloadBytesPerSecond,
-    long stagingBytesPerSecond,
+    long writeBytesPerSecond,
     long baseDownloadBytesPerSecond,
-    long baseStagingBytesPerSecond) {}
+    long baseWriteBytesPerSecond) {}

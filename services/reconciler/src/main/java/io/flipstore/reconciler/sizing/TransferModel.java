@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /**
  * The pace of one server's transfers: the larger of the base rate and the rate that finishes by
- * half the deadline, up to what the hardware allows. Bytes and rates count the files staged, of
+ * half the deadline, up to what the hardware allows. Bytes and rates count the files written, of
  * which a patch is a fraction.
  */
 final class TransferModel {
@@ -41,19 +41,18 @@ final class TransferModel {
             ? 1
             : input.groupsPerZone() * (1 + gapMillis / timing.turnMillis);
     maxBytesPerSecond =
-        combineRates(
-            input.server().downloadBytesPerSecond(), input.server().stagingBytesPerSecond());
+        combineRates(input.server().downloadBytesPerSecond(), input.server().writeBytesPerSecond());
     baseBytesPerSecond =
         Math.min(
             maxBytesPerSecond,
             combineRates(
                 input.server().baseDownloadBytesPerSecond(),
-                input.server().baseStagingBytesPerSecond()));
+                input.server().baseWriteBytesPerSecond()));
   }
 
   /** Returns which of the network and the disk limits the rate. */
   Limit getRateLimit() {
-    return maxBytesPerSecond < input.server().stagingBytesPerSecond()
+    return maxBytesPerSecond < input.server().writeBytesPerSecond()
         ? Limit.DOWNLOAD_RATE
         : Limit.DISK_WRITE_RATE;
   }
@@ -87,9 +86,9 @@ final class TransferModel {
     return bytes * turnFactor / computeBytesPerSecond(bytes);
   }
 
-  private double combineRates(long downloadBytesPerSecond, long stagingBytesPerSecond) {
+  private double combineRates(long downloadBytesPerSecond, long writeBytesPerSecond) {
     return Math.min(
-        (double) stagingBytesPerSecond,
+        (double) writeBytesPerSecond,
         downloadBytesPerSecond / input.workload().computeDownloadFraction());
   }
 }

@@ -30,7 +30,7 @@ public record Workload(
         newIsStaged);
   }
 
-  /** Returns the bytes that a server downloads over the bytes that it stages. */
+  /** Returns the bytes that a server downloads over the bytes that it writes. */
   double computeDownloadFraction() {
     double patchFraction =
         Measurements.MIN_PATCH_FRACTION

@@ -122,8 +122,8 @@ final class PatchSource implements PartitionSource {
         baseFile = volumes.getVolume(base).openForReading(base.getPath());
       }
       int skippedBytes = (int) (baseOffset % PartitionIndex.ALIGNMENT_BYTES);
-      // The budget and the deadlines count staged bytes, and about one byte is read per byte
-      // staged.
+      // The budget and the deadlines count written bytes, and about one byte is read per byte
+      // written.
       ByteBuffer chunk = baseFile.readChunk(baseOffset - skippedBytes, /* usesBudget= */ false);
       chunk.position(Math.min(skippedBytes, chunk.limit()));
       baseOffset += chunk.remaining();

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counts of transfers since the process started. Thread-safe. */
 public final class TransferStatistics {
-  public final LongAdder stagedBytes = new LongAdder();
+  public final LongAdder writtenBytes = new LongAdder();
   public final LongAdder downloadedBytes = new LongAdder();
   public final LongAdder peerDownloadedBytes = new LongAdder();
   public final LongAdder uploadedBytes = new LongAdder();

@@ -74,18 +74,18 @@ public final class DownloadCapacity {
   /** Takes the totals since the process started, and the rate limit since the previous call. */
   @SuppressWarnings(
       "FutureReturnValueIgnored") // Without the file, a restart uses the assumed rate.
-  synchronized void recordTotals(long stagedBytes, long downloadMillis, long limitBytesPerSecond) {
+  synchronized void recordTotals(long writtenBytes, long downloadMillis, long limitBytesPerSecond) {
     if (downloadMillis > previousMillis) {
       sampleLimit = Math.min(sampleLimit, limitBytesPerSecond);
     }
     previousMillis = downloadMillis;
     long millis = downloadMillis - sampledMillis;
-    long byteCount = stagedBytes - sampledBytes;
+    long byteCount = writtenBytes - sampledBytes;
     if (millis < MIN_SAMPLE_MILLIS) {
       return;
     }
     sampledMillis = downloadMillis;
-    sampledBytes = stagedBytes;
+    sampledBytes = writtenBytes;
     double bytesPerSecond = byteCount * 1000.0 / millis;
     boolean isSaturated =
         Math.max(bytesPerSecond, (double) MIN_BYTES_PER_SECOND) < SATURATED_FRACTION * sampleLimit;

@@ -155,7 +155,7 @@ public final class FileReconciler implements AutoCloseable {
     context
         .downloadCapacity()
         .recordTotals(
-            statistics.stagedBytes.sum(),
+            statistics.writtenBytes.sum(),
             statistics.getDownloadMillis(),
             context.getLimitBytesPerSecond());
     TransferPlan plan =

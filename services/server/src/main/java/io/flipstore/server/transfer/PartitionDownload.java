@@ -215,7 +215,7 @@ final class PartitionDownload extends Transfer {
       chunk.flip().limit(chunk.limit() - chunk.limit() % PartitionIndex.ALIGNMENT_BYTES);
       output.writeChunk(offset, chunk);
       verifier.addBytes(chunk.rewind());
-      statistics.stagedBytes.add(chunk.limit());
+      statistics.writtenBytes.add(chunk.limit());
       writtenBytes = offset + chunk.limit();
     }
   }

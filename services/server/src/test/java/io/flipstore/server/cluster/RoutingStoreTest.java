@@ -63,7 +63,7 @@ class RoutingStoreTest {
     RoutingStore store = openStore();
     store.applyUpdates(createSnapshot("cluster", 1), 0);
 
-    store.applyUpdates(createSnapshotWithVersion(2, VersionPhase.STAGING, Map.of()), 1);
+    store.applyUpdates(createSnapshotWithVersion(2, VersionPhase.DOWNLOADING, Map.of()), 1);
     assertThat(openStore().getWitness().revision()).isEqualTo(2);
 
     store.applyUpdates(createSnapshotWithVersion(3, VersionPhase.ACTIVATED, Map.of("a", 1L)), 2);

@@ -43,10 +43,10 @@ class DownloadOrderTest {
   @Test
   void missingCopyOfServedVersionGoesBeforeSwapOfSimilarSizeOnlyWithSlack() {
     PendingBuild served = createBuild(20_000, Long.MAX_VALUE);
-    PendingBuild staging = createBuild(21_000, 1800);
+    PendingBuild downloading = createBuild(21_000, 1800);
     PendingBuild urgent = createBuild(21_000, 500);
 
-    assertThat(sortBuilds(staging, served)).containsExactly(served, staging);
+    assertThat(sortBuilds(downloading, served)).containsExactly(served, downloading);
     assertThat(sortBuilds(served, urgent)).containsExactly(urgent, served);
   }
 

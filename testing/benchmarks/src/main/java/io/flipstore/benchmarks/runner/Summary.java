@@ -160,7 +160,7 @@ final class Summary {
                 .map(phase -> "%s %.1f".formatted(phase.getKey(), phase.getValue()))
                 .collect(Collectors.joining(" ")),
             (swap.endMillis() - swap.finishedMillis()) / 1000.0,
-            swap.stagedBytesPerSecond() / 1e6,
+            swap.writtenBytesPerSecond() / 1e6,
             100 * swap.downloadedShare());
   }
 

@@ -9,8 +9,8 @@ import java.util.Map;
  *
  * @param finishedMillis when the last table's swap had its outcome
  * @param phaseSeconds the phases of that table
- * @param stagedBytesPerSecond the mean rate of a server while it was transferring
- * @param downloadedShare bytes received over bytes staged
+ * @param writtenBytesPerSecond the mean rate of a server while it was transferring
+ * @param downloadedShare bytes received over bytes written
  */
 record Swap(
     long startMillis,
@@ -18,7 +18,7 @@ record Swap(
     long endMillis,
     Map<String, Double> phaseSeconds,
     Map<String, Map<String, Double>> phaseSecondsByTable,
-    double stagedBytesPerSecond,
+    double writtenBytesPerSecond,
     double downloadedShare,
     List<Publish> publishes) {
   boolean isLive() {

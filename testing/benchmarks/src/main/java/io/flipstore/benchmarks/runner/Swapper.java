@@ -88,7 +88,7 @@ final class Swapper {
     awaitDeletion();
 
     JsonNode after = api.fetchStatus();
-    double stagedBytes =
+    double writtenBytes =
         timers.stream().mapToDouble(timer -> (double) timer.getSizeBytes()).sum()
             * after.path("zones").size()
             * host.settings().getInt("groups_per_zone");
@@ -104,8 +104,8 @@ final class Swapper {
         System.currentTimeMillis(),
         last.getPhaseSeconds(),
         phases,
-        transferSeconds == 0 ? 0 : stagedBytes / transferSeconds,
-        sumIncrease(before, after, "downloaded_bytes") / stagedBytes,
+        transferSeconds == 0 ? 0 : writtenBytes / transferSeconds,
+        sumIncrease(before, after, "downloaded_bytes") / writtenBytes,
         publishes);
   }
 

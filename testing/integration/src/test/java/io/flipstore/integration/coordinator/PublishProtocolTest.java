@@ -51,7 +51,7 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
   }
 
   @Test
-  void newerPublishSupersedesOneThatIsStaging() throws Exception {
+  void newerPublishSupersedesOneThatIsDownloading() throws Exception {
     cluster.network.blockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);
     driver.publishGeneration(2);
     CommandResult pending = runWait("2", "--timeout", "300ms");

@@ -16,7 +16,7 @@ abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
     /** The number is reserved, and the publish record is on its way to the bucket. */
     RESERVED,
     /** The publish is acknowledged, and no server has the files. */
-    STAGING,
+    DOWNLOADING,
     /** One zone has flipped. */
     FLIPPING,
     /** Both zones have flipped, and the old version drains. */
@@ -49,7 +49,7 @@ abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
   private void setStepBlocked(Step step, boolean isBlocked) {
     switch (step) {
       case RESERVED -> cluster.network.setBlocksPublishRecords(isBlocked);
-      case STAGING -> {
+      case DOWNLOADING -> {
         if (isBlocked) {
           cluster.network.blockLink(ProxyNetwork.SERVERS, BLOB_SERVICE);
         } else {
@@ -73,7 +73,7 @@ abstract class SwapStepTestBase extends LoadedCoordinatorTestBase {
     assertThat(waiter.publish(request).state()).isEqualTo(PublishResult.State.PUBLISHED);
     int flippedZoneCount =
         switch (step) {
-          case RESERVED, STAGING -> 0;
+          case RESERVED, DOWNLOADING -> 0;
           case FLIPPING -> 1;
           case RETIRING -> 2;
         };

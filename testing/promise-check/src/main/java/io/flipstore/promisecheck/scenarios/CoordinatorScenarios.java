@@ -91,7 +91,7 @@ record CoordinatorScenarios(Cluster cluster, Operator operator, Load load) {
     load.expectServed(FIRST);
   }
 
-  /** Version 2 is staged everywhere, and its leases outlast those of version 1. */
+  /** Version 2 is downloaded everywhere, and its leases outlast those of version 1. */
   @Scenario(deadlineSeconds = 40)
   void passDeadlineWithoutCoordinators() {
     operator.runCommand("policy", TABLE, "--soak-time=30s");

@@ -81,7 +81,7 @@ record IntegrityScenarios(Cluster cluster, Operator operator, Load load) {
     load.expectServed(FIRST);
   }
 
-  /** No server can stage one partition of version 2, and no coordinator can roll it back. */
+  /** No server can download one partition of version 2, and no coordinator can roll it back. */
   @Scenario(deadlineSeconds = 40)
   void passDeadlineWithIncompleteSuccessor() {
     String buildId = operator.buildContent(SECOND);

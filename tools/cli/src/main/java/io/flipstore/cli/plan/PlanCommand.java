@@ -102,9 +102,9 @@ final class PlanCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       description =
           "Highest rate at which one server writes new files, per second. Default: --transfer-rate if it is given, else "
-              + Measurements.MAX_STAGING_BYTES_PER_SECOND / 1_000_000
+              + Measurements.MAX_WRITE_BYTES_PER_SECOND / 1_000_000
               + "MB.")
-  private @Nullable ByteSize stagingRate;
+  private @Nullable ByteSize writeRate;
 
   @Option(
       names = "--changed-percent",
@@ -207,19 +207,19 @@ final class PlanCommand implements Callable<Integer> {
 
   private ServerCapacity createServerCapacity() {
     long downloadBytesPerSecond = Measurements.MAX_DOWNLOAD_BYTES_PER_SECOND;
-    long stagingBytesPerSecond = Measurements.MAX_STAGING_BYTES_PER_SECOND;
+    long writeBytesPerSecond = Measurements.MAX_WRITE_BYTES_PER_SECOND;
     if (transferRate != null) {
       downloadBytesPerSecond = checkPositive("--transfer-rate", transferRate.bytes());
-      stagingBytesPerSecond = downloadBytesPerSecond;
+      writeBytesPerSecond = downloadBytesPerSecond;
     }
-    if (stagingRate != null) {
-      stagingBytesPerSecond = checkPositive("--staging-rate", stagingRate.bytes());
+    if (writeRate != null) {
+      writeBytesPerSecond = checkPositive("--staging-rate", writeRate.bytes());
     }
     return new ServerCapacity(
         checkPositive("--server-disk", serverDisk.bytes()),
         checkPositive("--server-rate", serverRate),
         downloadBytesPerSecond,
-        stagingBytesPerSecond,
+        writeBytesPerSecond,
         ServerSettings.DEFAULTS.baseNetworkRate().bytes(),
         ServerSettings.DEFAULTS.baseDiskRate().bytes());
   }

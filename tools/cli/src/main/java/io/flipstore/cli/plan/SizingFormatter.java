@@ -66,9 +66,9 @@ final class SizingFormatter {
               .formatted(ByteSize.format(server.downloadBytesPerSecond()));
       case DISK_WRITE_RATE ->
           "At %s/s each (--staging-rate), fewer servers cannot write a swap before its deadline."
-              .formatted(ByteSize.format(server.stagingBytesPerSecond()));
+              .formatted(ByteSize.format(server.writeBytesPerSecond()));
       case REBUILD_RATE ->
-          "Fewer servers cannot stage a day's rebuilds (--rebuilds-per-day) in a day.";
+          "Fewer servers cannot transfer a day's rebuilds (--rebuilds-per-day) in a day.";
     };
   }
 
@@ -105,8 +105,8 @@ final class SizingFormatter {
     addSizeRow("  Index memory", FleetSizing::indexMemoryBytesPerServer);
     addRow("  Lookups/s at peak", FleetSizing::lookupsPerSecondPerServer);
     addRow("  In a swap with a zone down", FleetSizing::worstLookupsPerSecondPerServer);
-    addSizeRow("  Staged in a swap", FleetSizing::swapBytesPerServer);
-    addSizeRow("  Staged per second", FleetSizing::stagingBytesPerSecond);
+    addSizeRow("  Written in a swap", FleetSizing::swapBytesPerServer);
+    addSizeRow("  Written per second", FleetSizing::stagingBytesPerSecond);
     addSizeRow("  Downloaded in a swap", FleetSizing::downloadBytesPerServer);
     text.append("Per day\n");
     addSizeRow("  Disk writes per server", sizing -> sizing.perDay().diskBytesPerServer());

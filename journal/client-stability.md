@@ -103,6 +103,25 @@ Two attempts to reproduce it on eight cores (commit 5a8cc3e1; 600 clients, TLS, 
 
 So cold JVMs on too few cores are a second suspect. The next attempt should start at a low rate until the code is compiled, and give the load its own cores.
 
+## Handshakes are the remaining loop
+
+The model now charges a handshake as much as 30 lookups (`TlsBenchmark`: 1.6 ms in the client and 0.9 ms in the server). `LargeClusterTest` has 336 servers per zone, 60 clients that start together,
+250 lookups a second each, and 50% spare capacity. Each row is one seed. The model never reconnects, so it overstates how long the first two rows last.
+
+| Client | Servers marked down after the start | Failed with 40 ms of jitter on all servers, 40 s after the start | Failed when a zone is cut off, 240 s after the start | p99.9 with one slow server |
+|---|---|---|---|---|
+| f34a76ca | All | 100% | 100% | |
+| Hedges open a connection only for a lookup at risk | All | 100% | 100% | |
+| That, and at most 32 handshakes at once at the start | None | None | 92% | 100 ms |
+| The limit of 32, and one fallback group opened in the background, without the rule for hedges | None | 20% | None | 1.3 ms |
+| **All three (55a75df9)** | None | None | None | 1.3 ms |
+
+So there were three loops. Handshakes that start together time out together and are repeated. A slowdown causes hedges, and each opens a connection. A zone failure needs 336 handshakes per client at the moment of least spare capacity.
+
+I had planned a token budget for connections that open on demand. I did not build it, because any rate low enough for a slowdown is too low for a zone failure; only connections that are already open serve both.
+The cost is twice the connections. They get no pings, which by calculation would add 28% to the requests of a client with 27 lookups a second.
+The background connections take 168 s to open, and a zone failure within that time still causes a burst of handshakes.
+
 ## Open
 
 - The model's batch cases have little margin. Goodput is about 90-92% against a limit of 90%, and small changes move single cases across it: bulk delays of 5 and 10 ms failed one and two cases at 88.6-89.8%.

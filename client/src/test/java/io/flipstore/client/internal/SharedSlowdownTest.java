@@ -4,6 +4,7 @@ import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.internal.QueueingModel.Result;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,18 @@ class SharedSlowdownTest {
     Result result = model.runLoad(LOAD, 1, 20);
     assertHarmless(result);
     assertThat(result.p50Millis()).isLessThan(2);
+  }
+
+  /** Nothing answers for over 450 ms after a pause this long, so lookups may fail until it ends. */
+  @Test
+  void drainsTheQueueOfTheLinkAfterAPauseThatFailsLookups() {
+    setLinkCapacity(1.25);
+    model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
+    List<Double> firstLatencies = model.sendRequests(LOAD, 1, 1.5);
+    assertHarmless(model.runLoad(LOAD, 1, 18.5));
+    assertThat(firstLatencies)
+        .filteredOn(latency -> latency.isInfinite())
+        .hasSizeLessThan(LOAD / 4);
   }
 
   @ParameterizedTest

@@ -311,7 +311,7 @@ final class IoWorker implements ConnectionListener {
       state.transport.credentials.scheduleReload();
     }
     long nowNanos = System.nanoTime();
-    subscription.maintainSources(nowNanos);
+    subscription.maintainSources(dispatcher.getLastLatencyNanos(), nowNanos);
     if (dispatcher.isAwaitingRouting()) {
       subscription.addExtraSources(nowNanos);
     }

@@ -79,6 +79,10 @@ public final class Dispatcher implements Router {
     deadlines = new DeadlineQueue(pool.settings.timeout().toNanos());
   }
 
+  public long getLastLatencyNanos() {
+    return retries.getLastLatencyNanos();
+  }
+
   public long getHedgeDelayNanos() {
     return retries.getHedgeDelayNanos();
   }

@@ -46,6 +46,10 @@ final class RetryPolicy {
     return rule.delay.getNanos();
   }
 
+  long getLastLatencyNanos() {
+    return rule.lastLatencyNanos;
+  }
+
   /** Ends {@code attempt}, and replaces it if its lookup has no other. Every attempt ends here. */
   void endAttempt(Attempt attempt, Attempt.Outcome outcome, long nowNanos) {
     KeyLookup lookup = attempt.lookup;

@@ -31,6 +31,7 @@ public final class RoutingSubscription {
   private static final int EXTRA_SOURCE_COUNT = 2;
   private static final int MAX_SOURCE_COUNT = 12;
   private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+  private static final int ROUND_TRIPS_PER_SOURCE_TIMEOUT = 3;
 
   private static final long DOWNLOAD_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -251,8 +252,16 @@ public final class RoutingSubscription {
     }
   }
 
-  /** Replaces failed sources and restores their number. */
-  public void maintainSources(long nowNanos) {
+  /**
+   * Replaces failed sources and restores their number.
+   *
+   * @param latencyNanos that of the last answer from any server. It extends the timeout of a
+   *     source, since behind a shared queue another source is no better.
+   */
+  public void maintainSources(long latencyNanos, long nowNanos) {
+    long timeoutNanos =
+        SOURCE_TIMEOUT_NANOS
+            + ROUND_TRIPS_PER_SOURCE_TIMEOUT * Math.min(latencyNanos, SOURCE_TIMEOUT_NANOS);
     boolean hasTimedOut = false;
     for (Source source : List.copyOf(sources)) {
       if (source.isExtra) {
@@ -265,7 +274,7 @@ public final class RoutingSubscription {
       if (source.isFresh && !source.isAhead) {
         source.lastFreshNanos = nowNanos - connection.getNanosSinceInput(nowNanos);
       }
-      if (nowNanos - source.lastFreshNanos > SOURCE_TIMEOUT_NANOS) {
+      if (nowNanos - source.lastFreshNanos > timeoutNanos) {
         hasTimedOut = true;
         rejectedEndpoints.add(source.endpoint);
         removeSource(source.endpoint);

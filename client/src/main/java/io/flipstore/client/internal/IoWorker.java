@@ -311,7 +311,7 @@ final class IoWorker implements ConnectionListener {
       state.transport.credentials.scheduleReload();
     }
     long nowNanos = System.nanoTime();
-    subscription.maintainSources(dispatcher.getLastLatencyNanos(), nowNanos);
+    subscription.maintainSources(dispatcher.getUsualLatencyNanos(), nowNanos);
     if (dispatcher.isAwaitingRouting()) {
       subscription.addExtraSources(nowNanos);
     }

@@ -71,6 +71,15 @@ public final class TimerQueue<T extends TimerQueue.Entry> {
     return toElement(sentinel.next);
   }
 
+  /** Takes time in proportion to {@code count}. */
+  public boolean hasMoreThan(int count) {
+    Entry entry = sentinel.next;
+    for (int index = 0; index < count && !entry.equals(sentinel); index++) {
+      entry = entry.next;
+    }
+    return !entry.equals(sentinel);
+  }
+
   @SuppressWarnings("unchecked") // Every entry except the sentinel was added as a T.
   private @Nullable T toElement(Entry entry) {
     return entry.equals(sentinel) ? null : (T) entry;

@@ -79,8 +79,8 @@ public final class Dispatcher implements Router {
     deadlines = new DeadlineQueue(pool.settings.timeout().toNanos());
   }
 
-  public long getLastLatencyNanos() {
-    return retries.getLastLatencyNanos();
+  public long getUsualLatencyNanos() {
+    return retries.getUsualLatencyNanos();
   }
 
   public long getHedgeDelayNanos() {

@@ -50,6 +50,11 @@ final class HedgeDelay {
     return delayNanos;
   }
 
+  /** Returns the longest usual latency, whatever the settings, or 0 before the first answer. */
+  long getUsualLatencyNanos() {
+    return gain == 1 ? 0 : (long) (MEAN_FACTOR * meanNanos + DEVIATION_FACTOR * deviationNanos);
+  }
+
   /**
    * Returns the delay for a server that is not suspected. If one late lookup were enough, every
    * short pause of a shared link would make all sparse clients hedge at once, and double its load.

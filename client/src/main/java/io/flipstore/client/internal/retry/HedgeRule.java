@@ -35,9 +35,6 @@ final class HedgeRule {
 
   private long lastAnswerNanos;
 
-  /** The latency of the last answer that did not lose a race. */
-  long lastLatencyNanos;
-
   // The server that gave the latest late answers, and how many in a row.
   private @Nullable Backend<KeyLookup> lastLateBackend;
   private long lateAnswerCount;
@@ -59,7 +56,6 @@ final class HedgeRule {
     if (attempt.hasLost || attempt.lane == Lane.LARGE_VALUE) {
       return;
     }
-    lastLatencyNanos = latencyNanos;
     if (attempt.previous != null) {
       delay.recordDuplicateAnswer(latencyNanos);
     }

@@ -32,6 +32,9 @@ final class LookupSender {
   /** Shedding ends after this many timeouts. Calls that it fails do not extend it. */
   private static final int SHEDDING_TIMEOUTS = 5;
 
+  /** So few small calls in a window's queue do not outlast an overload. */
+  private static final int MAX_UNSHED_CALLS = 8;
+
   private static final long RECHECK_DELAY_NANOS = MILLISECONDS.toNanos(1);
   private static final long WINDOW_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
@@ -268,7 +271,10 @@ final class LookupSender {
       return false;
     }
     Request<?> request = lookup.request;
-    if (!request.isAdmitted && request.hasWaitedLong(nowNanos) && isShedding(request, nowNanos)) {
+    if (!request.isAdmitted
+        && request.hasWaitedLong(nowNanos)
+        && isShedding(request, nowNanos)
+        && (lookup.lane != Lane.INTERACTIVE || window.waitingCalls.hasMoreThan(MAX_UNSHED_CALLS))) {
       router.shedRequest(request);
       return true;
     }

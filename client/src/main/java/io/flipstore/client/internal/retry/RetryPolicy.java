@@ -46,8 +46,8 @@ final class RetryPolicy {
     return rule.delay.getNanos();
   }
 
-  long getLastLatencyNanos() {
-    return rule.lastLatencyNanos;
+  long getUsualLatencyNanos() {
+    return rule.delay.getUsualLatencyNanos();
   }
 
   /** Ends {@code attempt}, and replaces it if its lookup has no other. Every attempt ends here. */

@@ -31,7 +31,7 @@ public final class RoutingSubscription {
   private static final int EXTRA_SOURCE_COUNT = 2;
   private static final int MAX_SOURCE_COUNT = 12;
   private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
-  private static final int ROUND_TRIPS_PER_SOURCE_TIMEOUT = 3;
+  private static final int ROUND_TRIPS_PER_SOURCE_TIMEOUT = 4;
 
   private static final long DOWNLOAD_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -255,8 +255,8 @@ public final class RoutingSubscription {
   /**
    * Replaces failed sources and restores their number.
    *
-   * @param latencyNanos that of the last answer from any server. It extends the timeout of a
-   *     source, since behind a shared queue another source is no better.
+   * @param latencyNanos the longest usual latency of lookups. It extends the timeout of a source,
+   *     since behind a shared queue another source is no better.
    */
   public void maintainSources(long latencyNanos, long nowNanos) {
     long timeoutNanos =

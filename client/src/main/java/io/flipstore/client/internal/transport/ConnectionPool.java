@@ -22,7 +22,8 @@ public final class ConnectionPool {
   /** Up to this cluster size, a client connects to every server at its start. */
   private static final int MAX_FULL_MESH_SERVERS = 32;
 
-  private static final int MAX_CONCURRENT_HANDSHAKES = MAX_FULL_MESH_SERVERS;
+  /** Applies to larger clusters. */
+  private static final int MAX_CONCURRENT_HANDSHAKES = 4;
 
   /** The connections outside the own zone and the fallback groups that failovers may open. */
   public static final int MAX_LAST_RESORT_CONNECTIONS = 32;
@@ -50,6 +51,7 @@ public final class ConnectionPool {
   private List<Endpoint> endpoints = List.of();
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
   private long lastInputNanos;
+  private int handshakeLimit;
 
   public ConnectionPool(
       TransportState state,
@@ -91,6 +93,10 @@ public final class ConnectionPool {
     boolean isFullMesh =
         routing.servers().size() <= MAX_FULL_MESH_SERVERS
             || routing.servers().values().stream().noneMatch(server -> server.zone().equals(zone));
+    handshakeLimit =
+        routing.servers().size() <= MAX_FULL_MESH_SERVERS
+            ? MAX_FULL_MESH_SERVERS
+            : MAX_CONCURRENT_HANDSHAKES;
     FallbackGroups fallbackGroups =
         new FallbackGroups(
             routing.servers().values().stream()
@@ -113,7 +119,7 @@ public final class ConnectionPool {
     endpoints = new ArrayList<>(endpointsByAddress.values());
     // Clients that start together must not connect to the servers in the same order.
     Collections.rotate(endpoints, Math.floorMod(fallbackSeed, endpoints.size()));
-    preconnectEndpoints(/* isStandby= */ false, MAX_CONCURRENT_HANDSHAKES, nowNanos);
+    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     // Closing retries lookups, which must not happen in the middle of a routing change.
     unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
   }
@@ -134,7 +140,7 @@ public final class ConnectionPool {
   }
 
   void recordHandshake(long nowNanos) {
-    preconnectEndpoints(/* isStandby= */ false, MAX_CONCURRENT_HANDSHAKES, nowNanos);
+    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     availableServerLimiter.recordHandshake();
     unavailableServerLimiter.recordHandshake();
   }
@@ -157,7 +163,7 @@ public final class ConnectionPool {
       endpoint.maintainConnection(nowNanos);
       establishedCount += endpoint.isEstablished() ? 1 : 0;
     }
-    preconnectEndpoints(/* isStandby= */ false, MAX_CONCURRENT_HANDSHAKES, nowNanos);
+    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     // At a fixed slow rate, so that neither a fault nor a slowdown causes a burst of handshakes.
     preconnectEndpoints(/* isStandby= */ true, /* maxHandshakeCount= */ 1, nowNanos);
     return establishedCount;

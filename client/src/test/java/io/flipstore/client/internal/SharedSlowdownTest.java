@@ -79,13 +79,16 @@ class SharedSlowdownTest {
     assertThat(result.p50Millis()).isLessThan(2);
   }
 
-  /** Nothing answers for over 450 ms after a pause this long, so lookups may fail until it ends. */
+  /**
+   * Nothing answers for over 450 ms after a pause this long, so lookups may fail until the round
+   * trip is shorter than that again.
+   */
   @Test
   void drainsTheQueueOfTheLinkAfterAPauseThatFailsLookups() {
     setLinkCapacity(1.25);
     model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
-    List<Double> firstLatencies = model.sendRequests(LOAD, 1, 1.5);
-    assertHarmless(model.runLoad(LOAD, 1, 18.5));
+    List<Double> firstLatencies = model.sendRequests(LOAD, 1, 2.5);
+    assertHarmless(model.runLoad(LOAD, 1, 17.5));
     assertThat(firstLatencies)
         .filteredOn(latency -> latency.isInfinite())
         .hasSizeLessThan(LOAD / 4);

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.net.Transport;
+import io.flipstore.server.lookup.endpoint.HandshakePool;
 import io.flipstore.server.lookup.loop.LookupLoop;
 import io.flipstore.server.lookup.request.SharedState;
 import io.flipstore.server.lookup.system.IoUring;
-import io.flipstore.server.lookup.system.Libc;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -39,10 +39,8 @@ final class LookupLoops implements AutoCloseable {
   private final ExecutorService readPool =
       Executors.newCachedThreadPool(new DefaultThreadFactory("disk-read", true));
 
-  private final ExecutorService handshakePool =
-      Executors.newFixedThreadPool(
-          Math.max(1, Runtime.getRuntime().availableProcessors() - 1),
-          new DefaultThreadFactory("tls-handshake", true));
+  final HandshakePool handshakePool =
+      new HandshakePool(Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
 
   private final BitSet connectionNumbers = new BitSet();
 
@@ -75,20 +73,6 @@ final class LookupLoops implements AutoCloseable {
     return lookupLoops.stream().map(loop -> loop.ringFailure).filter(Objects::nonNull).findFirst();
   }
 
-  /** Runs {@code task} on a thread that never preempts a lookup loop, and that yields after it. */
-  @SuppressWarnings(
-      "ThreadPriorityCheck") // Without the yield, a waiting loop runs at the next timer tick.
-  void runHandshakeTask(Runnable task) {
-    handshakePool.execute(() -> {
-      if (Libc.IS_AVAILABLE) {
-        Libc.setThreadNiceOffset(0); // The thread inherits the priority of the loop that starts it.
-        Libc.setThreadScheduling(Libc.SCHED_BATCH, /* timeSliceNanos= */ 0);
-      }
-      task.run();
-      Thread.yield();
-    });
-  }
-
   /** Returns the loop for {@code channel}. Open channels are spread evenly over the loops. */
   synchronized LookupLoop assignChannel(Channel channel) {
     int number = connectionNumbers.nextClearBit(0);
@@ -111,7 +95,7 @@ final class LookupLoops implements AutoCloseable {
       }
     }
     readPool.close();
-    handshakePool.shutdownNow();
+    handshakePool.close();
     loops.forEach(loop -> loop.shutdownGracefully(0, 1, SECONDS));
     loops.forEach(loop -> loop.terminationFuture().awaitUninterruptibly());
   }

@@ -237,7 +237,10 @@ public final class LookupServer implements AutoCloseable {
     if (sslContext != null) {
       // A handshake takes milliseconds of CPU, so one event loop could run only a few hundred a
       // second.
-      channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), loops::runHandshakeTask));
+      channel
+          .pipeline()
+          .addLast(
+              sslContext.newHandler(channel.alloc(), loops.handshakePool.createExecutor(channel)));
     }
     channel
         .pipeline()

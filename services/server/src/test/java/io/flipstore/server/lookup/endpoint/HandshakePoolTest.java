@@ -1,0 +1,34 @@
+package io.flipstore.server.lookup.endpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+class HandshakePoolTest {
+  @Test
+  void continuesHandshakesFirstThenStartsTheNewestAndSkipsClosedChannels() {
+    List<String> order = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    try (HandshakePool pool = new HandshakePool(1)) {
+      Executor started = pool.createExecutor(new EmbeddedChannel());
+      started.execute(release::join);
+      pool.createExecutor(new EmbeddedChannel()).execute(() -> end.complete(null));
+      pool.createExecutor(new EmbeddedChannel()).execute(() -> order.add("old"));
+      started.execute(() -> order.add("started"));
+      EmbeddedChannel closed = new EmbeddedChannel();
+      pool.createExecutor(closed).execute(() -> order.add("closed"));
+      pool.createExecutor(new EmbeddedChannel()).execute(() -> order.add("new"));
+      closed.close().syncUninterruptibly();
+      release.complete(null);
+      end.join();
+    }
+
+    assertThat(order).containsExactly("started", "new", "old");
+  }
+}

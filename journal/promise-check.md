@@ -217,7 +217,7 @@ It left out the benchmarks. The verdicts are model-labelled.
 - Suspended bucket versioning is tested only against fakes.
 
 Commit `3cd121e`, without wire protocol 1 and with one group per zone as the default, passed all 118 scenarios, with 14.1 million answers.
-Commit `37a36cb`, the last change to the product, passed the same 118 scenarios, with 15.5 million answers.
+Commit `37a36cb` passed the same 118 scenarios, with 15.5 million answers.
 
 ## A stale read after `--wait`
 
@@ -233,3 +233,52 @@ is too old for a starting client, which is at most 3 s after the flip. `drop` di
 
 A reviewer who did not write them found both as strict as before. `FailedSwapTest` (f2d0c2fd) keeps its assertions, and requests 100 keys because a rollback caused by one key was the bug.
 `TableBuilderTest` (6790c728) still compares every byte.
+
+## The check of the final 0.3.0 code
+
+A model that had written none of the code ran this check and did the reviews below. The verdicts are model-labelled.
+
+Commit `3baf3cd` passed all 118 scenarios at the first attempt, with the upgrades from `8320343`. Its parent `44bee58` is the last change to the product.
+The run had 14,407,767 answers, and 80,733 errors in periods that allow them. With 110 processes on 32 shared cores, it took 912 s.
+The same commit passed the four file system scenarios and `upgrade-with-unmounted-disk`, also at the first attempt.
+The largest cluster of any scenario has 36 servers, so the run says little about the pacing of handshakes in a large cluster.
+
+**Review of the product changes since `f34a76c`.** It covered the drain and the drop, the client's connections, retries and routing sources, the server's handshake pool,
+cache warming and the reply buffers. It left out the Spark input, `plan`, the console and the benchmark runner. It found no violation of P1 to P4, and these smaller defects, which are not fixed:
+
+| Finding | Evidence |
+|---|---|
+| Each retry of a `drop` that waits for a server runs the drop again. It adds a warning and an audit record, and it would also drop a version that was published between two attempts | With one paused server, 3 of 3 drops succeeded in under 5 s, each with three audit records. A new client then did not find the table. The concurrent publish is from reading the code |
+| No test reaches the propagation timeout of `drop` or its retry | The simulation tests the condition, and `AdminCommandsTest` has only healthy servers |
+| The limit of four handshakes does not count reconnects. When four time out, four more start while those are retried, so only `ReconnectLimiter` bounds the total | From reading `Endpoint.isConnecting` |
+
+**Review of `SharedSlowdownTest`.** The goal for a shared slowdown is at most 1.05 requests per lookup, under 2% of answers from other zones, and no failed lookup that the client of `1a36fec`
+gets answered, except when nothing answers for 450 ms. The reviewer ran the tests' workload in the queueing model with seeds 1 to 3, and recorded each failure and the longest interval in which no client got an answer.
+The program that recorded this is not in the repository.
+
+| Pause | Clients | Longest interval without an answer | Failed lookups | Last failed lookup sent at | Requests per lookup in the first 2.5 s |
+|---|---|---|---|---|---|
+| 250 ms | 3 | 318 to 321 ms | 0 | | 1.01 |
+| 250 ms | 600 | 335 to 337 ms | 0 | | 1.03 |
+| 250 ms | 2,001 | 349 to 354 ms | 0 | | 1.11 |
+| 300 ms | 2,001 | 424 to 427 ms | 18 to 24 | 1.1 s | 1.12 |
+| 400 ms | 3 | 484 ms | 2,621 to 2,694 | 0.5 s | 0.94 |
+| 400 ms | 600 | 527 to 529 ms | 824 to 865 | 0.7 s | 1.03 |
+| 400 ms | 2,001 | 563 to 567 ms | 1,514 to 1,772, including 84 to 125 timeouts | 2.0 s | 1.13 |
+| 400 ms, with `MAX_UNSHED_CALLS` = 0 | 2,001 | 563 to 567 ms | 1,600 to 1,925 | 2.9 s | 1.12 |
+
+| Test | Verdict |
+|---|---|
+| `drainsTheQueueOfTheLinkUnderContinuousLoad`, with 250 ms instead of 400 ms | The first form was wrong, because nothing answers for over 450 ms after a 400 ms pause. The assertions are unchanged. But 250 ms does not test the goal's boundary: at 300 ms, 2,001 clients lose lookups although answers stop for under 450 ms. That meets the goal only if the 450 ms are counted for one client's replicas |
+| `drainsTheQueueOfTheLinkAfterAPauseThatFailsLookups`, with 2.5 s instead of 1.5 s | Weaker than its first form, and than the goal for a shared slowdown. The period was extended after a failure to fit the result, and answers resume at 0.6 s. It accepts 3,749 failures of any kind, checks no traffic in that period, and has no comparison with `1a36fec`. It is stricter than the goal for a dip in capacity, which allows failures for 10 s, and it does detect the defect that `MAX_UNSHED_CALLS` fixes |
+
+So the goal for a shared slowdown is not shown for 2,001 clients after a pause of 300 ms or more. The 250 ms test also meets the limit of 1.05 requests per lookup only as a mean over 20 s.
+
+**Review of the fixes to disks, upgrades, alerts, the console and pipelines.** Each reported defect has a fix, or a statement in the manual where it asked for one. These parts have no test, or only part of one:
+
+- The reserve of free space is tested as the space that a server reports, and eviction only on simulated disks. No test evicts on a real disk and measures what stays free.
+- The scenarios with real frozen, shut down and hung file systems, and the upgrades with a running 0.2.0, are not part of CI. CI has `SeveralDisksTest` and the upgrade fixtures.
+- The Helm chart is rendered and its commands run as local processes. It has not run on Kubernetes.
+- `refresh.sh` is tested with a retry after a successful run. No test has a run that fails after it has staged its builds.
+- The console's test checks that two zones' lines differ, and their colours in one table. It does not compare the colours of two tables.
+- The permissions for SSE-KMS, and the object stores that cannot work, are documented but were not run against those services.

@@ -121,19 +121,17 @@ final class AdminRoutes {
     return result;
   }
 
+  /** A timeout is no error, because a repeated drop could hit a version published meanwhile. */
   private void waitForPropagation(String table) throws Exception {
     long startNanos = System.nanoTime();
+    boolean isPropagated = false;
     // Each call blocks for one cycle of the leader's loop.
-    while (!leader
-        .requireTerm()
-        .loop()
-        .callReconciler(reconciler -> reconciler.isRoutingPropagated(table))) {
-      if (System.nanoTime() - startNanos >= PROPAGATION_TIMEOUT.toNanos()) {
-        throw new AdminException(
-            AdminException.Code.UNAVAILABLE,
-            "Table '%s' is dropped, but some servers have not acknowledged that yet. Repeat the drop"
-                .formatted(table));
-      }
+    while (!isPropagated && System.nanoTime() - startNanos < PROPAGATION_TIMEOUT.toNanos()) {
+      isPropagated =
+          leader
+              .requireTerm()
+              .loop()
+              .callReconciler(reconciler -> reconciler.isRoutingPropagated(table));
     }
   }
 

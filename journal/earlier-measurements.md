@@ -654,3 +654,109 @@ The figures below are medians of six 5-second windows of one run. All paths ran 
 A lookup never changes threads in the gateway. The extra process adds two thread wake-ups, which polling removes, and
 two socket writes. Without pipelining a lookup costs about 60 µs of CPU on this virtual machine, most of it in the kernel,
 so the thread is 60% busy at this rate and lookups also queue.
+
+## The results page at f34a76ca
+
+These tables come from several commits, and were not all repeated. thirty-servers.md, swap-tail-causes.md, bulk-lookups.md and client-stability.md have later runs.
+The Kvrocks ratio of 2 below was 1.2 in a later run.
+
+### A swap on 30 servers
+
+Thirty four-core servers held 2 billion keys (101 GB) in 20 tables, with one copy in each zone and TLS on. Clients sent 500,000 lookups per second while every table was
+replaced. Each row is one run of `run-scenario thirty-servers` on commit `e72961b`. No lookup failed, and each p99 is that of the worst 10 seconds.
+
+| Swap | Time until all tables were live | p99 outside the swap | p99 during the swap |
+|---|---|---|---|
+| 8% of the rows changed | 111 s (the goal is 45 s) | 33 ms | 51 ms |
+| Every value changed, with `--urgent` | 67 s (the goal is 120 s) | 20 ms | 50 ms |
+
+A TCP echo, which only returns each request, had a p99 of 46 ms or more on the same network. So these runs cannot show whether Flipstore meets its goal of 5 ms.
+
+### Time from publish to live
+
+Each figure is the median and range of three alternating runs of `run-scenario`, with one group per zone. The three scenarios ran at the same time on separate cores of one 32-core machine, and no lookup failed.
+Times run from the start of `publish` until the old version is retired. They include 3 s of soak time and exclude the download.
+
+| Scenario | Measure | Commit `aa3d4f6` | Release 0.2.0 | Goal |
+|---|---|---|---|---|
+| `swap-zipf keys=10000000` | Time for one table on one server, at 25,000 lookups per second | 4.2 s (4.0 to 4.3) | 34.7 s (34.7 to 34.9) | 5 s |
+| `swap-tables` | Time for 20 small tables together in three zones | 9.5 s (9.5 to 10.5) | 34.0 s (18.3 to 37.3) | 10 s |
+| `cached-flip` | Time when the disk can carry only a third of the lookups | 15.6 s (15.5 to 15.7) | 15.5 s (15.0 to 15.5) | |
+| `cached-flip` | p99 in the worst 10 seconds of the swap | 1.14 ms (1.06 to 1.16) | 1.17 ms (1.10 to 1.20) | |
+| `cached-flip` | That p99 divided by the p99 before the swap | 2.2 (1.9 to 2.5) | 1.6 (1.4 to 1.6) | 1.25 |
+
+In `swap-tables`, the 20 commands started on the servers' cores, and the worst p99 was between 61 and 449 ms with either release. `journal/cache-warming.md` has every run and its settings.
+
+### Latency with a faulty server
+
+Nine servers and 2,001 clients ran on separate machines, with one copy per zone, TLS and 54,000 uncached lookups per second. No lookup failed.
+This is one run of `run-scenario sparse-clients` on commit `e72961b`. The goal is at most 1.5 times the p99 without a fault, and only packet loss meets it.
+
+| Fault of one server | p99 in its zone | p99.9 in its zone |
+|---|---|---|
+| None | 5.5 ms | 8.8 ms |
+| Its replies take 12 ms longer. | 11 ms | 15 ms |
+| It loses 5% of its packets. | 7.8 ms | 19 ms |
+| It is cut off. | 19 ms | 80 ms |
+| Its disk is slow. | 9.2 ms | 25 ms |
+| It stalls repeatedly. | 18 ms | 93 ms |
+
+### A thousand servers
+
+In one run of `run-scenario thousand-servers` on commit `e72961b`, 1,008 server processes completed a swap of 2 billion keys, but 23 to 46% of the lookups failed on the load hosts that were examined.
+Each load process held 28 clients and ran out of file descriptors. Flipstore has not been shown to carry 2,000 clients at that cluster size.
+
+### Downloads
+
+When 8% of the 50-byte records change, a server downloads 6% of the file size, as measured in the swap on 30 servers.
+
+`compare-swaps` swapped 2 GB on a four-core server that answered 25,000 uncached lookups per second. It ran the releases alternately on one machine; `journal/transfer-pacing.md` has the command.
+Each p99 is that of the worst 5 seconds, deletion included. The goal is to add at most 0.2 ms, and it is not met.
+
+| Swap | Commit | Runs | Rate | p99 before | p99 during | Added |
+|---|---|---|---|---|---|---|
+| Full rewrite | `e554d211` | 3 | 100 MB/s | 1.8-2.6 ms | 2.1-2.9 ms | 0.3-0.6 ms |
+| Full rewrite in release 0.2.0 | `8320343` | 3 | 961-1,264 MB/s | 1.3-2.1 ms | 3.2-3.8 ms | 1.4-2.5 ms |
+| Patched | `e554d211` | 2 | 239-246 MB/s | 1.3 ms | 2.0-2.4 ms | 0.7-1.0 ms |
+| With `--urgent` | `e554d211` | 2 | 861-945 MB/s; fio wrote 1,319 | 1.0-1.9 ms | 2.9-3.2 ms | 0.9-2.2 ms |
+| At a fixed rate | `e554d211` | 3 | 160 MB/s | 1.1-2.2 ms | 2.0-2.9 ms | 0.6-0.8 ms |
+| At a fixed rate, before release 0.1.0 | `b06cec4` | 3 | 160 MB/s | 1.8-2.9 ms | 1.7-2.9 ms | -0.6 to 0.6 ms |
+
+### Server CPU time per lookup
+
+`compare-peers` ran each system on an 8-core machine, over loopback and without TLS. Flipstore read its uncached records from disk, while Kvrocks had all of them in the page cache.
+Each figure is the median of three alternating runs.
+
+| Workload | Flipstore | Comparison |
+|---|---|---|
+| Uncached records at full load | 25 µs | Kvrocks took 50 µs. |
+| Uncached records at 17,000 lookups per second | 67 µs | Kvrocks took 46 µs. |
+| Cached records | 12.8 µs | Valkey took 13.0 µs. |
+
+### Builds and restarts
+
+| Measure | Result | Command |
+|---|---|---|
+| Build speed on 16 cores, without the upload | 29 million 50-byte records per second | `run BuildBenchmark 150000000` |
+| Time until a killed 8-core server is ready again, with the indexes of 6 TB | At most 12 s in three runs | `measure-server-restart DIR 20 12288` |
+
+### Metadata at the partition counts of 20 TB
+
+These runs have 20 tables of 2,048 tiny partitions and one group per zone. All processes shared one 32-core AMD EPYC virtual machine with other work, without TLS.
+The command is `metadata/measure-metadata prepare DIR 20 SERVERS 1 2 127.0.0.1`. Figures in bold miss their goal.
+
+| Measure | Goal | 30 servers, three versions | 999 simulated servers, two versions |
+|---|---|---|---|
+| Time from a kill of the leader to the next leader's first answer | 5 s | 1.3 to 1.4 s; 2.1 and **5.1 s** during a swap | 1.2 to 2.0 s; **up to 9.8 s** on an overloaded machine |
+| The new leader's cores in the 10 s after that kill | 1 | **1.1**; **1.4 and 3.4** during a swap | **1.4 to 2.0** |
+| The JIT compiler's part of those cores | | 0.7; 0.7 and 1.5 | 0.7 to 1.0 |
+| The leader's cores with no swap | 1 | 0.06 | 0.4 to 0.7 |
+| A new leader's cores while all tables are published or staged | 1 | **1.8 to 1.9** | **2.3 to 2.4** |
+| Commits over 50 ms, on a busy machine during swaps | None | **18 of 1,930** | **18 of 1,019** |
+| The leader's live heap; its file descriptors | | 38 MB; 270 | 90 MB; 1,160 |
+| A server's live heap without indexes; its file descriptors under a limit of 20,000 | | 59 MB; 10,140 | |
+| Time until the first client of a JVM is ready | 1 s | **1.2 to 1.4 s** | |
+| The same with the JDK's AOT cache (`-XX:AOTCache`) | 1 s | 0.7 s | |
+| Time until a further client is ready | 1 s | 0.1 to 0.15 s | |
+
+A coordinator holds about one file descriptor per server, and none for clients. The systemd unit and the Helm chart limit its heap to 2 GB.

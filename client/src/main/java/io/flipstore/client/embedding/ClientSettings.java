@@ -31,6 +31,6 @@ public record ClientSettings(
    * @throws IllegalArgumentException if a setting is invalid
    */
   public static ClientSettings parseValues(Map<String, ?> values) {
-    return SettingsParser.parseDocument(values, Path.of(""), Map.of());
+    return SettingsParser.parseValues(values);
   }
 }

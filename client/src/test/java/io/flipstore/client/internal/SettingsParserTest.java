@@ -49,8 +49,11 @@ class SettingsParserTest {
         "secret_key: [hidden | invalid YAML at line",
         "{bootstrap: 'h:1', client: {timeout: 5}} | client.timeout",
         "{bootstrap: 'h:1', client: {timeout: 0s}} | positive duration",
-        "{bootstrap: 'h:1', client: {ping_interval: 0s}} | Invalid client.ping_interval",
-        "{bootstrap: 'h:1', client: {time_out: 5s}} | Unknown setting client.time_out",
+        "{bootstrap: 'h:1', client: {ping_interval: 0s}} | Invalid setting client.ping_interval",
+        "{bootstrap: 'h:1', client: {time_out: 5s}} | Invalid setting client.time_out",
+        "{bootstrap: 'h:1', client.time_out: 5s} | unknown name, expected one of [bootstrap_timeout,",
+        "{bootstrap: 'h:1', tls: ca.pem} | expected a YAML mapping",
+        "{bootstrap: 'h:1', token_file: [hidden]} | expected a single value",
         "{bootstrap: 'h:1', client: {hedge_budget: NaN}} | client.hedge_budget",
         "{bootstrap: 'h:1', client: {min_hedge_delay: 2s, max_hedge_delay: 1s}} | at most max_hedge_delay",
         "{bootstrap: 'h:1', tls: {ca: ca.pem}} | requires tls.ca_file"
@@ -68,6 +71,23 @@ class SettingsParserTest {
   void readsZoneAsWritten(String zone) throws IOException {
     Path file = writeFile("\uFEFFbootstrap: 'h:1'\r\nzone: " + zone);
     assertThat(SettingsParser.parseFile(file, Map.of()).zone()).isEqualTo(zone);
+  }
+
+  @Test
+  void prefersNestedValueToDottedName() {
+    ClientSettings settings =
+        SettingsParser.parseValues(
+            Map.of(
+                "bootstrap",
+                "h:1",
+                "client.timeout",
+                "2s",
+                "client.io_threads",
+                4,
+                "client",
+                Map.of("timeout", "3s")));
+    assertThat(settings.timeout()).hasSeconds(3);
+    assertThat(settings.ioThreads()).isEqualTo(4);
   }
 
   private Path writeFile(String content) throws IOException {

@@ -1,13 +1,15 @@
 package io.flipstore.runtime;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
+import io.flipstore.protocol.settings.SettingSyntax;
+import io.flipstore.protocol.settings.SettingTree;
+import io.flipstore.protocol.settings.YamlParser;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * setting.
  */
 public final class Configuration {
-  private static final Pattern OVERRIDE = Pattern.compile("((?:[\\w-]+\\.)*)([\\w-]+)=(.*)");
+  private static final Pattern OVERRIDE = Pattern.compile("((?:[\\w-]+\\.)*[\\w-]+)=(.*)");
+  private static final SettingSyntax SYNTAX = new ServiceSettingSyntax();
 
   private static final List<String> TOP_LEVEL_NAMES =
       List.of(
@@ -43,21 +46,26 @@ public final class Configuration {
           "zone");
   private static final List<String> TLS_NAMES = List.of("ca_file", "certificate_file", "key_file");
 
-  private final ObjectNode root;
+  private final SettingTree settings;
   private final @Nullable Path file;
 
-  private Configuration(ObjectNode root, @Nullable Path file) {
-    this.root = root;
+  private Configuration(SettingTree settings, @Nullable Path file) {
+    this.settings = settings;
     this.file = file;
   }
 
   public static Configuration load(Path file) {
-    return new Configuration(YamlFiles.read(file), file.toAbsolutePath());
+    try {
+      return new Configuration(SettingTree.readFile(file, SYNTAX), file.toAbsolutePath());
+    } catch (IOException e) {
+      throw new ConfigurationException(
+          "Cannot read " + file + ": " + Errors.describe(e).replace(file + ": ", ""), e);
+    }
   }
 
   /** Creates a configuration with no file, whose paths are relative to the working directory. */
   public static Configuration createEmpty() {
-    return new Configuration(JsonNodeFactory.instance.objectNode(), null);
+    return new Configuration(SettingTree.wrapMapping(Map.of(), SYNTAX), null);
   }
 
   /**
@@ -65,21 +73,31 @@ public final class Configuration {
    * list or mapping, and an empty value removes the setting.
    */
   public Configuration withOverrides(List<String> overrides) {
-    ObjectNode copy = root.deepCopy();
-    overrides.forEach(override -> applyOverride(copy, override));
+    SettingTree copy = settings;
+    for (String override : overrides) {
+      copy = applyOverride(copy, override);
+    }
     return new Configuration(copy, file);
   }
 
   /** Returns a copy in which the top-level setting {@code name} is {@code value}. */
   public Configuration withSetting(String name, Object value) {
-    ObjectNode copy = root.deepCopy();
-    copy.set(name, Json.MAPPER.valueToTree(value));
-    return new Configuration(copy, file);
+    return new Configuration(
+        settings.withValue(name, Json.MAPPER.convertValue(value, Object.class)), file);
   }
 
   /** Writes the settings to {@code outputFile}. Relative paths are written unchanged. */
   public void write(Path outputFile) throws IOException {
-    YamlFiles.write(outputFile, root);
+    YAMLFactory factory =
+        YAMLFactory.builder()
+            .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
+            .disable(YAMLGenerator.Feature.SPLIT_LINES)
+            .build();
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = factory.createGenerator(text)) {
+      Json.MAPPER.writeValue(generator, settings.getMapping(""));
+    }
+    AtomicFiles.writeString(outputFile, text.toString());
   }
 
   /** Returns the absolute path of the file that was loaded. */
@@ -92,40 +110,26 @@ public final class Configuration {
 
   /** Returns the names of the top-level settings and sections. */
   public List<String> getNames() {
-    return root.properties().stream().map(Map.Entry::getKey).toList();
+    return settings.getMapping("").keySet().stream().map(String::valueOf).toList();
   }
 
   /** Rejects a misspelled name among those that no {@link #getSection} call checks. */
   public void checkNames() {
-    checkNames(root, "", TOP_LEVEL_NAMES);
-    checkNames(root.path("tls"), "tls.", TLS_NAMES);
-  }
-
-  private void checkNames(JsonNode section, String prefix, List<String> expectedNames) {
-    for (Map.Entry<String, JsonNode> setting : section.properties()) {
-      if (!expectedNames.contains(setting.getKey())) {
-        throw new ConfigurationException(
-            "Invalid setting %s%s in %s: unknown name, expected one of %s"
-                .formatted(prefix, setting.getKey(), describeSource(), expectedNames));
-      }
-    }
+    settings.checkNames("", TOP_LEVEL_NAMES);
+    settings.checkNames("tls", TLS_NAMES);
   }
 
   /** Returns {@code defaults} with the settings of section {@code name} applied. */
-  @SuppressWarnings("unchecked") // Records are final, so the runtime class is T.
   public <T extends Record> T getSection(String name, T defaults) {
-    return findNode(name)
-        .map(node -> merge(Json.MAPPER.valueToTree(defaults), node))
-        .map(node -> (T) bindNode(node, defaults.getClass(), name))
-        .orElse(defaults);
+    return settings.getSection(name, defaults);
   }
 
   public <T> Optional<T> findValue(String name, Class<T> type) {
-    return findNode(name).map(node -> bindNode(node, type, name));
+    return settings.findValue(name, type);
   }
 
   public <T> T getValue(String name, Class<T> type) {
-    return findValue(name, type).orElseThrow(() -> createMissingError(name));
+    return settings.getValue(name, type);
   }
 
   /** Returns a path setting, resolved against the directory of the configuration file. */
@@ -134,7 +138,7 @@ public final class Configuration {
   }
 
   public Path getPath(String name) {
-    return findPath(name).orElseThrow(() -> createMissingError(name));
+    return getValue(name, Path.class);
   }
 
   public String getClusterId() {
@@ -143,10 +147,7 @@ public final class Configuration {
 
   /** Returns the {@code host:port} of each bootstrap server. */
   public List<String> getBootstrap() {
-    return Arrays.stream(getValue("bootstrap", String[].class))
-        .flatMap(entry -> Arrays.stream(entry.split(",")))
-        .map(String::strip)
-        .toList();
+    return settings.getBootstrap();
   }
 
   public List<CoordinatorAddress> getCoordinators() {
@@ -159,7 +160,7 @@ public final class Configuration {
 
   /** Returns the TLS files, or empty if the cluster uses plaintext. */
   public Optional<TlsSettings> findTls() {
-    return findNode("tls")
+    return findValue("tls", Object.class)
         .map(_ ->
             new TlsSettings(
                 getPath("tls.ca_file"),
@@ -185,61 +186,22 @@ public final class Configuration {
     }
   }
 
-  private <T> T bindNode(JsonNode node, Class<T> type, String name) {
-    Path baseDirectory = file == null ? Path.of("").toAbsolutePath() : file.resolveSibling("");
-    return SettingBinder.bind(node, type, name, describeSource(), baseDirectory);
-  }
-
-  private Optional<JsonNode> findNode(String name) {
-    JsonNode node = root.at("/" + name.replace('.', '/'));
-    return node.isMissingNode() || node.isNull() ? Optional.empty() : Optional.of(node);
-  }
-
-  private ConfigurationException createMissingError(String name) {
-    return new ConfigurationException("Setting " + name + " is missing from " + describeSource());
-  }
-
-  private String describeSource() {
-    return file == null ? "the configuration" : file.toString();
-  }
-
-  private static JsonNode merge(JsonNode defaults, JsonNode settings) {
-    if (!(defaults instanceof ObjectNode result) || !settings.isObject()) {
-      return settings;
-    }
-    for (Map.Entry<String, JsonNode> setting : settings.properties()) {
-      if (!setting.getValue().isNull()) {
-        result.set(setting.getKey(), merge(result.path(setting.getKey()), setting.getValue()));
-      }
-    }
-    return result;
-  }
-
-  private static void applyOverride(ObjectNode root, String override) {
+  private static SettingTree applyOverride(SettingTree settings, String override) {
     Matcher matcher = OVERRIDE.matcher(override);
     if (!matcher.matches()) {
       throw new ConfigurationException(
           "Invalid override '" + override + "': expected NAME=VALUE, such as swap.deadline=10m");
     }
-    ObjectNode parent = root;
-    for (String section : matcher.group(1).split("\\.", -1)) {
-      if (!section.isEmpty()) {
-        parent =
-            parent.get(section) instanceof ObjectNode child ? child : parent.putObject(section);
-      }
+    String name = matcher.group(1);
+    String value = matcher.group(2);
+    if (!value.startsWith("[") && !value.startsWith("{")) {
+      return settings.withValue(name, value.isEmpty() ? null : value);
     }
-    String name = matcher.group(2);
-    String value = matcher.group(3);
     try {
-      if (value.isEmpty()) {
-        parent.remove(name);
-      } else {
-        boolean isCollection = value.startsWith("[") || value.startsWith("{");
-        parent.set(name, isCollection ? YamlFiles.parse(value) : new TextNode(value));
-      }
+      return settings.withValue(name, YamlParser.parseDocument(value).orElseThrow());
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(
-          "The value of " + matcher.group(1) + name + " is not a valid YAML list or mapping", e);
+          "The value of " + name + " is not a valid YAML list or mapping", e);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.flipstore.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /** A configuration file or setting is missing or invalid. */
 public final class ConfigurationException extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -8,7 +10,7 @@ public final class ConfigurationException extends RuntimeException {
     super(message);
   }
 
-  public ConfigurationException(String message, Throwable cause) {
+  public ConfigurationException(String message, @Nullable Throwable cause) {
     super(message, cause);
   }
 }

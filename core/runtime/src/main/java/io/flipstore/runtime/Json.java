@@ -79,7 +79,7 @@ public final class Json {
         .build();
   }
 
-  static <T> void addTextType(
+  private static <T> void addTextType(
       SimpleModule module,
       Class<T> type,
       Function<String, T> parser,

@@ -3,6 +3,7 @@ package io.flipstore.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.runtime.auth.Right;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,28 @@ class ConfigurationTest {
 
     assertThat(copy.findZone()).contains("no");
     assertThat(copy.getClusterId()).isEqualTo("0123");
+  }
+
+  @Test
+  void acceptsAlternativeFormsOfScalars() throws IOException {
+    Configuration configuration =
+        loadYaml("{size: 2KiB, flag: True, empty: '', rights: [Read, ADMIN, 1]}");
+
+    assertThat(configuration.getValue("size", ByteSize.class)).isEqualTo(new ByteSize(2048));
+    assertThat(configuration.getValue("size", Integer.class)).isEqualTo(2048);
+    assertThat(configuration.getValue("flag", Boolean.class)).isTrue();
+    assertThat(configuration.getValue("empty", Boolean.class)).isFalse();
+    assertThat(configuration.getValue("empty", Integer.class)).isZero();
+    assertThat(configuration.getValue("rights", Right[].class))
+        .containsExactly(Right.READ, Right.ADMIN, Right.PUBLISH);
+  }
+
+  @Test
+  void namesIndexOfInvalidListElement() {
+    assertThatThrownBy(
+            () -> loadYaml("coordinators: [{id: a, address: 'h:1'}, {id: b}]").getCoordinators())
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("coordinators[1]", "address is required");
   }
 
   @Test

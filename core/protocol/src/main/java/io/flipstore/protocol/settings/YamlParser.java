@@ -1,4 +1,4 @@
-package io.flipstore.protocol;
+package io.flipstore.protocol.settings;
 
 import java.util.Optional;
 import java.util.regex.Pattern;

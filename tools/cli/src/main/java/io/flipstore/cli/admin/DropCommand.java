@@ -13,20 +13,20 @@ final class DropCommand extends TableCommand {
 
   @Override
   void runCommand(CoordinatorClient client) throws IOException {
-    TableStatus status = client.getTableStatus(table);
+    TableStatus status = client.getTableStatus(table.getName());
     if (!status.isDropped()) {
       confirmation.requireConfirmation(
-          output, table, "Every lookup in table " + table + " will fail");
+          output, table.getName(), "Every lookup in table " + table.getName() + " will fail");
     }
     // An earlier drop may have failed before the bucket or the servers had it.
-    client.dropTable(table);
+    client.dropTable(table.getName());
     if (status.stagedBuild() != null) {
       output.printProgress("Removed staged build " + status.stagedBuild().buildId());
     }
     output.printResult(
-        Map.of("table", table, "is_dropped", true),
+        Map.of("table", table.getName(), "is_dropped", true),
         () ->
             "Dropped table %s. Its builds stay in the bucket until retention or 'flipstore purge %s' deletes them"
-                .formatted(table, table));
+                .formatted(table.getName(), table.getName()));
   }
 }

@@ -74,8 +74,8 @@ final class PolicyCommand extends TableCommand {
     addChange(changes, "retained_build_age_millis", retainedBuildAge);
     TablePolicy policy =
         changes.isEmpty()
-            ? client.getTableStatus(table).policy()
-            : client.updatePolicy(table, changes);
+            ? client.getTableStatus(table.getName()).policy()
+            : client.updatePolicy(table.getName(), changes);
     output.printResult(policy, () -> formatPolicy(policy));
   }
 

@@ -18,7 +18,7 @@ final class PublishCommand extends TableCommand {
 
   @Override
   void runCommand(CoordinatorClient client) {
-    PublishRequest request = publish.createRequest(swap.getKey(table), buildId);
+    PublishRequest request = publish.createRequest(swap.getKey(table.getName()), buildId);
     if (dryRun.isSet) {
       DryRunOption.printPlan(
           swap.createWaiter(client), output, () -> client.requestDryRun(request));

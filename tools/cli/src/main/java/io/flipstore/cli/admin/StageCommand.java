@@ -42,14 +42,14 @@ final class StageCommand extends TableCommand {
     SwapWaiter waiter = timeout.createWaiter(client);
     PublishResult result =
         waiter.waitForDecision(
-            () -> client.requestStage(new StageRequest(table, buildId, keepsOtherBuild)));
+            () -> client.requestStage(new StageRequest(table.getName(), buildId, keepsOtherBuild)));
     if (result.state() != PublishResult.State.STAGED
         && result.state() != PublishResult.State.PUBLISHED) {
       throw createFailure(describeBuild() + " was not staged: " + result.reason());
     }
     Report report =
         waiter.pollUntil(
-            () -> createReport(client.getTableStatus(table)),
+            () -> createReport(client.getTableStatus(table.getName())),
             next -> !waitsUntilReady || next.isReady());
     output.printResult(report, () -> formatReport(report));
     if (waitsUntilReady && !report.isReady()) {
@@ -64,7 +64,7 @@ final class StageCommand extends TableCommand {
         timeout.printProgress(SwapFormatter.formatStagedBuild(staged));
       }
       return new Report(
-          table,
+          table.getName(),
           buildId,
           staged.isReady(),
           staged.incompleteZones(),
@@ -78,7 +78,7 @@ final class StageCommand extends TableCommand {
                     || version.stage() == VersionState.ACTIVE))
         .map(version ->
             new Report(
-                table,
+                table.getName(),
                 buildId,
                 version.stage() == VersionState.ACTIVE,
                 List.of(),
@@ -103,6 +103,6 @@ final class StageCommand extends TableCommand {
   }
 
   private String describeBuild() {
-    return "Build " + buildId + " of table " + table;
+    return "Build " + buildId + " of table " + table.getName();
   }
 }

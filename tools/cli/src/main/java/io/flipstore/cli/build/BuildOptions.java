@@ -2,7 +2,7 @@ package io.flipstore.cli.build;
 
 import io.flipstore.builder.BuildSettings;
 import io.flipstore.builder.TableBuilder;
-import io.flipstore.cli.TableNameConverter;
+import io.flipstore.cli.TableParameter;
 import io.flipstore.cli.UsageException;
 import io.flipstore.format.Manifest;
 import io.flipstore.input.RecordSource;
@@ -27,12 +27,7 @@ public final class BuildOptions {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
-  @Parameters(
-      index = "0",
-      paramLabel = "TABLE",
-      converter = TableNameConverter.class,
-      description = "Table name.")
-  private String table;
+  @Mixin private TableParameter table;
 
   @Parameters(
       index = "1..*",
@@ -82,7 +77,7 @@ public final class BuildOptions {
   private String base = BaseBuild.LIVE;
 
   public String getTable() {
-    return table;
+    return table.getName();
   }
 
   /** Builds the table into the blob store, with progress on standard error. */
@@ -93,9 +88,9 @@ public final class BuildOptions {
             inputOptions.openSource(
                 inputs,
                 storeSettings,
-                () -> new BuildRepository(store).readPublishedManifest(table));
+                () -> new BuildRepository(store).readPublishedManifest(table.getName()));
         ProgressPrinter progress = ProgressPrinter.create(command)) {
-      return new TableBuilder(store, settings, progress).build(table, source);
+      return new TableBuilder(store, settings, progress).build(table.getName(), source);
     }
   }
 
@@ -108,8 +103,8 @@ public final class BuildOptions {
     }
     try (BlobStore store = BlobStore.open(storeSettings)) {
       BuildRepository repository = new BuildRepository(store);
-      buildId = repository.deriveBuildId(table, idempotencyKey);
-      Optional<Manifest> earlier = repository.readManifest(table, buildId);
+      buildId = repository.deriveBuildId(table.getName(), idempotencyKey);
+      Optional<Manifest> earlier = repository.readManifest(table.getName(), buildId);
       if (earlier.isPresent()) {
         command
             .commandLine()

@@ -1,6 +1,6 @@
 package io.flipstore.cli.build;
 
-import io.flipstore.cli.TableNameConverter;
+import io.flipstore.cli.TableParameter;
 import io.flipstore.cli.UsageException;
 import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BlobStore;
@@ -10,17 +10,13 @@ import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The parameters that select one finished build. */
 final class BuildSelection {
-  @Parameters(
-      index = "0",
-      paramLabel = "TABLE",
-      converter = TableNameConverter.class,
-      description = "Table name.")
-  private String table;
+  @Mixin private TableParameter table;
 
   @Parameters(
       index = "1",
@@ -39,9 +35,9 @@ final class BuildSelection {
     BuildRepository repository = new BuildRepository(store);
     BuildId selected = resolveBuildId(repository);
     return repository
-        .readManifest(table, selected)
-        .orElseThrow(
-            () -> new IOException("Table " + table + " has no finished build " + selected));
+        .readManifest(table.getName(), selected)
+        .orElseThrow(() ->
+            new IOException("Table " + table.getName() + " has no finished build " + selected));
   }
 
   private BuildId resolveBuildId(BuildRepository repository) throws IOException {
@@ -53,14 +49,15 @@ final class BuildSelection {
     }
     if (version != null) {
       return repository
-          .readPublishRecord(table, version)
-          .orElseThrow(() -> new IOException("Table " + table + " has no version " + version))
+          .readPublishRecord(table.getName(), version)
+          .orElseThrow(
+              () -> new IOException("Table " + table.getName() + " has no version " + version))
           .buildId();
     }
-    return repository.listBuilds(table).stream()
+    return repository.listBuilds(table.getName()).stream()
         .filter(StoredBuild::hasManifest)
         .max(Comparator.comparing(StoredBuild::lastModified))
-        .orElseThrow(() -> new IOException("Table " + table + " has no finished build"))
+        .orElseThrow(() -> new IOException("Table " + table.getName() + " has no finished build"))
         .buildId();
   }
 }

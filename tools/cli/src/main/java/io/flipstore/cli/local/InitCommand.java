@@ -25,12 +25,7 @@ import picocli.CommandLine.Option;
 final class InitCommand implements Callable<Integer> {
   record Result(String clusterId, Path adminConfigFile, List<Path> bundles) {}
 
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "DIR",
-      description = "Output directory. It holds every secret of the cluster.")
-  private Path directory;
+  @Mixin private InitDirectoryOption directoryOption;
 
   @Option(
       names = "--coordinators",
@@ -97,7 +92,7 @@ final class InitCommand implements Callable<Integer> {
         deployment.createConfiguration(groupsPerZone).withOverrides(settings);
     SettingsValidator.validateSettings(configuration);
 
-    ClusterFiles files = new ClusterFiles(directory);
+    ClusterFiles files = directoryOption.getClusterFiles();
     List<Path> bundles = deployment.writeFiles(files, configuration);
     Path adminConfigFile = files.getConfigFile(ConfigProfile.ADMIN);
     output.printResult(
@@ -113,7 +108,7 @@ final class InitCommand implements Callable<Integer> {
             """
                 .formatted(
                     configuration.getClusterId(),
-                    directory,
+                    directoryOption.directory,
                     String.join(
                         ", ",
                         configuration.getCoordinators().stream()

@@ -10,8 +10,8 @@ final class InitDirectoryOption {
       names = "--dir",
       required = true,
       paramLabel = "DIR",
-      description = "Output directory of 'init'.")
-  private Path directory;
+      description = "Output directory of 'init'. It holds every secret of the cluster.")
+  Path directory;
 
   ClusterFiles getClusterFiles() {
     return new ClusterFiles(directory);

@@ -1,6 +1,5 @@
 package io.flipstore.cli.local;
 
-import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.TableNameConverter;
 import io.flipstore.cli.UsageException;
@@ -9,7 +8,6 @@ import io.flipstore.runtime.auth.Principal;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.auth.TokenSet;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,16 +24,11 @@ final class TokenCommand {
   record TokenSummary(String name, List<Right> rights, List<String> tables) {}
 
   static final class CommonOptions {
-    @Option(
-        names = "--dir",
-        paramLabel = "DIR",
-        description = "Directory of tokens.yaml. Default: the local cluster's.")
-    Path directory = ConfigOptions.getDefaultLocalDirectory();
-
+    @Mixin LocalDirectoryOption directoryOption;
     @Mixin OutputOptions output;
 
     void updateTokens(UnaryOperator<TokenSet> update) throws IOException {
-      ClusterFiles files = new ClusterFiles(directory);
+      ClusterFiles files = new ClusterFiles(directoryOption.directory);
       try {
         files.updateTokens(update);
       } catch (IllegalArgumentException e) {
@@ -86,7 +79,9 @@ final class TokenCommand {
   @Command(name = "list", description = "List the tokens' names and rights.")
   void listTokens(@Mixin CommonOptions options) {
     List<TokenSummary> tokens =
-        TokenSet.load(new ClusterFiles(options.directory).getTokensFile()).getPrincipals().stream()
+        TokenSet.load(new ClusterFiles(options.directoryOption.directory).getTokensFile())
+            .getPrincipals()
+            .stream()
             .map(token -> new TokenSummary(token.name(), token.rights(), token.tables()))
             .toList();
     options.output.printResult(

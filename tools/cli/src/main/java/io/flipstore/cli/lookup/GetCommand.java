@@ -3,7 +3,7 @@ package io.flipstore.cli.lookup;
 import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
-import io.flipstore.cli.TableNameConverter;
+import io.flipstore.cli.TableParameter;
 import io.flipstore.cli.UsageException;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.embedding.ClientSettings;
@@ -38,12 +38,7 @@ final class GetCommand implements Callable<Integer> {
   @Mixin private ConfigOptions configOptions;
   @Mixin private OutputOptions outputOptions;
 
-  @Parameters(
-      index = "0",
-      paramLabel = "TABLE",
-      converter = TableNameConverter.class,
-      description = "Table name.")
-  private String table;
+  @Mixin private TableParameter table;
 
   @Parameters(
       index = "1..*",
@@ -80,7 +75,8 @@ final class GetCommand implements Callable<Integer> {
     checkArgumentDecoding();
     if (buildId != null) {
       List<KeyResult> results = readBuild(buildId);
-      printResults(new BuildDocument(table, buildId, results), "build " + buildId, results);
+      printResults(
+          new BuildDocument(table.getName(), buildId, results), "build " + buildId, results);
       return 0;
     }
     try (FlipstoreClient client = EmbeddedClient.connect(loadSettings())) {
@@ -92,7 +88,7 @@ final class GetCommand implements Callable<Integer> {
 
   private void printResults(Object document, String source, List<KeyResult> results) {
     if (!outputOptions.isJson()) {
-      outputOptions.printProgress("Table " + table + ", " + source);
+      outputOptions.printProgress("Table " + table.getName() + ", " + source);
     }
     outputOptions.printResult(
         document,
@@ -107,9 +103,9 @@ final class GetCommand implements Callable<Integer> {
     try (BlobStore store = BlobStore.open(configOptions.loadStoreSettings())) {
       Manifest manifest =
           new BuildRepository(store)
-              .readManifest(table, build)
-              .orElseThrow(
-                  () -> new IOException("Table " + table + " has no finished build " + build));
+              .readManifest(table.getName(), build)
+              .orElseThrow(() ->
+                  new IOException("Table " + table.getName() + " has no finished build " + build));
       List<Optional<byte[]>> values = new BuildInspector(store, manifest).readValues(keyBytes);
       return IntStream.range(0, keys.size())
           .mapToObj(index ->
@@ -153,7 +149,10 @@ final class GetCommand implements Callable<Integer> {
     try {
 
       return ResultDocument.create(
-          table, keys, client.getAll(table, decodeKeys(), minVersion), getEncoding());
+          table.getName(),
+          keys,
+          client.getAll(table.getName(), decodeKeys(), minVersion),
+          getEncoding());
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

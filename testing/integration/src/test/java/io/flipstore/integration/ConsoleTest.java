@@ -1,6 +1,7 @@
 package io.flipstore.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
@@ -54,6 +55,7 @@ class ConsoleTest {
   private static final List<String> ZONES = List.of("a", "b", "c");
 
   private volatile boolean hasLeader = true;
+  private volatile List<String> tableNames = List.of("cookies");
   private volatile int awaitedServerCount;
   private final LatencyStore latency = new LatencyStore(() -> NOW_MILLIS);
 
@@ -123,6 +125,30 @@ class ConsoleTest {
   }
 
   @Test
+  void zoneHasSameColorInEveryTable() throws IOException {
+    tableNames = List.of("cookies", "segments");
+    LookupHistogram calls = new LookupHistogram();
+    calls.recordCall(1_000_000, 1, 0, 0);
+    latency.addReport(new LookupReport("a", Map.of("cookies", calls), 600_000), NOW_MILLIS);
+    latency.addReport(
+        new LookupReport("b", Map.of("cookies", calls, "segments", calls), 600_000), NOW_MILLIS);
+    try (HttpService service = startConsole(false);
+        Browser browser = new Browser()) {
+      browser.openPage("http://127.0.0.1:" + service.getAddress().getPort());
+      browser.waitForText("#plot-readout", "zone a", "zone b");
+      Map<?, ?> cookiesColors = readLineColorsByZone(browser);
+      assertThat(cookiesColors.values()).hasSize(2).doesNotHaveDuplicates();
+
+      browser.runScript("document.querySelector('[data-table=segments]').click()");
+
+      await()
+          .untilAsserted(() ->
+              assertThat(readLineColorsByZone(browser))
+                  .isEqualTo(Map.of("b", cookiesColors.get("b"))));
+    }
+  }
+
+  @Test
   void newLeaderShowsNoOutage() throws IOException {
     awaitedServerCount = 333;
     try (HttpService service = startConsole(false);
@@ -149,6 +175,12 @@ class ConsoleTest {
     }
   }
 
+  private static Map<?, ?> readLineColorsByZone(Browser browser) {
+    return (Map<?, ?>)
+        browser.runScript(
+            "return Object.fromEntries([...document.querySelectorAll('#plots .line')].map(line => [line.dataset.zone, getComputedStyle(line).stroke]))");
+  }
+
   private HttpService startConsole(boolean isTokenAlwaysRequired) throws IOException {
     TokenSet tokens =
         TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("*"));
@@ -163,7 +195,7 @@ class ConsoleTest {
     new ConsoleRoutes(
             this::createStatus,
             () -> List.of(leader),
-            _ -> createTable(),
+            ConsoleTest::createTable,
             latency,
             isTokenAlwaysRequired)
         .addTo(service);
@@ -190,18 +222,18 @@ class ConsoleTest {
                     0,
                     0))
             .toList(),
-        List.of(createTable()),
+        tableNames.stream().map(ConsoleTest::createTable).toList(),
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
         List.of(),
         List.of(new ClusterEvent(1, 0, true, false, MARKUP)),
         null);
   }
 
-  private static TableStatus createTable() {
+  private static TableStatus createTable(String name) {
     WorstLatency slow = new WorstLatency(1_200_000, 1_250_000, "eu-central-1a", 12_345);
     VersionStatus pending =
         new VersionStatus(
-            "cookies",
+            name,
             2,
             new BuildId(2),
             null,
@@ -224,7 +256,7 @@ class ConsoleTest {
             null,
             new SwapLatency(slow, slow));
     return new TableStatus(
-        "cookies",
+        name,
         null,
         false,
         false,
@@ -234,16 +266,7 @@ class ConsoleTest {
         List.of(new ZoneCoverage("c", 1, 8, 7, 0)),
         List.of(pending),
         new StagedBuildStatus(
-            "cookies",
-            new BuildId(3),
-            100,
-            5000,
-            0,
-            null,
-            true,
-            List.of("c"),
-            List.of(),
-            List.of()),
+            name, new BuildId(3), 100, 5000, 0, null, true, List.of("c"), List.of(), List.of()),
         null,
         List.of(),
         null);

@@ -4,6 +4,7 @@ import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWai
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.Commands;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.integration.support.TestPaths;
@@ -37,10 +38,10 @@ class PipelineTest {
     Path cookies = Files.writeString(directory.resolve("cookies.csv"), "cookie,person\nabc,17\n");
     Path segments = Files.writeString(directory.resolve("segments.csv"), "person,value\n17,golf\n");
 
-    runRefresh(config, cookies, segments);
+    runRefresh(config, "run-1", cookies, segments).assertSuccess();
     Files.delete(cookies);
     Files.delete(segments);
-    runRefresh(config, cookies, segments);
+    runRefresh(config, "run-1", cookies, segments).assertSuccess();
 
     JsonNode status = runCommand("versions cookies");
     assertThat(status.get("versions")).hasSize(1);
@@ -80,17 +81,17 @@ class PipelineTest {
         .contains("table 'right'");
   }
 
-  private static void runRefresh(Path config, Path cookies, Path segments) throws Exception {
+  static CommandResult runRefresh(Path config, String runId, Path cookies, Path segments)
+      throws Exception {
     TestPaths.requireProgram("jq");
-    Commands.runProgram(
-            "env",
-            "FLIPSTORE_CONFIG=" + config,
-            "PATH=" + Installation.getCurrent().home().resolve("bin") + ":" + System.getenv("PATH"),
-            TestPaths.PROJECT_DIRECTORY.resolve("examples/identity/refresh.sh"),
-            "run-1",
-            cookies,
-            segments)
-        .assertSuccess();
+    return Commands.runProgram(
+        "env",
+        "FLIPSTORE_CONFIG=" + config,
+        "PATH=" + Installation.getCurrent().home().resolve("bin") + ":" + System.getenv("PATH"),
+        TestPaths.PROJECT_DIRECTORY.resolve("examples/identity/refresh.sh"),
+        runId,
+        cookies,
+        segments);
   }
 
   /** Returns a configuration file whose token has only {@code right} on {@code tables}. */

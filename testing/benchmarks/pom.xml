@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.flipstore</groupId>
       <artifactId>flipstore-blobstore</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

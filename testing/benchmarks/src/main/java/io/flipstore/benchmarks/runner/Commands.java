@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -55,6 +56,17 @@ final class Commands {
         "-XX:+ExitOnOutOfMemoryError",
         "-cp",
         classPathPrefix + System.getProperty("java.class.path"));
+  }
+
+  /** Returns the JVM options in the setting {@code name}, after those of the compiler setting. */
+  static List<String> getJavaOptions(Settings settings, String name) {
+    List<String> options = new ArrayList<>();
+    if (settings.isEnabled("limit_c2_to_cryptography")) {
+      options.add("-XX:+UnlockDiagnosticVMOptions");
+      options.add("-XX:CompilerDirectivesFile=" + RunDirectory.resolvePath("c1-directives"));
+    }
+    options.addAll(settings.getList(name));
+    return options;
   }
 
   private static Stream<String> flattenArguments(Object argument) {

@@ -93,9 +93,9 @@ final class Faults {
   private void killNodes(List<Node> nodes, long restartMillis)
       throws IOException, InterruptedException {
     processes.killNodes(nodes);
-    Tasks.sleepUntil(restartMillis);
-    for (Node node : nodes) {
-      processes.startNode(node);
+    if (host.settings().isEnabled("restart_killed_nodes")) {
+      Tasks.sleepUntil(restartMillis);
+      processes.startProcesses(nodes);
     }
   }
 
@@ -106,7 +106,7 @@ final class Faults {
     ClusterApi api = new ClusterApi(host.topology());
     for (int index = 0; index < zoneServers.size(); index++) {
       Node server = zoneServers.get(index);
-      if (server.host().equals(host.name())) {
+      if (server.host().equals(host.name()) && processes.getFirstNode(server).equals(server)) {
         Tasks.sleepUntil(startMillis + durationMillis * index / zoneServers.size());
         processes.stopNode(server);
         processes.startNode(server);

@@ -70,6 +70,8 @@ final class LoadProcesses implements AutoCloseable {
                 node.zone(),
                 clientCount,
                 settings.getInt("connect_threads"),
+                settings.getInt("min_connections"),
+                settings.getInt("timeout"),
                 configFile,
                 isEcho
                     ? host.topology().getServers(node.zone()).stream()
@@ -90,7 +92,7 @@ final class LoadProcesses implements AutoCloseable {
                     Commands.getJavaCommand(
                         settings.getText("load_heap"),
                         usesClient ? host.getClientRelease().directory() + "/lib/client/*:" : ""),
-                    settings.getList("load_java_options"),
+                    Commands.getJavaOptions(settings, "load_java_options"),
                     LoadProcess.class.getName(),
                     Json.toText(options))));
       }

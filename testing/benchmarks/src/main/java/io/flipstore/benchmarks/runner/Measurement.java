@@ -2,6 +2,7 @@ package io.flipstore.benchmarks.runner;
 
 import io.flipstore.benchmarks.runner.HostRecord.TimeRange;
 import io.flipstore.benchmarks.runner.HostSampler.Sample;
+import io.flipstore.benchmarks.runner.Topology.Node;
 import io.flipstore.benchmarks.runner.Topology.Role;
 import io.flipstore.load.history.History;
 import io.flipstore.load.history.HistoryEvent;
@@ -85,18 +86,21 @@ final class Measurement {
   private void pinProcesses() throws IOException, InterruptedException {
     Cores cores = Cores.divideCores(host.settings());
     Cores.pinProcess(ProcessHandle.current().pid(), cores.control());
-    pinNodes(Role.BLOB, cores.control());
-    pinNodes(Role.COORDINATOR, cores.control());
-    pinNodes(Role.SERVER, cores.server());
+    pinNodes(host.getNodes(Role.BLOB), cores.control());
+    pinNodes(host.getNodes(Role.COORDINATOR), cores.control());
+    for (Node server : processes.selectFirstNodes(host.getNodes(Role.SERVER))) {
+      pinNodes(List.of(server), processes.getServerCores(server));
+    }
     int coreLimit = host.settings().getInt("server_core_limit");
     if (coreLimit > 0) {
       measureCapacity("compilation");
-      pinNodes(Role.SERVER, cores.server().stream().limit(coreLimit).toList());
+      pinNodes(host.getNodes(Role.SERVER), cores.server().stream().limit(coreLimit).toList());
     }
   }
 
-  private void pinNodes(Role role, List<Integer> cores) throws IOException, InterruptedException {
-    for (long pid : processes.findPids(host.getNodes(role))) {
+  private void pinNodes(List<Node> nodes, List<Integer> cores)
+      throws IOException, InterruptedException {
+    for (long pid : processes.findPids(nodes)) {
       Cores.pinProcess(pid, cores);
     }
   }

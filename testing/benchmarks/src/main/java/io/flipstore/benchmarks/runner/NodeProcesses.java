@@ -8,52 +8,86 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The processes of this host's nodes. They outlive the runner, so files hold their ids. */
+/**
+ * The processes of this host's nodes. They outlive the runner, so files hold their ids. Servers may
+ * share a process, and an operation on one of them then affects all.
+ */
 final class NodeProcesses {
   private record Launch(long pid, List<String> command) {}
 
   private static final int READY_TIMEOUT_SECONDS = 300;
+  private static final int READINESS_THREAD_COUNT = 4;
 
   private final Host host;
   private final Settings settings;
   private final List<String> transferSettings;
+
+  /** For each node, all nodes of its process. The first names the log file and the launch file. */
+  private final Map<Node, List<Node>> processNodes = new HashMap<>();
 
   /** {@code transferSettings} are added to the command line of each server. */
   NodeProcesses(Host host, List<String> transferSettings) {
     this.host = host;
     this.transferSettings = transferSettings;
     settings = host.settings();
+    List<Node> group = new ArrayList<>();
+    for (Node node : getNodes()) {
+      if (!group.isEmpty() && !canJoinProcess(node, group)) {
+        group = new ArrayList<>();
+      }
+      group.add(node);
+      processNodes.put(node, group);
+    }
   }
 
   /**
-   * Starts the nodes that are down, restarts those whose command line differs, and waits for all.
+   * Starts the nodes that are down, restarts those whose command line differs, and waits until the
+   * first node of each process is ready.
    */
   void startNodes() throws IOException, InterruptedException {
     List<Node> nodes =
         getNodes().stream()
             .filter(node -> node.role() != Role.LOAD || settings.hasValue("gateway"))
             .toList();
-    Tasks.mapConcurrently(nodes, nodes.size(), this::startNode);
+    List<Node> firstNodes = selectFirstNodes(nodes);
+    startProcesses(firstNodes);
     ClusterApi api = new ClusterApi(host.topology());
-    for (Node node : nodes) {
-      Tasks.waitUntil(
-          "the readiness of " + node.id(),
-          READY_TIMEOUT_SECONDS,
-          200,
-          () -> {
-            for (Node other : nodes) {
-              if (findProcess(other).isEmpty()) {
-                throw new IOException(
-                    other.id() + " has exited: " + Commands.readTail(host.getLogFile(other.id())));
-              }
-            }
-            return api.isReady(node);
-          });
-    }
+    Tasks.mapConcurrently(
+        firstNodes,
+        READINESS_THREAD_COUNT,
+        node -> {
+          Tasks.waitUntil(
+              "the readiness of " + node.id(),
+              READY_TIMEOUT_SECONDS,
+              200,
+              () -> {
+                checkRunning(firstNodes);
+                return api.isReady(node);
+              });
+          return node;
+        });
+  }
+
+  /** Starts the processes of {@code nodes} concurrently, and does not wait for their readiness. */
+  void startProcesses(List<Node> nodes) throws IOException, InterruptedException {
+    List<Node> firstNodes = selectFirstNodes(nodes);
+    Tasks.mapConcurrently(firstNodes, firstNodes.size(), this::startNode);
+  }
+
+  /** Returns the first node of each process that runs any of {@code nodes}. */
+  List<Node> selectFirstNodes(List<Node> nodes) {
+    return nodes.stream().map(this::getFirstNode).distinct().toList();
+  }
+
+  /** Returns the first node of the process that runs {@code node}. */
+  Node getFirstNode(Node node) {
+    return getProcessNodes(node).getFirst();
   }
 
   /**
@@ -70,7 +104,7 @@ final class NodeProcesses {
     Process process =
         command
             .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(host.getLogFile(node.id()).toFile()))
+            .redirectOutput(Redirect.appendTo(host.getLogFile(getFirstNode(node).id()).toFile()))
             .start();
     SharedRecords.writeAtomically(
         getLaunchFile(node), Json.toBytes(new Launch(process.pid(), command.command())));
@@ -83,7 +117,7 @@ final class NodeProcesses {
   }
 
   void killNodes(List<Node> nodes) throws IOException {
-    for (Node node : nodes) {
+    for (Node node : selectFirstNodes(nodes)) {
       findProcess(node).ifPresent(ProcessHandle::destroyForcibly);
     }
   }
@@ -97,7 +131,7 @@ final class NodeProcesses {
   /** Returns the process ids of those of {@code nodes} that are running. */
   List<Long> findPids(List<Node> nodes) throws IOException {
     List<Long> pids = new ArrayList<>();
-    for (Node node : nodes) {
+    for (Node node : selectFirstNodes(nodes)) {
       findProcess(node).ifPresent(process -> pids.add(process.pid()));
     }
     return pids;
@@ -108,6 +142,41 @@ final class NodeProcesses {
     boolean isOnDisk =
         node.role() == Role.SERVER && node.id().matches(settings.getText("disk_servers"));
     return host.dataDirectory().resolve(isOnDisk ? "disk" : "nodes").resolve(node.id());
+  }
+
+  /**
+   * If servers share processes, each zone of this host has its own part of the server cores, so
+   * that the restart of one zone does not starve the others.
+   */
+  List<Integer> getServerCores(Node server) {
+    List<Integer> cores = Cores.divideCores(settings).server();
+    List<String> zones = host.getNodes(Role.SERVER).stream().map(Node::zone).distinct().toList();
+    if (settings.getInt("servers_per_process") == 1 || cores.size() < zones.size()) {
+      return cores;
+    }
+    int zoneIndex = zones.indexOf(server.zone());
+    return cores.subList(
+        cores.size() * zoneIndex / zones.size(), cores.size() * (zoneIndex + 1) / zones.size());
+  }
+
+  private boolean canJoinProcess(Node node, List<Node> group) {
+    return node.role() == Role.SERVER
+        && group.getFirst().role() == Role.SERVER
+        && group.getFirst().zone().equals(node.zone())
+        && group.size() < settings.getInt("servers_per_process");
+  }
+
+  private List<Node> getProcessNodes(Node node) {
+    return processNodes.getOrDefault(node, List.of(node));
+  }
+
+  private void checkRunning(List<Node> firstNodes) throws IOException {
+    for (Node node : firstNodes) {
+      if (findProcess(node).isEmpty()) {
+        throw new IOException(
+            node.id() + " has exited: " + Commands.readTail(host.getLogFile(node.id())));
+      }
+    }
   }
 
   private Optional<ProcessHandle> findProcess(Node node) throws IOException {
@@ -127,10 +196,54 @@ final class NodeProcesses {
   }
 
   private Path getLaunchFile(Node node) {
-    return host.dataDirectory().resolve("processes").resolve(node.id());
+    return host.dataDirectory().resolve("processes").resolve(getFirstNode(node).id());
   }
 
   private ProcessBuilder createCommand(Node node) {
+    boolean isServer = node.role() == Role.SERVER;
+    Cores cores = Cores.divideCores(settings);
+    if (isServer && settings.getInt("servers_per_process") > 1) {
+      return createMultiServerCommand(getProcessNodes(node));
+    }
+    return Commands.createCommand(
+        "setsid",
+        "env",
+        "FLIPSTORE_JAVA_OPTIONS="
+            + (isServer
+                ? String.join(" ", Commands.getJavaOptions(settings, "server_java_options"))
+                : ""),
+        Cores.getCommandPrefix(
+            isServer ? cores.server() : node.role() == Role.LOAD ? cores.load() : cores.all()),
+        (node.role() == Role.LOAD ? host.getClientRelease() : host.getServerRelease())
+            .getLauncher(),
+        createArguments(node));
+  }
+
+  /** The JVM options are those of the release's launcher, without its choice of collector. */
+  private ProcessBuilder createMultiServerCommand(List<Node> servers) {
+    Path libraries = host.getServerRelease().directory().resolve("lib");
+    return Commands.createCommand(
+        // Linux autogroups give each session an equal CPU share, so one session per server process
+        // would starve the coordinator, the blob service and the load processes.
+        host.isOnlyHost() ? List.of() : List.of("setsid"),
+        Cores.getCommandPrefix(getServerCores(servers.getFirst())),
+        System.getProperty("java.home") + "/bin/java",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-XX:-UsePerfData",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-Dio.netty.leakDetection.level=disabled",
+        Commands.getJavaOptions(settings, "server_java_options"),
+        "-cp",
+        libraries + "/client/*:" + libraries + "/*:" + RunDirectory.resolvePath("classes"),
+        MultiServerProcess.class.getName(),
+        servers.stream()
+            .flatMap(server -> Stream.of(List.of("--"), createArguments(server)))
+            .skip(1)
+            .toList());
+  }
+
+  private List<Object> createArguments(Node node) {
     String listen = "--listen=" + host.getListenHost();
     List<String> arguments =
         switch (node.role()) {
@@ -145,16 +258,7 @@ final class NodeProcesses {
           case LOAD -> List.of("gateway", listen + ":" + node.port(), "--zone=" + node.zone());
           case BUILDER -> throw new IllegalArgumentException("A builder has no long-lived process");
         };
-    boolean isServer = node.role() == Role.SERVER;
-    Cores cores = Cores.divideCores(settings);
-    return Commands.createCommand(
-        "setsid",
-        "env",
-        "FLIPSTORE_JAVA_OPTIONS=" + (isServer ? settings.getText("server_java_options") : ""),
-        Cores.getCommandPrefix(
-            isServer ? cores.server() : node.role() == Role.LOAD ? cores.load() : cores.all()),
-        (node.role() == Role.LOAD ? host.getClientRelease() : host.getServerRelease())
-            .getLauncher(),
+    return List.of(
         arguments,
         "--id=" + node.id(),
         "--data-dir=" + getDataDirectory(node),

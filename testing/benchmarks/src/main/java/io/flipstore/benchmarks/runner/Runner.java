@@ -34,6 +34,7 @@ final class Runner {
       List.of(
           "hosts",
           "servers_per_host",
+          "servers_per_process",
           "groups_per_zone",
           "tls",
           "base_port",
@@ -128,12 +129,12 @@ final class Runner {
   private static boolean runOnOneMachine(List<String> arguments)
       throws IOException, InterruptedException {
     String scenario = arguments.getFirst();
-    List<List<String>> groups = splitGroups(arguments.subList(1, arguments.size()));
+    List<List<String>> groups = Settings.splitGroups(arguments.subList(1, arguments.size()));
     Settings requested = readScenario(scenario, groups.getFirst());
     List<List<String>> variants =
         groups.size() > 1
             ? groups.subList(1, groups.size())
-            : splitGroups(requested.getList("variants"));
+            : Settings.splitGroups(requested.getList("variants"));
     variants.forEach(variant -> createVariant(requested, variant));
     RunDirectory.prepareRun(requested);
     Network network = new Network();
@@ -270,6 +271,7 @@ final class Runner {
             "warm_up",
             "clients",
             "load_processes",
+            "servers_per_process",
             "generations",
             "preloaded_generations")) {
       if (settings.getInt(name) == 0) {
@@ -284,18 +286,5 @@ final class Runner {
         .map(settings::getText)
         .forEach(RunDirectory::findRelease);
     return settings;
-  }
-
-  private static List<List<String>> splitGroups(List<String> words) {
-    List<List<String>> groups = new ArrayList<>();
-    groups.add(new ArrayList<>());
-    for (String word : words) {
-      if (word.equals("--")) {
-        groups.add(new ArrayList<>());
-      } else {
-        groups.getLast().add(word);
-      }
-    }
-    return groups;
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,20 @@ record Settings(Map<String, String> values) {
 
   static List<String> splitWords(String text) {
     return Arrays.stream(text.split("\\s+")).filter(word -> !word.isEmpty()).toList();
+  }
+
+  /** Splits {@code words} at each "--". */
+  static List<List<String>> splitGroups(List<String> words) {
+    List<List<String>> groups = new ArrayList<>();
+    groups.add(new ArrayList<>());
+    for (String word : words) {
+      if (word.equals("--")) {
+        groups.add(new ArrayList<>());
+      } else {
+        groups.getLast().add(word);
+      }
+    }
+    return groups;
   }
 
   /** Applies assignments of the form {@code NAME=VALUE}. */

@@ -38,6 +38,7 @@ class SettingsTest {
     "rate,expected NAME=VALUE",
     "window=0,at least 1",
     "keys=5,is fixed",
+    "servers_per_process=2,is fixed",
     "steps=kill,kill:SECONDS",
     "steps=start-swap swap,a swap is running",
     "steps=await-swaps,no swap is running"

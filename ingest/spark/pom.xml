@@ -25,10 +25,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-yaml</artifactId>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -80,7 +76,6 @@
                 <includes>
                   <include>com.dynatrace.hash4j:*</include>
                   <include>com.fasterxml.jackson.core:*</include>
-                  <include>com.fasterxml.jackson.dataformat:*</include>
                   <include>info.picocli:*</include>
                   <include>io.flipstore:*</include>
                   <include>org.apache.httpcomponents.*:*</include>

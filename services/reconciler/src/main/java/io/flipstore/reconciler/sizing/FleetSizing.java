@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * @param minDiskBytesPerServer space for the live versions and the swap
  * @param recommendedDiskBytesPerServer space for each table's rollback version too, with headroom
  * @param worstLookupsPerSecondPerServer with one zone down and one group of each other transferring
- * @param stagingBytesPerSecond the paced rate at which a server writes files during a swap
+ * @param writeBytesPerSecond the paced rate at which a server writes files during a swap
  * @param blobStoreBytesPerSecond the blob store's output while every zone transfers
  */
 public record FleetSizing(
@@ -31,7 +31,7 @@ public record FleetSizing(
     long worstLookupsPerSecondPerServer,
     long swapBytesPerServer,
     long swapSeconds,
-    long stagingBytesPerSecond,
+    long writeBytesPerSecond,
     long blobStoreBytesPerSecond,
     int groupsPerZone,
     long downloadBytesPerServer,

@@ -6,7 +6,7 @@ public enum SizingChange {
   PATCHES,
   STAGE,
   HALF_SWAP_BYTES,
-  DOUBLE_STAGING_RATE,
+  DOUBLE_WRITE_RATE,
   DOUBLE_DOWNLOAD_RATE,
   DOUBLE_DISK_SPACE,
   DOUBLE_LOOKUP_RATE;
@@ -35,7 +35,7 @@ public enum SizingChange {
             doubleValueFor(DOUBLE_DISK_SPACE, server.diskBytes()),
             doubleValueFor(DOUBLE_LOOKUP_RATE, server.lookupsPerSecond()),
             doubleValueFor(DOUBLE_DOWNLOAD_RATE, server.downloadBytesPerSecond()),
-            doubleValueFor(DOUBLE_STAGING_RATE, server.writeBytesPerSecond()),
+            doubleValueFor(DOUBLE_WRITE_RATE, server.writeBytesPerSecond()),
             server.baseDownloadBytesPerSecond(),
             server.baseWriteBytesPerSecond()),
         input.zoneCount(),

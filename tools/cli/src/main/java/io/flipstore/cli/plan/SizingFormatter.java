@@ -77,7 +77,7 @@ final class SizingFormatter {
       case PATCHES -> "Patches, if " + SizingChange.PATCHED_PERCENT + "% of the rows change";
       case STAGE -> "'stage' before each publish";
       case HALF_SWAP_BYTES -> "Half as many bytes swap at once";
-      case DOUBLE_STAGING_RATE -> "Disks that write twice as fast";
+      case DOUBLE_WRITE_RATE -> "Disks that write twice as fast";
       case DOUBLE_DOWNLOAD_RATE -> "A network that is twice as fast";
       case DOUBLE_DISK_SPACE -> "Twice the disk space per server";
       case DOUBLE_LOOKUP_RATE -> "Twice the lookups per server";
@@ -106,7 +106,7 @@ final class SizingFormatter {
     addRow("  Lookups/s at peak", FleetSizing::lookupsPerSecondPerServer);
     addRow("  In a swap with a zone down", FleetSizing::worstLookupsPerSecondPerServer);
     addSizeRow("  Written in a swap", FleetSizing::swapBytesPerServer);
-    addSizeRow("  Written per second", FleetSizing::stagingBytesPerSecond);
+    addSizeRow("  Written per second", FleetSizing::writeBytesPerSecond);
     addSizeRow("  Downloaded in a swap", FleetSizing::downloadBytesPerServer);
     text.append("Per day\n");
     addSizeRow("  Disk writes per server", sizing -> sizing.perDay().diskBytesPerServer());

@@ -82,7 +82,7 @@ class PlanCommandTest {
     "0, patches, --staging-rate 200MB --changed-percent 8, 231",
     "1, stage, --staging-rate 200MB --staged, 42",
     "2, half_swap_bytes, --staging-rate 200MB --swap-bytes 10TB, 117",
-    "3, double_staging_rate, --staging-rate 400MB, 153"
+    "3, double_write_rate, --staging-rate 400MB, 153"
   })
   void adviceEqualsThePlanWithThatChange(
       int index, String change, String changedOptions, long expectedCount) throws IOException {
@@ -104,14 +104,14 @@ class PlanCommandTest {
   void transfersAimAtHalfTheDeadlineBetweenTheBaseRateAndTheHardware() throws IOException {
     String fleet = FULL_SWAP + " --server-disk 9TB --transfer-rate 1GB --servers ";
 
-    assertThat(computePlan(fleet + 48).get("staging_bytes_per_second").asLong())
+    assertThat(computePlan(fleet + 48).get("write_bytes_per_second").asLong())
         .isEqualTo(1_000_000_000);
     assertThat(computePlan(fleet + 90).get("swap_seconds").asLong()).isEqualTo(900);
     JsonNode large = computePlan(fleet + 3000);
     assertThat(large.get("swap_seconds").asLong()).isLessThan(900);
-    assertThat(large.get("staging_bytes_per_second").asLong())
+    assertThat(large.get("write_bytes_per_second").asLong())
         .isBetween(100_000_000L, 999_000_000L)
-        .isEqualTo(computePlan(fleet + 6000).get("staging_bytes_per_second").asLong());
+        .isEqualTo(computePlan(fleet + 6000).get("write_bytes_per_second").asLong());
   }
 
   @Test

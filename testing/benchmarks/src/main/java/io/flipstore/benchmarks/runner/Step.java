@@ -46,7 +46,7 @@ record Step(Action action, int seconds, String label) {
      * All lookup packets are lost from 500 ms before the end of the step until the schedule ends.
      */
     ISOLATE,
-    /** The server is killed, and started again after 30% of the step. */
+    /** The server is killed and, with restart_killed_nodes, started after 30% of the step. */
     KILL,
     /** The same for the leading coordinator. */
     KILL_LEADER,

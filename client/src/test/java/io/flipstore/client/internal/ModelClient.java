@@ -27,13 +27,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The real dispatcher and connection pool, with default settings, on the clock and network of a
- * {@link QueueingModel}. It never reconnects to a server that is down.
+ * {@link QueueingModel}.
  */
 final class ModelClient implements ConnectionListener {
   private static final long MAINTENANCE_INTERVAL_NANOS = 500 * QueueingModel.MILLISECOND;
@@ -42,21 +43,27 @@ final class ModelClient implements ConnectionListener {
   final ClientState state;
   int connectionCount;
   int maxConnectionCount;
+  int handshakeCount;
 
   private final QueueingModel model;
   final ConnectionPool pool;
   private final Dispatcher dispatcher;
+
+  /** Runs the pool's reconnects. Its clock advances with each maintenance. */
+  private final EmbeddedChannel timers = new EmbeddedChannel();
+
   private long timerNanos = Long.MAX_VALUE;
 
   ModelClient(QueueingModel model, String zone) {
     this.model = model;
+    timers.freezeTime();
     ClientSettings settings =
         SettingsParser.parseFile(null, Map.of("bootstrap", "localhost:1", "zone", zone));
     state = new ClientState(settings, FloorMode.INSTANCE);
     pool =
         new ConnectionPool(
             state.transport,
-            new EmbeddedChannel().eventLoop(),
+            timers.eventLoop(),
             this,
             (endpoint, unused, nowNanos) -> new ModelConnection(endpoint),
             model.random.split());
@@ -133,6 +140,8 @@ final class ModelClient implements ConnectionListener {
   }
 
   private void runMaintenance() {
+    timers.advanceTimeBy(MAINTENANCE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    timers.runPendingTasks();
     pool.maintainConnections(model.nowNanos);
     model.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
   }
@@ -158,7 +167,9 @@ final class ModelClient implements ConnectionListener {
       this.endpoint = endpoint;
       server = model.getServer(endpoint.address);
       maxConnectionCount = Math.max(maxConnectionCount, ++connectionCount);
-      model.link.transmitPackets(model.handshakePacketCount, model.nowNanos);
+      handshakeCount++;
+      model.link.transmitPackets(
+          server.isUnresponsive ? 1 : model.handshakePacketCount, model.nowNanos);
       sendRequest(() ->
           sendReply(nowNanos -> {
             isEstablished = true;
@@ -241,6 +252,7 @@ final class ModelClient implements ConnectionListener {
               awaitingSinceNanos = Long.MAX_VALUE;
               lastInputNanos = model.nowNanos;
               pool.recordInput(model.nowNanos);
+              endpoint.recordReply();
               endpoint.load.setShare(share, model.nowNanos);
               handler.accept(model.nowNanos);
               onReadComplete();
@@ -253,6 +265,11 @@ final class ModelClient implements ConnectionListener {
       connectionCount--;
       endpoint.recordClose(new ConnectionFailure(reason, false), isEstablished);
       onClose(endpoint, List.copyOf(inFlight));
+    }
+
+    @Override
+    public boolean isHostReachable() {
+      return !server.isUnresponsive;
     }
 
     @Override

@@ -8,6 +8,13 @@ public final class Limits {
   public static final int MAX_VALUE_BYTES = 16 * 1024 * 1024;
   public static final int MAX_PARTITION_COUNT = 1 << 16;
 
+  /**
+   * The time from a TCP connection to its accepted HELLO, at both ends. It outlasts a server's
+   * backlog of TLS handshakes, because an abandoned handshake is repeated and lengthens that
+   * backlog.
+   */
+  public static final int HANDSHAKE_TIMEOUT_SECONDS = 120;
+
   // Table names appear in object keys, paths, URLs and before the colon of a Redis key.
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}");
 

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.transport;
 
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -32,6 +33,10 @@ final class AddressResolver {
   }
 
   synchronized CompletableFuture<InetSocketAddress> resolveAddress(String address) {
+    String host = address.substring(0, Math.max(0, address.lastIndexOf(':')));
+    if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+      return CompletableFuture.completedFuture(blockingResolver.apply(address));
+    }
     return pendingResults.computeIfAbsent(
         address,
         unused -> CompletableFuture.supplyAsync(() -> resolveAndRemove(address), executor));

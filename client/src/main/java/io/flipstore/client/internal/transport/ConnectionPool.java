@@ -30,8 +30,14 @@ public final class ConnectionPool {
 
   private static final long MIN_UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(450);
 
+  /** Outlasts four retransmissions, so that a congested link does not cause reconnects. */
+  private static final long MIN_REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(5000);
+
   /** A server that owes a reply and sends nothing for this long is unresponsive. */
   public final long unresponsiveNanos;
+
+  /** After this long without a reply it is down. */
+  final long replyTimeoutNanos;
 
   public final ClientSettings settings;
   final TransportState state;
@@ -62,6 +68,7 @@ public final class ConnectionPool {
     this.state = state;
     settings = state.settings;
     unresponsiveNanos = Math.max(MIN_UNRESPONSIVE_NANOS, settings.timeout().toNanos() * 9 / 20);
+    replyTimeoutNanos = Math.max(MIN_REPLY_TIMEOUT_NANOS, settings.timeout().toNanos());
     this.eventLoop = eventLoop;
     this.listener = listener;
     this.connectionFactory = connectionFactory;

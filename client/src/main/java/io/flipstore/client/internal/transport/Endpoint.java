@@ -1,6 +1,7 @@
 package io.flipstore.client.internal.transport;
 
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
+import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LoadSignal;
@@ -22,8 +23,7 @@ public final class Endpoint {
   /** Applies to connections that open on demand, each of which costs a handshake. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  /** Outlasts four retransmissions, so that a congested link does not cause reconnects. */
-  private static final long MIN_REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(Limits.HANDSHAKE_TIMEOUT_SECONDS);
 
   public final String address;
 
@@ -160,12 +160,12 @@ public final class Endpoint {
     return connection != null && connection.isEstablished();
   }
 
-  /** Returns whether the server is known to be unreachable. A successful handshake readmits it. */
+  /** Returns whether the server is known to be unreachable. A reply readmits it. */
   public boolean isDown() {
     return isDown;
   }
 
-  /** Returns why the last connection closed, or null if a handshake has succeeded since. */
+  /** Returns why the last connection closed or stalled, or null if the server has replied since. */
   public @Nullable ConnectionFailure getLastFailure() {
     return lastFailure;
   }
@@ -185,18 +185,23 @@ public final class Endpoint {
     state = newState;
   }
 
-  public void recordHandshake(long nowNanos) {
+  /** Records a reply on an established connection. */
+  public void recordReply() {
     isDown = false;
     lastFailure = null;
+  }
+
+  public void recordHandshake(long nowNanos) {
+    recordReply();
     backoffNanos = MIN_BACKOFF_NANOS;
     pool.recordHandshake(nowNanos);
   }
 
-  public void recordClose(ConnectionFailure failure, boolean wasEstablished) {
+  public void recordClose(ConnectionFailure failure, boolean wasResponsive) {
     connection = null;
     lastFailure = failure;
-    // The loss of an established connection does not show that the next one will fail.
-    isDown |= !wasEstablished;
+    // The loss of a responsive connection does not show that the next one will fail.
+    isDown |= !wasResponsive;
     if (!isRemoved && !isReconnectScheduled && (isDown || isPreconnected)) {
       scheduleReconnect();
     }
@@ -215,7 +220,7 @@ public final class Endpoint {
     return true;
   }
 
-  /** Closes an unresponsive or unused connection, and pings an idle one. */
+  /** Detects a stalled connection, closes an unused one, and pings an idle one. */
   void maintainConnection(long nowNanos) {
     if (largeValueEndpoint != null) {
       largeValueEndpoint.maintainConnection(nowNanos);
@@ -225,11 +230,9 @@ public final class Endpoint {
       return;
     }
     long replyWaitNanos = current.getReplyWaitNanos(nowNanos);
-    long timeoutNanos = Math.max(MIN_REPLY_TIMEOUT_NANOS, pool.settings.timeout().toNanos());
-    long idleTimeoutNanos = fallbackRank == Rank.LAST_RESORT ? timeoutNanos : IDLE_TIMEOUT_NANOS;
-    if (replyWaitNanos > timeoutNanos) {
-      isDown = true;
-      current.close("no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms");
+    long idleTimeoutNanos = fallbackRank == Rank.LAST_RESORT ? pool.replyTimeoutNanos : IDLE_TIMEOUT_NANOS;
+    if (replyWaitNanos > pool.replyTimeoutNanos) {
+      handleStall(current, replyWaitNanos, nowNanos);
     } else if (!isPreconnected && nowNanos - lastUseNanos > idleTimeoutNanos) {
       current.close("connection was idle");
     } else {
@@ -239,6 +242,18 @@ public final class Endpoint {
           && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
         current.writePing(nowNanos);
       }
+    }
+  }
+
+  /** Keeps the connection to a slow process, since a new one would add a handshake to its work. */
+  private void handleStall(Connection current, long replyWaitNanos, long nowNanos) {
+    isDown = true;
+    lastFailure = new ConnectionFailure("no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms", false);
+    if (!current.isHostReachable() || replyWaitNanos > MAX_STALL_NANOS) {
+      current.close(lastFailure.reason());
+    } else if (current.isEstablished() && nowNanos - lastProbeNanos > pool.replyTimeoutNanos / 2) {
+      lastProbeNanos = nowNanos;
+      current.writePing(nowNanos);
     }
   }
 

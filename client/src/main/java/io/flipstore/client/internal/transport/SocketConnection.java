@@ -1,5 +1,7 @@
 package io.flipstore.client.internal.transport;
 
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.KeepAlive;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -23,6 +25,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -68,8 +71,10 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   }
 
   private void openChannel() {
-    CompletableFuture.runAsync(pool.state.credentials::reloadToken, SharedThreads.BLOCKING_EXECUTOR)
-        .thenCompose(unused -> SharedThreads.RESOLVER.resolveAddress(endpoint.address))
+    ConnectionFailure lastFailure = endpoint.getLastFailure();
+    CompletableFuture<?> tokenReload = lastFailure != null && lastFailure.isTokenRefused() ?
+      CompletableFuture.runAsync(pool.state.credentials::reloadToken, SharedThreads.BLOCKING_EXECUTOR) : CompletableFuture.completedFuture(null);
+    tokenReload.thenCompose(unused -> SharedThreads.RESOLVER.resolveAddress(endpoint.address))
         .thenAcceptAsync(this::connectChannel, pool.eventLoop)
         .exceptionallyAsync(
             failure -> {
@@ -77,6 +82,12 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
               return null;
             },
             pool.eventLoop);
+  }
+
+  @Override
+  public boolean isHostReachable() {
+    // Without TCP_USER_TIMEOUT, only the acceptance of the connection is evidence.
+    return isConnected && (channel instanceof EpollSocketChannel || !isEstablished);
   }
 
   @Override
@@ -177,7 +188,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     if (channel != null && channel.isRegistered()) {
       channel.close();
     }
-    endpoint.recordClose(failure, isEstablished);
+    endpoint.recordClose(failure, isEstablished && getReplyWaitNanos(System.nanoTime()) < pool.replyTimeoutNanos);
     pool.listener.onClose(endpoint, inFlight.removeAll());
   }
 
@@ -210,9 +221,10 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     lastInputNanos = nowNanos;
     pool.recordInput(nowNanos);
     isAwaitingInput = false;
-    if (isEstablished) {
+    if (isEstablished && !isClosed) {
       // The handshake may have preceded the first routing, which sets the expected id.
       checkClusterId();
+      endpoint.recordReply();
     }
     while (!isClosed) {
       int frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REPLY_BYTES);
@@ -357,11 +369,15 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
           "deprecation") // Netty has no other way to run a handler on another event loop.
       protected void initChannel(Channel created) {
         KeepAlive.enableProbes(created);
+        if (created instanceof EpollSocketChannel epollChannel) {
+          epollChannel.config().setTcpUserTimeout((int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(pool.replyTimeoutNanos)));
+        }
         SslContext tls = pool.state.credentials.getSslContext();
         if (tls != null) {
-          created
-              .pipeline()
-              .addLast(tls.newHandler(created.alloc(), address.getHostString(), address.getPort()));
+          SslHandler sslHandler =
+              tls.newHandler(created.alloc(), address.getHostString(), address.getPort());
+          sslHandler.setHandshakeTimeoutMillis(0); // Endpoint has the timeout.
+          created.pipeline().addLast(sslHandler);
         }
         if (endpoint.isForLargeValues) {
           pool.state.addLargeValueChannel(channelEnd);

@@ -34,6 +34,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -237,10 +238,10 @@ public final class LookupServer implements AutoCloseable {
     if (sslContext != null) {
       // A handshake takes milliseconds of CPU, so one event loop could run only a few hundred a
       // second.
-      channel
-          .pipeline()
-          .addLast(
-              sslContext.newHandler(channel.alloc(), loops.handshakePool.createExecutor(channel)));
+      SslHandler sslHandler =
+          sslContext.newHandler(channel.alloc(), loops.handshakePool.createExecutor(channel));
+      sslHandler.setHandshakeTimeoutMillis(0); // UnauthenticatedChannels has the timeout.
+      channel.pipeline().addLast(sslHandler);
     }
     channel
         .pipeline()

@@ -11,9 +11,8 @@ import java.util.function.Consumer;
 /**
  * Reads the first byte of a connection, and returns it if it is {@link Frames#LARGE_VALUE_PREFACE}.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
-public // A failure closes the channel.
-final class PrefaceHandler extends ChannelInboundHandlerAdapter {
+@SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
+public final class PrefaceHandler extends ChannelInboundHandlerAdapter {
   private final Consumer<Channel> lookupInitializer;
   private final Consumer<Channel> largeValueInitializer;
 

@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Collects one connection's replies into few socket writes, and bounds the memory of those that the
  * client has not read yet. Confined to the connection's event loop.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
-public // A failed write closes the channel.
-final class ReplyWriter {
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class ReplyWriter {
   public static final long FLUSH_DELAY_NANOS = MILLISECONDS.toNanos(1);
   private static final int MIN_BUFFER_BYTES = 256;
   private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;

@@ -31,9 +31,8 @@ import org.slf4j.LoggerFactory;
  * One client's connection: its handshake, frame dispatch and back pressure. Confined to its event
  * loop.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
-public // Nothing can be done about a failed close.
-final class Connection extends ByteToMessageDecoder {
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
+public final class Connection extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
 
   /** The time allowed for reading replies once they have backed up. */

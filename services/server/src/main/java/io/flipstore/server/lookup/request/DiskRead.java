@@ -9,9 +9,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one lookup that waits for the disk. Pooled, and owned by one event loop. */
-@SuppressWarnings("NullAway.Init")
-public // The fields are set each time the object leaves the pool.
-final class DiskRead {
+@SuppressWarnings("NullAway.Init") // The fields are set each time the object leaves the pool.
+public final class DiskRead {
   static final int POOLED_KEY_BYTES = 64;
 
   final byte[] pooledKey = new byte[POOLED_KEY_BYTES];

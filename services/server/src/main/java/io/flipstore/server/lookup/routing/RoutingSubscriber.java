@@ -16,9 +16,8 @@ import java.util.concurrent.TimeUnit;
  * Sends one connection's ROUTING frames, one push at a time. The relay's thread encodes the
  * updates, and the event loop serves lookups between their fragments. Confined to that loop.
  */
-@SuppressWarnings("FutureReturnValueIgnored")
-public // Tasks fail only once the event loop has stopped.
-final class RoutingSubscriber {
+@SuppressWarnings("FutureReturnValueIgnored") // Tasks fail only once the event loop has stopped.
+public final class RoutingSubscriber {
   private static final long BACKLOG_RETRY_MICROS = 1000;
   private static final long KEEP_ALIVE_MILLIS = 1000;
 

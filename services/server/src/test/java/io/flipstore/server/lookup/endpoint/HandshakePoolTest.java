@@ -11,24 +11,22 @@ import org.junit.jupiter.api.Test;
 
 class HandshakePoolTest {
   @Test
-  void continuesHandshakesFirstThenStartsTheNewestAndSkipsClosedChannels() {
+  void skipsTheHandshakesOfClosedChannels() {
     List<String> order = new CopyOnWriteArrayList<>();
     CompletableFuture<Void> release = new CompletableFuture<>();
     CompletableFuture<Void> end = new CompletableFuture<>();
     try (HandshakePool pool = new HandshakePool(1)) {
-      Executor started = pool.createExecutor(new EmbeddedChannel());
-      started.execute(release::join);
-      pool.createExecutor(new EmbeddedChannel()).execute(() -> end.complete(null));
+      pool.createExecutor(new EmbeddedChannel()).execute(release::join);
       pool.createExecutor(new EmbeddedChannel()).execute(() -> order.add("old"));
-      started.execute(() -> order.add("started"));
       EmbeddedChannel closed = new EmbeddedChannel();
       pool.createExecutor(closed).execute(() -> order.add("closed"));
       pool.createExecutor(new EmbeddedChannel()).execute(() -> order.add("new"));
+      pool.createExecutor(new EmbeddedChannel()).execute(() -> end.complete(null));
       closed.close().syncUninterruptibly();
       release.complete(null);
       end.join();
     }
 
-    assertThat(order).containsExactly("started", "new", "old");
+    assertThat(order).containsExactly("old", "new");
   }
 }

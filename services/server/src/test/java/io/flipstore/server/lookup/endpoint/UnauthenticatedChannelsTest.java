@@ -3,6 +3,7 @@ package io.flipstore.server.lookup.endpoint;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.protocol.Limits;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -19,7 +20,7 @@ class UnauthenticatedChannelsTest {
     channels.removeChannel(authenticated);
 
     for (EmbeddedChannel channel : List.of(unauthenticated, authenticated)) {
-      channel.advanceTimeBy(UnauthenticatedChannels.TIMEOUT_SECONDS, SECONDS);
+      channel.advanceTimeBy(Limits.HANDSHAKE_TIMEOUT_SECONDS, SECONDS);
       channel.runPendingTasks();
     }
 

@@ -8,12 +8,12 @@
     <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>flipstore-control</artifactId>
+  <artifactId>flipstore-admin-api</artifactId>
   <description>Coordinator API messages and client</description>
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-service</artifactId>
+      <artifactId>flipstore-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

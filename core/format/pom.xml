@@ -8,7 +8,7 @@
     <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>flipstore-storage</artifactId>
+  <artifactId>flipstore-format</artifactId>
   <description>Partition files and manifest</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>

@@ -8,7 +8,7 @@
     <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>flipstore-blobstore</artifactId>
+  <artifactId>flipstore-object-store</artifactId>
   <description>S3 access and bucket layout</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-storage</artifactId>
+      <artifactId>flipstore-format</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

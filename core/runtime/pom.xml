@@ -8,7 +8,7 @@
     <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>flipstore-service</artifactId>
+  <artifactId>flipstore-runtime</artifactId>
   <description>Configuration, TLS, tokens, HTTP and metrics for every process</description>
   <dependencies>
     <dependency>

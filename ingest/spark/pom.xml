@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-blobstore</artifactId>
+      <artifactId>flipstore-object-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -55,7 +55,7 @@
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-blobstore</artifactId>
+      <artifactId>flipstore-object-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

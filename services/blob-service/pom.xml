@@ -13,12 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-blobstore</artifactId>
+      <artifactId>flipstore-object-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-service</artifactId>
+      <artifactId>flipstore-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-service</artifactId>
+      <artifactId>flipstore-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

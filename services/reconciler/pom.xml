@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-control</artifactId>
+      <artifactId>flipstore-admin-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,12 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-storage</artifactId>
+      <artifactId>flipstore-format</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-service</artifactId>
+      <artifactId>flipstore-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -27,17 +27,17 @@
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-blobstore</artifactId>
+      <artifactId>flipstore-object-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-control</artifactId>
+      <artifactId>flipstore-admin-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-blobstore</artifactId>
+      <artifactId>flipstore-object-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

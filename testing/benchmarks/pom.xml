@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-blobstore</artifactId>
+      <artifactId>flipstore-object-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -32,7 +32,7 @@
     </dependency>
     <dependency>
       <groupId>io.flipstore</groupId>
-      <artifactId>flipstore-control</artifactId>
+      <artifactId>flipstore-admin-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

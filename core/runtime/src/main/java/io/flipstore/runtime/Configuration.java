@@ -1,5 +1,6 @@
 package io.flipstore.runtime;
 
+import io.flipstore.protocol.settings.TokenReader;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
@@ -175,12 +176,7 @@ public final class Configuration {
 
   private static String readTokenFile(Path tokenFile) {
     try {
-      String token = Files.readString(tokenFile).strip();
-      if (token.isEmpty() || !token.chars().allMatch(c -> c > ' ' && c <= '~')) {
-        throw new ConfigurationException(
-            "token_file " + tokenFile + " must contain one token of printable ASCII characters");
-      }
-      return token;
+      return TokenReader.readToken(tokenFile);
     } catch (IOException e) {
       throw new ConfigurationException("Cannot read token_file: " + Errors.describe(e), e);
     }

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.transport;
 
+import io.flipstore.protocol.settings.TokenReader;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.protocol.net.TlsFiles;
 import io.netty.handler.ssl.SslContext;
@@ -72,13 +73,6 @@ public final class Credentials {
   }
 
   private static String readToken(@Nullable Path file) throws IOException {
-    if (file == null) {
-      return "";
-    }
-    String content = Files.readString(file).strip();
-    if (content.isEmpty()) {
-      throw new IOException("The file is empty");
-    }
-    return content;
+    return file == null ? "" : TokenReader.readToken(file);
   }
 }

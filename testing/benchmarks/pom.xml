@@ -8,7 +8,7 @@
     <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>flipstore-storage-benchmarks</artifactId>
+  <artifactId>flipstore-benchmarks</artifactId>
   <description>The scenario runner, and benchmarks of the builder, the file format and the record cache; not part of the distribution</description>
   <dependencies>
     <dependency>

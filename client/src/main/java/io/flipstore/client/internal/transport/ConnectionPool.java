@@ -25,6 +25,9 @@ public final class ConnectionPool {
   /** Applies to larger clusters. */
   private static final int MAX_CONCURRENT_HANDSHAKES = 4;
 
+  /** A standby connection waits this many durations of the last handshake, so that it takes only spare CPU time. */
+  private static final int STANDBY_DELAY_FACTOR = 20;
+
   /** The connections outside the own zone and the fallback groups that failovers may open. */
   public static final int MAX_LAST_RESORT_CONNECTIONS = 32;
 
@@ -46,6 +49,9 @@ public final class ConnectionPool {
   final Connection.Factory connectionFactory;
   public final SplittableRandom random;
 
+  /** In a larger cluster, pings of idle connections could outnumber lookups, so only TCP keep-alive probes them. */
+  boolean isSmallCluster;
+
   private final long fallbackSeed;
 
   // Separate limiters, so that a zone that is known to be dead does not delay other reconnects.
@@ -58,6 +64,8 @@ public final class ConnectionPool {
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
   private long lastInputNanos;
   private int handshakeLimit;
+  private long lastHandshakeNanos;
+  private long standbyDelayNanos = Long.MIN_VALUE;
 
   public ConnectionPool(
       TransportState state,
@@ -97,12 +105,12 @@ public final class ConnectionPool {
     int highestNumber = routing.servers().keySet().stream().reduce(-1, Math::max);
     endpointsByNumber = new Endpoint[highestNumber + 1];
     String zone = state.settings.zone();
+    isSmallCluster = routing.servers().size() <= MAX_FULL_MESH_SERVERS;
     boolean isFullMesh =
-        routing.servers().size() <= MAX_FULL_MESH_SERVERS
+        isSmallCluster
             || routing.servers().values().stream().noneMatch(server -> server.zone().equals(zone));
     handshakeLimit =
-        routing.servers().size() <= MAX_FULL_MESH_SERVERS
-            ? MAX_FULL_MESH_SERVERS
+isSmallCluster ? MAX_FULL_MESH_SERVERS
             : MAX_CONCURRENT_HANDSHAKES;
     FallbackGroups fallbackGroups =
         new FallbackGroups(
@@ -146,7 +154,9 @@ public final class ConnectionPool {
         : availableServerLimiter;
   }
 
-  void recordHandshake(long nowNanos) {
+  void recordHandshake(long durationNanos, long nowNanos) {
+    lastHandshakeNanos = nowNanos;
+    standbyDelayNanos = STANDBY_DELAY_FACTOR * Math.min(durationNanos, MIN_REPLY_TIMEOUT_NANOS);
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     availableServerLimiter.recordHandshake();
     unavailableServerLimiter.recordHandshake();
@@ -171,8 +181,9 @@ public final class ConnectionPool {
       establishedCount += endpoint.isEstablished() ? 1 : 0;
     }
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
-    // At a fixed slow rate, so that neither a fault nor a slowdown causes a burst of handshakes.
+    if (nowNanos - lastHandshakeNanos >= standbyDelayNanos) {
     preconnectEndpoints(/* isStandby= */ true, /* maxHandshakeCount= */ 1, nowNanos);
+    }
     return establishedCount;
   }
 

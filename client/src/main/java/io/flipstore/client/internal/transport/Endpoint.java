@@ -45,10 +45,7 @@ public final class Endpoint {
   public boolean hasTransferTurn;
   boolean isPreconnected;
 
-  /**
-   * Whether it is in another zone of a large cluster. Such connections are many and rarely used, so
-   * they open slowly, and only TCP keep-alive probes them.
-   */
+  /** Whether it is in another zone of a large cluster. Such connections are many and rarely used, so they open slowly. */
   boolean isStandby;
 
   private @Nullable Connection connection;
@@ -57,6 +54,7 @@ public final class Endpoint {
   private boolean isRemoved;
   private boolean isReconnectScheduled;
   private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long connectStartNanos;
   private long lastUseNanos;
   private @Nullable Endpoint largeValueEndpoint;
   private long lastProbeNanos;
@@ -141,6 +139,7 @@ public final class Endpoint {
   public Connection acquireConnection(long nowNanos) {
     lastUseNanos = nowNanos;
     if (connection == null) {
+      connectStartNanos = nowNanos;
       connection = pool.connectionFactory.openConnection(this, pool, nowNanos);
     }
     return connection;
@@ -194,7 +193,7 @@ public final class Endpoint {
   public void recordHandshake(long nowNanos) {
     recordReply();
     backoffNanos = MIN_BACKOFF_NANOS;
-    pool.recordHandshake(nowNanos);
+    pool.recordHandshake(nowNanos - connectStartNanos, nowNanos);
   }
 
   public void recordClose(ConnectionFailure failure, boolean wasResponsive) {
@@ -237,7 +236,7 @@ public final class Endpoint {
       current.close("connection was idle");
     } else {
       current.refreshToken();
-      if (!isStandby
+      if (pool.isSmallCluster
           && replyWaitNanos == 0
           && current.getNanosSinceInput(nowNanos) > pingIntervalNanos) {
         current.writePing(nowNanos);

@@ -33,7 +33,6 @@ import java.util.concurrent.Future;
  */
 final class LoadProcess {
   /**
-   * @param minConnectionCount the mean number of open connections per client to wait for
    * @param echoAddresses if not empty, the targets are echo servers
    * @param gatewayUrl if not empty, the target is a gateway
    */
@@ -41,8 +40,6 @@ final class LoadProcess {
       String zone,
       int clientCount,
       int connectThreadCount,
-      int minConnectionCount,
-      int connectTimeoutSeconds,
       Path clientConfigFile,
       List<String> echoAddresses,
       String gatewayUrl,
@@ -59,9 +56,6 @@ final class LoadProcess {
     Options options = Json.MAPPER.readValue(arguments[0], Options.class);
     List<FlipstoreClient> clients = new ArrayList<>();
     List<LoadTarget> targets = connectTargets(options, clients);
-    if (options.minConnectionCount() > 0) {
-      awaitConnections(options, clients);
-    }
     System.out.println(READY_LINE);
     BufferedReader input =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
@@ -84,22 +78,6 @@ final class LoadProcess {
       Tasks.awaitResult(endOfInput);
     }
     System.exit(0);
-  }
-
-  private static void awaitConnections(Options options, List<FlipstoreClient> clients)
-      throws IOException, InterruptedException {
-    int expectedCount = options.minConnectionCount() * clients.size();
-    Tasks.waitUntil(
-        expectedCount + " open connections",
-        options.connectTimeoutSeconds(),
-        2000,
-        () -> {
-          int openCount =
-              clients.stream().mapToInt(client -> client.getMetrics().connectionCount()).sum();
-          System.err.printf(
-              "%s %d of %d connections are open%n", Instant.now(), openCount, expectedCount);
-          return openCount >= expectedCount;
-        });
   }
 
   private static List<LoadTarget> connectTargets(Options options, List<FlipstoreClient> clients)

@@ -70,8 +70,6 @@ final class LoadProcesses implements AutoCloseable {
                 node.zone(),
                 clientCount,
                 settings.getInt("connect_threads"),
-                settings.getInt("min_connections"),
-                settings.getInt("timeout"),
                 configFile,
                 isEcho
                     ? host.topology().getServers(node.zone()).stream()

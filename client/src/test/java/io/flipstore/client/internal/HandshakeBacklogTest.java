@@ -1,10 +1,10 @@
 package io.flipstore.client.internal;
 
-import io.flipstore.protocol.Limits;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static io.flipstore.client.internal.SharedSlowdownTest.assertHarmless;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.protocol.Limits;
 import org.junit.jupiter.api.Test;
 
 class HandshakeBacklogTest {
@@ -40,7 +40,9 @@ class HandshakeBacklogTest {
     model.runLoad(LOAD / 10.0, 1, 22);
 
     assertHarmless(model.runLoad(LOAD, 1, 5));
-    assertThat(model.clients).extracting(client -> client.handshakeCount).containsOnly(SERVER_COUNT);
+    assertThat(model.clients)
+        .extracting(client -> client.handshakeCount)
+        .containsOnly(SERVER_COUNT);
   }
 
   @Test

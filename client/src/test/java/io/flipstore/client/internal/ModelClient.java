@@ -45,6 +45,9 @@ final class ModelClient implements ConnectionListener {
   int maxConnectionCount;
   int handshakeCount;
 
+  /** The calls that failed although some server had replied in the last 450 ms. */
+  int failuresDespiteRepliesCount;
+
   private final QueueingModel model;
   final ConnectionPool pool;
   private final Dispatcher dispatcher;
@@ -93,7 +96,11 @@ final class ModelClient implements ConnectionListener {
             QueueingModel.TABLE, keys, 0, model.nowNanos, model.timeoutNanos, results -> results);
     dispatcher.startRequest(request, model.nowNanos);
     onReadComplete();
-    return request.future;
+    return request.future.whenComplete((unused, failure) -> {
+      if (failure != null && pool.hasInputSince(model.nowNanos - pool.unresponsiveNanos)) {
+        failuresDespiteRepliesCount++;
+      }
+    });
   }
 
   @Override

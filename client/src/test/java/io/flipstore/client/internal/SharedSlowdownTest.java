@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slowdown that all replicas share must cause neither extra traffic nor an outage. */
 @ParameterizedClass
@@ -95,6 +96,17 @@ class SharedSlowdownTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {300, 400})
+  void failsLookupsOnlyWhenNothingHasAnsweredFor450Millis(int pauseMillis) {
+    setLinkCapacity(1.25);
+    model.link.blockUntil(model.nowNanos + pauseMillis * MILLISECOND);
+    Result result = model.runLoad(LOAD, 1, 20);
+    assertThat(model.clients.stream().mapToInt(client -> client.failuresDespiteRepliesCount).sum())
+        .isZero();
+    assertLittleExtraTraffic(result);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void addsNoTrafficAndFailsNoLookup(Slowdown slowdown) {
     switch (slowdown) {
@@ -123,6 +135,10 @@ class SharedSlowdownTest {
 
   static void assertHarmless(Result result) {
     assertThat(result.errorShare()).as("errorShare of %s", result).isZero();
+    assertLittleExtraTraffic(result);
+  }
+
+  private static void assertLittleExtraTraffic(Result result) {
     assertThat(result.extraShare() + result.pingShare()).as("%s", result).isLessThan(0.05);
     assertThat(result.crossZoneShare()).as("crossZoneShare of %s", result).isLessThan(0.02);
   }

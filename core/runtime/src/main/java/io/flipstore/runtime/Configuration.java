@@ -1,15 +1,14 @@
 package io.flipstore.runtime;
 
-import io.flipstore.protocol.settings.TokenReader;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import io.flipstore.protocol.settings.SettingSyntax;
 import io.flipstore.protocol.settings.SettingTree;
+import io.flipstore.protocol.settings.TokenReader;
 import io.flipstore.protocol.settings.YamlParser;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -68,10 +68,16 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   private final ConnectionPool pool;
   private final long failoverNanos;
   private final List<@Nullable Backend<T>> backendsByNumber = new ArrayList<>();
+  private long lastLatencyNanos;
 
   public ReplicaSelector(ConnectionPool pool) {
     this.pool = pool;
     failoverNanos = pool.settings.failoverDelay().toNanos();
+  }
+
+  /** Records the latency of an answer from any server. */
+  public void recordLatency(long latencyNanos) {
+    lastLatencyNanos = latencyNanos;
   }
 
   /**
@@ -106,7 +112,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
     }
     // Silence alone moves no lookup, since a shared link causes it too. It only ends hopeless ones.
     if (best != null
-        && best.endpoint.isUnresponsive(nowNanos)
+        && isUnresponsive(best.endpoint, nowNanos)
         && !hasResponsiveReplica(lookup, replicas, nowNanos)) {
       return null;
     }
@@ -160,13 +166,19 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
             || window.isSlowerThan(pool.unresponsiveNanos / 2, nowNanos));
   }
 
+  /** Returns false behind a shared queue, where the answers of other servers are about as late. */
+  private boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
+    return endpoint.isUnresponsive(nowNanos)
+        && endpoint.getReplyWaitNanos(nowNanos) > 2 * lastLatencyNanos;
+  }
+
   private boolean hasResponsiveReplica(T lookup, List<Replica> replicas, long nowNanos) {
     return replicas.stream()
         .map(replica -> pool.findEndpoint(replica.serverNumber()))
         .anyMatch(endpoint ->
             endpoint != null
                 && endpoint.isUsable()
-                && !endpoint.isUnresponsive(nowNanos)
+                && !isUnresponsive(endpoint, nowNanos)
                 && !lookup.hasTried(endpoint));
   }
 

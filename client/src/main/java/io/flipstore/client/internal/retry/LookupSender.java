@@ -95,8 +95,9 @@ final class LookupSender {
             < Math.max(MAX_SLOT_NANOS, SHEDDING_TIMEOUTS * overloadedTimeoutNanos);
   }
 
-  /** Resizes the window of an attempt that was answered. */
-  void adaptWindow(Attempt attempt, long nowNanos) {
+  /** Records the latency of an attempt that was answered, which resizes its window. */
+  void recordAnswer(Attempt attempt, long nowNanos) {
+    selector.recordLatency(nowNanos - attempt.sentNanos);
     attempt.window.recordAnswer(attempt.sentNanos, selectTargetNanos(attempt, nowNanos), nowNanos);
   }
 
@@ -116,7 +117,9 @@ final class LookupSender {
         || attempt.endpoint.isCongested(nowNanos)) {
       return request.timeoutNanos / 16;
     }
-    return request.timeoutNanos / (attempt.lane == Lane.BATCH ? 8 : 2);
+    // A small lookup that waits for a slot needs two round trips, so the window shrinks only
+    // shortly before timeouts begin.
+    return attempt.lane == Lane.BATCH ? request.timeoutNanos / 8 : request.timeoutNanos / 8 * 7;
   }
 
   /** Gives the slot of {@code attempt} to the lookups that wait for it. */

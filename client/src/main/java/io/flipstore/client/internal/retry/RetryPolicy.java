@@ -56,7 +56,7 @@ final class RetryPolicy {
     attempt.outcome = outcome;
     lookup.inFlightCount--;
     if (outcome == Attempt.Outcome.FIRST_ANSWER || outcome == Attempt.Outcome.LATE_ANSWER) {
-      sender.adaptWindow(attempt, nowNanos);
+      sender.recordAnswer(attempt, nowNanos);
       rule.recordAnswer(attempt, nowNanos);
       if (outcome == Attempt.Outcome.FIRST_ANSWER) {
         recordWinner(attempt, nowNanos);

@@ -20,6 +20,12 @@ public final class Startup {
   private static final long STALE_ROUTING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * After this many durations of the last handshake, the remaining servers count as unresponsive.
+   */
+  private static final int MAX_HANDSHAKE_GAP_FACTOR = 4;
+
+  private final long startNanos;
   private final ConnectionPool pool;
   private final RoutingState state;
   private final RoutingSubscription subscription;
@@ -31,6 +37,7 @@ public final class Startup {
     this.state = state;
     this.pool = pool;
     this.subscription = subscription;
+    startNanos = nowNanos;
     nextSourcesNanos = nowNanos;
     lastWithoutRoutingNanos = nowNanos;
   }
@@ -55,6 +62,12 @@ public final class Startup {
       } else if (isPollDue) {
         subscription.pollSources(nowNanos);
       }
+      return false;
+    }
+    if (pool.isPreconnecting()
+        && pool.hasRecentHandshake(MAX_HANDSHAKE_GAP_FACTOR, nowNanos)
+        && nowNanos - startNanos < pool.settings.bootstrapTimeout().toNanos() / 2) {
+      // Lookups would wait behind these handshakes, and open connections without their limit.
       return false;
     }
     if (!subscription.hasFreshRouting()) {

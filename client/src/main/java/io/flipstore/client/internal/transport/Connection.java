@@ -13,7 +13,10 @@ public interface Connection {
     Connection openConnection(Endpoint endpoint, ConnectionPool pool, long nowNanos);
   }
 
-  /** Returns whether TCP shows that the server's host is reachable, so that silence means a slow or stopped process. */
+  /**
+   * Returns whether TCP shows that the server's host is reachable, so that silence means a slow or
+   * stopped process.
+   */
   boolean isHostReachable();
 
   /** Returns whether the server has accepted the handshake. */

@@ -25,7 +25,10 @@ public final class ConnectionPool {
   /** Applies to larger clusters. */
   private static final int MAX_CONCURRENT_HANDSHAKES = 4;
 
-  /** A standby connection waits this many durations of the last handshake, so that it takes only spare CPU time. */
+  /**
+   * A standby connection waits this many durations of the last handshake, so that it takes only
+   * spare CPU time.
+   */
   private static final int STANDBY_DELAY_FACTOR = 20;
 
   /** The connections outside the own zone and the fallback groups that failovers may open. */
@@ -49,7 +52,10 @@ public final class ConnectionPool {
   final Connection.Factory connectionFactory;
   public final SplittableRandom random;
 
-  /** In a larger cluster, pings of idle connections could outnumber lookups, so only TCP keep-alive probes them. */
+  /**
+   * In a larger cluster, pings of idle connections could outnumber lookups, so only TCP keep-alive
+   * probes them.
+   */
   boolean isSmallCluster;
 
   private final long fallbackSeed;
@@ -65,7 +71,7 @@ public final class ConnectionPool {
   private long lastInputNanos;
   private int handshakeLimit;
   private long lastHandshakeNanos;
-  private long standbyDelayNanos = Long.MIN_VALUE;
+  private long handshakeDurationNanos;
 
   public ConnectionPool(
       TransportState state,
@@ -109,9 +115,7 @@ public final class ConnectionPool {
     boolean isFullMesh =
         isSmallCluster
             || routing.servers().values().stream().noneMatch(server -> server.zone().equals(zone));
-    handshakeLimit =
-isSmallCluster ? MAX_FULL_MESH_SERVERS
-            : MAX_CONCURRENT_HANDSHAKES;
+    handshakeLimit = isSmallCluster ? MAX_FULL_MESH_SERVERS : MAX_CONCURRENT_HANDSHAKES;
     FallbackGroups fallbackGroups =
         new FallbackGroups(
             routing.servers().values().stream()
@@ -156,7 +160,7 @@ isSmallCluster ? MAX_FULL_MESH_SERVERS
 
   void recordHandshake(long durationNanos, long nowNanos) {
     lastHandshakeNanos = nowNanos;
-    standbyDelayNanos = STANDBY_DELAY_FACTOR * Math.min(durationNanos, MIN_REPLY_TIMEOUT_NANOS);
+    handshakeDurationNanos = Math.min(durationNanos, MIN_REPLY_TIMEOUT_NANOS);
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     availableServerLimiter.recordHandshake();
     unavailableServerLimiter.recordHandshake();
@@ -181,8 +185,8 @@ isSmallCluster ? MAX_FULL_MESH_SERVERS
       establishedCount += endpoint.isEstablished() ? 1 : 0;
     }
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
-    if (nowNanos - lastHandshakeNanos >= standbyDelayNanos) {
-    preconnectEndpoints(/* isStandby= */ true, /* maxHandshakeCount= */ 1, nowNanos);
+    if (!hasRecentHandshake(STANDBY_DELAY_FACTOR, nowNanos)) {
+      preconnectEndpoints(/* isStandby= */ true, /* maxHandshakeCount= */ 1, nowNanos);
     }
     return establishedCount;
   }
@@ -208,6 +212,14 @@ isSmallCluster ? MAX_FULL_MESH_SERVERS
     return endpoints.stream()
         .anyMatch(
             endpoint -> endpoint.isPreconnected && !endpoint.isStandby && endpoint.isConnecting());
+  }
+
+  /**
+   * Returns whether the last handshake ended less than {@code durationCount} of its durations ago.
+   */
+  public boolean hasRecentHandshake(int durationCount, long nowNanos) {
+    return handshakeDurationNanos > 0
+        && nowNanos - lastHandshakeNanos < durationCount * handshakeDurationNanos;
   }
 
   void scheduleFlush(Connection connection) {

@@ -1,11 +1,10 @@
 package io.flipstore.client.internal.transport;
 
-import io.flipstore.protocol.settings.TokenReader;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.protocol.net.TlsFiles;
+import io.flipstore.protocol.settings.TokenReader;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -23,7 +23,8 @@ public final class Endpoint {
   /** Applies to connections that open on demand, each of which costs a handshake. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(Limits.HANDSHAKE_TIMEOUT_SECONDS);
+  private static final long MAX_STALL_NANOS =
+      TimeUnit.SECONDS.toNanos(Limits.HANDSHAKE_TIMEOUT_SECONDS);
 
   public final String address;
 
@@ -45,7 +46,10 @@ public final class Endpoint {
   public boolean hasTransferTurn;
   boolean isPreconnected;
 
-  /** Whether it is in another zone of a large cluster. Such connections are many and rarely used, so they open slowly. */
+  /**
+   * Whether it is in another zone of a large cluster. Such connections are many and rarely used, so
+   * they open slowly.
+   */
   boolean isStandby;
 
   private @Nullable Connection connection;
@@ -196,11 +200,11 @@ public final class Endpoint {
     pool.recordHandshake(nowNanos - connectStartNanos, nowNanos);
   }
 
-  public void recordClose(ConnectionFailure failure, boolean wasResponsive) {
+  public void recordClose(ConnectionFailure failure, boolean wasEstablished) {
     connection = null;
     lastFailure = failure;
-    // The loss of a responsive connection does not show that the next one will fail.
-    isDown |= !wasResponsive;
+    // The loss of an established connection does not show that the next one will fail.
+    isDown |= !wasEstablished;
     if (!isRemoved && !isReconnectScheduled && (isDown || isPreconnected)) {
       scheduleReconnect();
     }
@@ -229,7 +233,8 @@ public final class Endpoint {
       return;
     }
     long replyWaitNanos = current.getReplyWaitNanos(nowNanos);
-    long idleTimeoutNanos = fallbackRank == Rank.LAST_RESORT ? pool.replyTimeoutNanos : IDLE_TIMEOUT_NANOS;
+    long idleTimeoutNanos =
+        fallbackRank == Rank.LAST_RESORT ? pool.replyTimeoutNanos : IDLE_TIMEOUT_NANOS;
     if (replyWaitNanos > pool.replyTimeoutNanos) {
       handleStall(current, replyWaitNanos, nowNanos);
     } else if (!isPreconnected && nowNanos - lastUseNanos > idleTimeoutNanos) {
@@ -247,7 +252,9 @@ public final class Endpoint {
   /** Keeps the connection to a slow process, since a new one would add a handshake to its work. */
   private void handleStall(Connection current, long replyWaitNanos, long nowNanos) {
     isDown = true;
-    lastFailure = new ConnectionFailure("no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms", false);
+    lastFailure =
+        new ConnectionFailure(
+            "no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms", false);
     if (!current.isHostReachable() || replyWaitNanos > MAX_STALL_NANOS) {
       current.close(lastFailure.reason());
     } else if (current.isEstablished() && nowNanos - lastProbeNanos > pool.replyTimeoutNanos / 2) {

@@ -1,7 +1,5 @@
 package io.flipstore.client.internal.transport;
 
-import java.util.concurrent.TimeUnit;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.KeepAlive;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -22,6 +20,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class SocketConnection extends ByteToMessageDecoder implements Connection {
   /** Lets a server start on a large batch while the client encodes the rest. */
   private static final int EARLY_FLUSH_BYTES = 4096;
+
+  /** A host that leaves more consecutive retransmissions unacknowledged is unreachable. */
+  private static final int MAX_RETRANSMISSIONS = 2;
 
   private final Endpoint endpoint;
   private final ConnectionPool pool;
@@ -72,9 +75,13 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
 
   private void openChannel() {
     ConnectionFailure lastFailure = endpoint.getLastFailure();
-    CompletableFuture<?> tokenReload = lastFailure != null && lastFailure.isTokenRefused() ?
-      CompletableFuture.runAsync(pool.state.credentials::reloadToken, SharedThreads.BLOCKING_EXECUTOR) : CompletableFuture.completedFuture(null);
-    tokenReload.thenCompose(unused -> SharedThreads.RESOLVER.resolveAddress(endpoint.address))
+    CompletableFuture<?> tokenReload =
+        lastFailure != null && lastFailure.isTokenRefused()
+            ? CompletableFuture.runAsync(
+                pool.state.credentials::reloadToken, SharedThreads.BLOCKING_EXECUTOR)
+            : CompletableFuture.completedFuture(null);
+    tokenReload
+        .thenCompose(unused -> SharedThreads.RESOLVER.resolveAddress(endpoint.address))
         .thenAcceptAsync(this::connectChannel, pool.eventLoop)
         .exceptionallyAsync(
             failure -> {
@@ -86,8 +93,16 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
 
   @Override
   public boolean isHostReachable() {
-    // Without TCP_USER_TIMEOUT, only the acceptance of the connection is evidence.
-    return isConnected && (channel instanceof EpollSocketChannel || !isEstablished);
+    // Another event loop may close the socket for large values at any time.
+    if (isConnected
+        && !endpoint.isForLargeValues
+        && channel instanceof EpollSocketChannel socket
+        && socket.isOpen()) {
+      // TCP_USER_TIMEOUT would also close an idle connection after one lost keep-alive probe.
+      EpollTcpInfo tcpInfo = socket.tcpInfo();
+      return tcpInfo.retransmits() <= MAX_RETRANSMISSIONS && tcpInfo.probes() == 0;
+    }
+    return isConnected && !isEstablished;
   }
 
   @Override
@@ -188,7 +203,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     if (channel != null && channel.isRegistered()) {
       channel.close();
     }
-    endpoint.recordClose(failure, isEstablished && getReplyWaitNanos(System.nanoTime()) < pool.replyTimeoutNanos);
+    endpoint.recordClose(failure, isEstablished);
     pool.listener.onClose(endpoint, inFlight.removeAll());
   }
 
@@ -369,9 +384,6 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
           "deprecation") // Netty has no other way to run a handler on another event loop.
       protected void initChannel(Channel created) {
         KeepAlive.enableProbes(created);
-        if (created instanceof EpollSocketChannel epollChannel) {
-          epollChannel.config().setTcpUserTimeout((int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMillis(pool.replyTimeoutNanos)));
-        }
         SslContext tls = pool.state.credentials.getSslContext();
         if (tls != null) {
           SslHandler sslHandler =

@@ -7,21 +7,28 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Runs the computations of TLS handshakes on threads that never preempt a lookup loop. Thread-safe. */
+/**
+ * Runs the computations of TLS handshakes on threads that never preempt a lookup loop. Thread-safe.
+ */
 public final class HandshakePool implements AutoCloseable {
   private final ExecutorService threads;
 
   public HandshakePool(int threadCount) {
-    threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("tls-handshake", true));
+    threads =
+        Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("tls-handshake", true));
   }
 
-  /** Returns the executor for the handshake of {@code channel}. It drops the tasks once that has closed. */
+  /**
+   * Returns the executor for the handshake of {@code channel}. It drops the tasks once that has
+   * closed.
+   */
   public Executor createExecutor(Channel channel) {
-    return computation -> threads.execute(() -> {
-      if (channel.isOpen()) {
-        runComputation(computation);
-      }
-    });
+    return computation ->
+        threads.execute(() -> {
+          if (channel.isOpen()) {
+            runComputation(computation);
+          }
+        });
   }
 
   @Override

@@ -282,3 +282,43 @@ So the goal for a shared slowdown is not shown for 2,001 clients after a pause o
 - `refresh.sh` is tested with a retry after a successful run. No test has a run that fails after it has staged its builds.
 - The console's test checks that two zones' lines differ, and their colours in one table. It does not compare the colours of two tables.
 - The permissions for SSE-KMS, and the object stores that cannot work, are documented but were not run against those services.
+
+## After clients began to keep silent connections
+
+A model that had written none of the code ran this check. The verdicts are model-labelled.
+
+Commit `31100f9e` passed all 118 scenarios at the first attempt, with the upgrades from `8320343`. The run had 12,705,945 answers, and 67,776 errors in periods
+that allow them. With 110 processes on 32 shared cores, it took 734 s.
+
+**Silent connections.** One Java client with epoll sent about 460 lookups per second to three servers, one per zone. Each case ran once without TLS and once with it, and no answer was wrong.
+The programs of this section are not in the repository.
+
+| Fault | Result |
+|---|---|
+| All servers paused for 15 s | The lookups of the first 0.46 s timed out, and later ones failed at once. None failed after the pause, and the TCP connections were the same |
+| All lookup packets dropped for 30 s | The last lookup failed 0.01 s after the healing, and 0.2 s with TLS |
+| A pause of 8 s, then 30 s of dropped packets | The last lookup failed 0.7 s after the healing |
+| One server paused for 10 s, killed and restarted | No lookup failed. The client used it again as soon as `local restart` returned, and about 4 s later with TLS |
+
+**A regression in failing fast (P4).** `ReplicaSelector.lastLatencyNanos` has no upper bound, does not expire, and includes answers to lookups that have timed out.
+To show it, pause all servers during one lookup, resume them, send nothing for 5 s, and then pause them again under load. The table gives the time into the second pause
+until every lookup failed within 100 ms. Earlier lookups waited up to their timeout of 1 s, and after a slow answer most ended with `OverloadedException`.
+
+| First pause | Without TLS | With TLS | With the `ReplicaSelector` of `9983b066`, without TLS |
+|---|---|---|---|
+| Resumed at once | 0.9 s | 0.9 s | 0.45 s |
+| 0.8 s | 2.0 s | 1.6 s | 0.8 s |
+| 3 s | 5.4 s | 5.8 s | 0.8 s |
+
+**Findings from reading the changes since `9983b066`.**
+
+- No unit test runs `SocketConnection.isHostReachable` directly. `HandshakeBacklogTest` uses the model's implementation.
+- The connection for large values closes after 5 s of silence, although lookups.md names no such exception.
+- A background connection now waits 20 times the last handshake's duration, up to 100 s. client.md still says two servers per second, and lookups.md a fixed rate.
+- `HandshakePool` keeps the tasks of closed channels until their turn, so the limit of 4,096 unauthenticated channels no longer bounds its queue.
+
+| Test | Verdict |
+|---|---|
+| `HandshakePoolTest` | Accepted. The priority order is deleted with its mechanism. The test asserts arrival order, and still that closed channels are skipped |
+| `HandshakeBacklogTest` | Accepted. It requires exactly one handshake per server, but only in the model, so it does not run the server's queue |
+| `failsLookupsOnlyWhenNothingHasAnsweredFor450Millis` | Weaker than the goal, unless the 450 ms are counted for each client. After a 300 ms pause, 2,001 clients still lose 18 to 24 lookups with seeds 1 to 3, although the longest interval without a reply to any client is 428 ms. After 400 ms they lose 1,410 to 1,671, of which 969 to 1,116 fail within 450 ms of a reply to some client. The test counts none of these. It has no bound on excused failures and no comparison with `1a36fec`. It meets 1.05 requests per lookup as a mean over 20 s; the first 2.5 s have 1.11 to 1.13 |

@@ -135,9 +135,9 @@ The second attempt then sent lookups, with load and server hosts already saturat
 The load host opened 1,200 to 1,600 connections a second, of which about 400 remained, and the generators used 1.1 ms of CPU per answer. Two server hosts no longer ran `jstack` within 4 s, and the runner printed no summary;
 the figures are from `bench check` on the load hosts' histories. No older client ran as a control. The background connections add 667 handshakes a second to such a host, so they made its shortage worse.
 
-### A fourth loop, reproduced on one machine and not fixed
+### A fourth loop: abandoned handshakes
 
-A handshake that times out is repeated, and the limit of four does not count reconnects. This command shows it in three minutes, with nine cold servers on two cores:
+A handshake that times out is repeated, and the limit of four does not count reconnects. This command shows it in three minutes, with nine cold servers on one core (the runner scales the core counts down to the eight that it was given):
 
 ```
 run-scenario congested-link link_capacity_percent=0 tls=true clients=2000 rate=3000 connect_threads=500 client_settings=bootstrap_timeout=120s \
@@ -151,8 +151,35 @@ run-scenario congested-link link_capacity_percent=0 tls=true clients=2000 rate=3
 | That, and a backoff of 5 to 40 s after a handshake times out (not committed) | 6,500 to 10,100 | No |
 | That, without the handshake threads' yield (not committed) | 4,900 to 10,300 | No |
 
-The handshake threads had about a sixth of the servers' CPU time; the compilers, the accept threads and the lookup loops had the rest. Next to try: refuse a connection before creating its TLS engine while the backlog is long,
-count reconnects in the client's limit, and connect a small cluster's other zones in the background too.
+The handshake threads had about a sixth of the servers' CPU time; the compilers, the accept threads and the lookup loops had the rest.
+
+Newest-first was a wrong guess. `ss` showed 2,300 connections in each server's kernel accept queue, and thread dumps showed the handshake threads idle. The accept loop is as busy as they are,
+so the backlog forms before the pool, and the server took connections from it that clients had already abandoned.
+
+| Variant, one run each | Connections opened for the 18,000 needed | All clients started |
+|---|---|---|
+| 3baf3cd7 | 259,000 in about three minutes, and rising | No; stopped |
+| A handshake timeout of 30 s in place of 5 | 50,000 in 130 s, and rising | No; stopped |
+| That, and the server accepts its whole backlog at once (not committed) | 24,000 in 75 s, and rising | No; stopped |
+| **A timeout of 120 s, in arrival order** | 18,000, within 1% | Yes, after about 270 s |
+
+So the order is deleted; 44bee589 has it. That one core could not then carry the lookups, and showed a fifth loop: after 5 s of silence the clients replaced 13,000 established connections.
+A client now keeps a silent connection while the server's kernel acknowledges its packets. I first used `TCP_USER_TIMEOUT` for that. It also ends an idle connection after one lost keep-alive probe,
+which closed 74 connections a second in the run below. `TCP_INFO` gives the same evidence without that effect.
+
+### 1,008 servers on one machine
+
+`run-scenario large-cluster`: 84 server JVMs and 84 load JVMs on 32 cores, TLS and 10,000 lookups a second, in single runs. The machine completes 3,000 to 4,300 handshakes a second, and the clients need 672,000 for their own zones.
+
+| Client | Result |
+|---|---|
+| Keeps its handshakes and connections | About 90% of the connections remained. But 55% of the lookups failed in 260 s: they began before the zone was connected, and background handshakes then kept all cores busy. There were 1.4 requests per lookup, by calculation mostly idle pings |
+| Also delays each background connection by 20 times the last handshake's duration, and sends no idle pings. The harness waited for the own zone | The machine stayed 5 to 11% idle. No lookup failed in 300 s, with 1.002 to 1.006 requests per lookup. 90 failed in the warm-up and 34 in the 20 s after; model tests shared the machine. Killing a zone, with under half of the background connections open, failed about a quarter |
+| **Also waits in `build()` while handshakes progress, and uses `TCP_INFO` (31100f9e)**. All 2,000 start at once | None of 885,370 failed, with 1.004 requests per lookup. About 1,500 of 808,000 connections closed. Starting took 220 s, with `bootstrap_timeout=900s` |
+
+With 200 clients at 5,400 a second, on the last row's code without the wait in `build()`, 66,000 lookups failed in the first 30 s and none later. The steady p99 was 2.9 ms.
+A whole zone that stalled, was paused and was killed gave 17, 21 and 191 ms. The first two are the 16 ms that each client waits for its first lookup to each server. The third coincides with 31,000 connection attempts, and was not profiled.
+No older client ran as a control.
 
 ## 2,000 clients at 125%
 
@@ -172,6 +199,25 @@ The last latency falls before the servers' heartbeats recover, so it gave a seco
 With every server stopped for 12 ms of every 50 and 2,000 clients, no lookup failed, with 1.037 requests per lookup and 2.6% cross-zone; the client of 0.2.0 had 1.253 and 11.8% (one run each).
 With nine cold servers on one core, both clients lost most lookups. Some forty compiler threads left each lookup loop 2% of that core.
 
+### The exception for 450 ms of silence
+
+Two tests of a paused link had been changed after they failed. A new one states the goal itself: no lookup fails within 450 ms of a reply to its client. With a pause of 400 ms, 3baf3cd7 broke that in two ways.
+
+| Cause | Failures per seed | Change, each of which removed only its own row |
+|---|---|---|
+| A round trip over half of the timeout shrank the window to one, so the next lookup needed two round trips | 94 to 142, with 2,001 clients | The window shrinks from 7/8 of the timeout |
+| All replicas were silent for 450 ms while other servers answered as late | 2 to 3, with 3 clients | The limit is at least twice the last answer's latency |
+
+On 31100f9e with 16 cores, 2,000 clients at 125% failed no lookup from 10 s after the dip in four runs. The p99 of the next 10 s was 606, 40, 0.39 and 0.57 ms, and 0.5 or less after that; an echo had 1.8.
+But **73,000 to 112,000 lookups failed in the 10 s from the dip**, with 1.06 requests per lookup. The echo has no timeout, and its p99 then was 1,016 ms, so it too was at the limit.
+With `hedge_budget=0 failover_delay=900ms` the result was the same, so prompt hedges are not the amplifier. That leaves the duplicates of lookups that are about to time out, and TCP's retransmissions.
+With 600 and 3 clients, 31 and none failed in the dip, and none after it.
+
+## Faults during swaps, at full size
+
+`run-scenario faults warm_up=20 -- clients=9 -- clients=2001` on 31100f9e; docs/reference/performance.md has the figures. Nine clients are in limits under every fault.
+With 2,001, the worst periods are the first swap without a fault (33 ms) and the kill (22 ms). A load process then holds 667 clients, which all decode each routing change, and it reached 357% of the four cores that are its share.
+
 ## 2,001 clients on separate machines
 
 `sparse-clients keys=10000000` on 3ee5af28, one run each, with up to 33% steal time. No lookup failed. The p99 was 19.6 ms with TLS (echo 14.5) and 24.1 without (echo 17.9): 1.35 times the echo in both, against a goal of 1.25.
@@ -182,6 +228,5 @@ The network faults started 8 s after their labelled windows, so their latencies 
 
 - The model's batch cases have little margin. Goodput is about 90-92% against a limit of 90%, and small changes move single cases across it: bulk delays of 5 and 10 ms failed one and two cases at 88.6-89.8%.
   Constants were tuned with the committed seeds in view. On drafts, one or two of nine seeds lost some batches of 2,000 keys beside a mostly stopped zone.
-- The two tests of a paused link were changed after they failed, and promise-check.md has their review. They are weaker than the goal: with 2,001 clients, a pause of 300 ms fails about 20 lookups in the model.
 - With 600 clients at 150%, one of three runs on 3baf3cd7 had a p99 of 451 ms and 22% cross-zone answers before the dip. The other two had 23 and 30% cross-zone answers during it, where a run of 368f9775 on another machine had 5%. Neither was traced.
 - With a whole zone killed, that zone's p99 rose from 9 to 33 ms, with no failed lookup. The cause was not profiled.

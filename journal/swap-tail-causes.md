@@ -118,3 +118,27 @@ Latencies are in ms, for the worst window. A swap includes its deletion, and "st
 | 8320343 | 8.1 (4.3 to 19.7) | 0.40 to 0.52 | 8.8 to 14.8 |
 
 Fourteen of the 15 first lookups were below the p99 of their run, but they are still slower than a typical lookup.
+
+## The first window is deoptimization
+
+A temporary build recorded each lookup over 0.5 ms, beside `-Xlog:deoptimization=debug` of the server and the load process, through two swaps in memory. In the 400 ms after the first routing change,
+742 lookups were slow and the JVMs deoptimized 47 times. At the start of the second swap, 124 were slow and they deoptimized 6 times. Another benchmark ran on other cores.
+
+The server's traps were in Netty's buffer allocator, which the first routing push uses in a new way. The client's were in `ByteBuf` type checks, `RoutingView.tryRefresh` and the version lists.
+All are inlined into the lookup path. So the cost belongs to the first swap of a process, and most earlier measurements contained only that one.
+
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` in both JVMs gave a first-window p99 of 0.50, 0.60 and 0.60 ms, against 0.61, 1.48 and 0.65 in alternating runs.
+That is within the spread of the steady windows, and it disables speculation in all code, so it was not adopted.
+
+## The curve for patches
+
+`swap-patched keys=40000000 generations=9 window=5 warm_up=20 'steps=wait:15 swap'`, with `server.base_disk_rate` varied, twice each. Other benchmarks ran on other cores.
+The figure is the median p99 of the transfer's windows minus that of the steady ones.
+
+| MB/s | Added p99, ms |
+|---|---|
+| 100 | 0.10; -0.02 |
+| 160 | 0.85, beside the trace above; 0.01 |
+| **250** | 0.22; 0.14 |
+
+250 MB/s adds about the allowed 0.2 ms, so it stays the disk's base rate. The machine of "Swaps of a minute" added over twice as much at that rate.

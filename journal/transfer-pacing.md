@@ -27,7 +27,7 @@ and 3 to 6 on a quiet one. That resolves little below 0.2 ms on the quiet machin
 | None; the next thread spins for the permit; 512 KiB and 1 MiB | 1,067, 1.06, 2.24 and 1,325, 1.61, 2.51 | |
 | The same for a patch | 641, 0.70, 1.26 and 783, 1.09, 1.82 | |
 
-100 MB/s adds about the allowed 0.2 ms, so it is the network's base rate. The disk's 250 MB/s is what 10 GB in 45 s needs; it does not come from a curve.
+100 MB/s adds about the allowed 0.2 ms, so it is the network's base rate. The disk's 250 MB/s is what 10 GB in 45 s needs; [a later curve](swap-tail-causes.md#the-curve-for-patches) supports it.
 I ran the paced patches only beside idle-priority loops that kept the virtual CPUs awake, expecting less noise. The loops raised the p99 from 0.7 to 3.3 ms and
 slowed the transfers to under 80 MB/s, so those cases were lost.
 

@@ -5,6 +5,7 @@ import static io.flipstore.client.internal.SharedSlowdownTest.assertHarmless;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.protocol.Limits;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HandshakeBacklogTest {
@@ -43,6 +44,23 @@ class HandshakeBacklogTest {
     assertThat(model.clients)
         .extracting(client -> client.handshakeCount)
         .containsOnly(SERVER_COUNT);
+  }
+
+  @Test
+  void failsFastInASecondPauseAfterLateAnswers() {
+    model.startClients(1);
+    model.runLoad(LOAD, 1, 1);
+    model.servers.forEach(server -> server.pausedUntilNanos = model.nowNanos + 3 * SECOND);
+    model.runLoad(LOAD, 1, 0.1);
+    // The late answers empty the retry budget, and time restores it.
+    model.runUntil(model.nowNanos + 15 * SECOND);
+
+    model.servers.forEach(server -> server.pausedUntilNanos = model.nowNanos + 20 * SECOND);
+    model.sendRequests(LOAD, 1, 0.8);
+    List<Double> endedLookups = model.sendRequests(LOAD, 1, 1);
+    model.runUntil(model.nowNanos + 5 * MILLISECOND);
+
+    assertThat(endedLookups.size()).isEqualTo(LOAD);
   }
 
   @Test

@@ -169,7 +169,9 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   /** Returns false behind a shared queue, where the answers of other servers are about as late. */
   private boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
     return endpoint.isUnresponsive(nowNanos)
-        && endpoint.getReplyWaitNanos(nowNanos) > 2 * lastLatencyNanos;
+        && (!pool.hasInputSince(nowNanos - pool.unresponsiveNanos)
+            || endpoint.getReplyWaitNanos(nowNanos)
+                > 2 * Math.min(lastLatencyNanos, pool.unresponsiveNanos));
   }
 
   private boolean hasResponsiveReplica(T lookup, List<Replica> replicas, long nowNanos) {

@@ -4,18 +4,20 @@ import io.flipstore.server.lookup.system.Libc;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * Runs the computations of TLS handshakes on threads that never preempt a lookup loop. Thread-safe.
  */
 public final class HandshakePool implements AutoCloseable {
-  private final ExecutorService threads;
+  private final ThreadPoolExecutor threads;
 
   public HandshakePool(int threadCount) {
     threads =
-        Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("tls-handshake", true));
+        (ThreadPoolExecutor)
+            Executors.newFixedThreadPool(
+                threadCount, new DefaultThreadFactory("tls-handshake", true));
   }
 
   /**
@@ -23,12 +25,11 @@ public final class HandshakePool implements AutoCloseable {
    * closed.
    */
   public Executor createExecutor(Channel channel) {
-    return computation ->
-        threads.execute(() -> {
-          if (channel.isOpen()) {
-            runComputation(computation);
-          }
-        });
+    return computation -> {
+      Runnable task = () -> runComputation(computation);
+      threads.execute(task);
+      channel.closeFuture().addListener(_ -> threads.remove(task));
+    };
   }
 
   @Override

@@ -14,7 +14,7 @@ class HandshakeBacklogTest {
   private static final int LOAD = 3000;
   private static final long SECOND = 1000 * MILLISECOND;
 
-  private final QueueingModel model =
+  private QueueingModel model =
       new QueueingModel(1, SERVERS_PER_ZONE, 10 * LOAD, /* clientsPerZone= */ 0);
 
   @Test
@@ -48,6 +48,8 @@ class HandshakeBacklogTest {
 
   @Test
   void failsFastInASecondPauseAfterLateAnswers() {
+    // With more servers than replicas, the IsolationDetector would fail the lookups instead.
+    model = new QueueingModel(1, /* serversPerGroup= */ 1, 10 * LOAD, /* clientsPerZone= */ 0);
     model.startClients(1);
     model.runLoad(LOAD, 1, 1);
     model.servers.forEach(server -> server.pausedUntilNanos = model.nowNanos + 3 * SECOND);

@@ -208,6 +208,8 @@ Two tests of a paused link had been changed after they failed. A new one states 
 | A round trip over half of the timeout shrank the window to one, so the next lookup needed two round trips | 94 to 142, with 2,001 clients | The window shrinks from 7/8 of the timeout |
 | All replicas were silent for 450 ms while other servers answered as late | 2 to 3, with 3 clients | The limit is at least twice the last answer's latency |
 
+The second change first had no bound, and the promise check found that one very late answer then delayed fast failure by 5 s. Since 82dae057 the limit is at most 900 ms, and is extended only while replies arrive.
+
 On 31100f9e with 16 cores, 2,000 clients at 125% failed no lookup from 10 s after the dip in four runs. The p99 of the next 10 s was 606, 40, 0.39 and 0.57 ms, and 0.5 or less after that; an echo had 1.8.
 But **73,000 to 112,000 lookups failed in the 10 s from the dip**, with 1.06 requests per lookup. The echo has no timeout, and its p99 then was 1,016 ms, so it too was at the limit.
 With `hedge_budget=0 failover_delay=900ms` the result was the same, so prompt hedges are not the amplifier. That leaves the duplicates of lookups that are about to time out, and TCP's retransmissions.
@@ -215,7 +217,13 @@ With 600 and 3 clients, 31 and none failed in the dip, and none after it.
 
 ## Faults during swaps, at full size
 
-`run-scenario faults warm_up=20 -- clients=9 -- clients=2001` on 31100f9e; docs/reference/performance.md has the figures. Nine clients are in limits under every fault.
+`run-scenario faults warm_up=20 -- clients=9 -- clients=2001` on 31100f9e, one run each on 32 cores. No lookup failed in 45 million. The figures are p90 / p99 in ms, and nine clients are in limits under every fault.
+
+| Clients | Steady | Swap | Slow disk | Delay | Loss | Stalls | Pause | Cut-off | Kill | Rolling restart |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 9 | 0.5 / 1.4 | 0.7 / 2.0 | 1.6 / 3.1 | 1.6 / 2.7 | 1.6 / 2.7 | 1.0 / 2.5 | 1.5 / 2.5 | 1.6 / 2.6 | 1.5 / 2.1 | 1.5 / 2.1 |
+| 2,001 | 0.7 / 1.2 | 3.6 / 33 | 2.3 / 5.8 | 2.1 / 4.3 | 1.9 / 4.7 | 2.2 / 5.2 | 2.0 / 6.2 | 2.1 / 5.2 | 3.8 / 22 | 2.6 / 7.6 |
+
 With 2,001, the worst periods are the first swap without a fault (33 ms) and the kill (22 ms). A load process then holds 667 clients, which all decode each routing change, and it reached 357% of the four cores that are its share.
 
 ## 2,001 clients on separate machines
@@ -226,6 +234,9 @@ The network faults started 8 s after their labelled windows, so their latencies 
 
 ## Open
 
+- The test of the 450 ms exception counts silence per client. With 2,001 clients, a pause of 300 ms still fails 18 to 24 lookups, although some client hears a reply within 428 ms.
+- If all servers stop again directly after answers that had expired, the retry budget is empty. In the model, lookups then take about 100 ms to fail, with or without the extended limit.
+- `SocketConnection.isHostReachable` was checked on real processes with pauses and partitions, and has no test of its own.
 - The model's batch cases have little margin. Goodput is about 90-92% against a limit of 90%, and small changes move single cases across it: bulk delays of 5 and 10 ms failed one and two cases at 88.6-89.8%.
   Constants were tuned with the committed seeds in view. On drafts, one or two of nine seeds lost some batches of 2,000 keys beside a mostly stopped zone.
 - With 600 clients at 150%, one of three runs on 3baf3cd7 had a p99 of 451 ms and 22% cross-zone answers before the dip. The other two had 23 and 30% cross-zone answers during it, where a run of 368f9775 on another machine had 5%. Neither was traced.

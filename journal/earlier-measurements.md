@@ -1,7 +1,45 @@
 # Earlier measurements
 
-docs/reference/performance.md has the current figures. This file keeps the earlier ones: first those of release 0.2.0, then those from before it.
-In the first part, "the release" is 0.1.0 (`1a36fec`), and the commands are those of commit `8320343`.
+docs/reference/performance.md has the current figures. This file keeps the earlier ones: first those of `3baf3cd7`, then those of release 0.2.0, and then those from before it.
+In the second part, "the release" is 0.1.0 (`1a36fec`), and the commands are those of commit `8320343`.
+
+# Measurements of 3baf3cd7
+
+The commands are arguments of `run-scenario`.
+
+## Comparison with release 0.2.0
+
+Each figure is the median and range of three alternating runs. The three scenarios ran at the same time on separate cores of one 32-core AMD EPYC machine.
+
+| Scenario | Measure | This release | Release 0.2.0 | Goal |
+|---|---|---|---|---|
+| Swap | p99 before the swap | 0.70 ms (0.62 to 1.88) | 0.65 ms (0.62 to 0.81) | |
+| Swap | p99 during the swap, deletion included | 1.37 ms (1.10 to 2.06) | 2.24 ms (2.18 to 2.29) | 0.2 ms more than before it |
+| Swap | Download rate at the default settings | 100 MB/s | 992 MB/s (954 to 1,022) | |
+| Skewed load | Time from `publish` to live, apart from the download | 4.2 s (4.0 to 4.2) | 34.6 s (34.5 to 34.9) | 5 s |
+| Congested link | Lookups that failed from 10 s after the dip | None | 88% | None |
+| Congested link | p99 from 10 s after the dip | 0.87 ms (0.83 to 0.89) | Among the failures | 1.5 times the 2.9 ms of a TCP echo |
+| Congested link | Lookups that failed in the 10 s from the dip | 0.9% (0.1 to 6.8%) | 90% | |
+
+- **Swap** is `swap keys=50000000 'steps=skip:4 wait:20 swap'`. One four-core server answers 25,000 uncached lookups per second while every value of a 2.5 GB table is replaced.
+- **Skewed load** is `swap-zipf keys=10000000 disk_servers=`. The time includes 3 s in which the coordinator checks the new version.
+- **Congested link** is `congested-link server_cores=4 load_cores=4 node_settings=lookup.threads=1 warm_up=20`. Six hundred clients share a link with 50% spare capacity, whose capacity dips to half of the load for one second.
+  Release 0.2.0 was already failing before the dip. In one run of this release, a queue formed before the dip and raised the p99 to 451 ms, with no failed lookup.
+
+## 2,001 clients on separate machines
+
+Nine four-core servers, with one copy in each zone, answered 54,000 uncached lookups per second. Each column is one run of `sparse-clients keys=10000000`.
+The network was a slow tunnel and the machines had up to 33% steal time, so the figures are meaningful only beside the TCP echo, which only returns each request.
+
+| Period | p99 with TLS | p99 without TLS | Goal |
+|---|---|---|---|
+| TCP echo, which never uses TLS | 14.5 ms | 17.9 ms | |
+| No fault | 19.6 ms | 24.1 ms | 1.25 times the echo |
+| One server stalls repeatedly. | 23.2 ms | | 1.5 times that without a fault |
+| One server's disk is slow. | 32.5 ms | | The same |
+| One server is killed and restarts. | 30.3 ms | | The same |
+
+No lookup failed. The run with TLS also included added delay, packet loss, a server that was cut off and a zone that was cut off. Their latency was not measured.
 
 # Measurements of release 0.2.0
 

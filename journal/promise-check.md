@@ -322,3 +322,5 @@ until every lookup failed within 100 ms. Earlier lookups waited up to their time
 | `HandshakePoolTest` | Accepted. The priority order is deleted with its mechanism. The test asserts arrival order, and still that closed channels are skipped |
 | `HandshakeBacklogTest` | Accepted. It requires exactly one handshake per server, but only in the model, so it does not run the server's queue |
 | `failsLookupsOnlyWhenNothingHasAnsweredFor450Millis` | Weaker than the goal, unless the 450 ms are counted for each client. After a 300 ms pause, 2,001 clients still lose 18 to 24 lookups with seeds 1 to 3, although the longest interval without a reply to any client is 428 ms. After 400 ms they lose 1,410 to 1,671, of which 969 to 1,116 fail within 450 ms of a reply to some client. The test counts none of these. It has no bound on excused failures and no comparison with `1a36fec`. It meets 1.05 requests per lookup as a mean over 20 s; the first 2.5 s have 1.11 to 1.13 |
+
+82dae057 bounds the limit of silence and the queue of handshake tasks. Its author repeated `bin/promise-check` on it, and all 118 scenarios passed.

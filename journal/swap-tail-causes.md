@@ -142,3 +142,12 @@ The figure is the median p99 of the transfer's windows minus that of the steady 
 | **250** | 0.22; 0.14 |
 
 250 MB/s adds about the allowed 0.2 ms, so it stays the disk's base rate. The machine of "Swaps of a minute" added over twice as much at that rate.
+
+## Swaps of a minute on 82dae057
+
+`swap keys=120000000 warm_up=20 'steps=skip:4 wait:20 swap wait:10 swap wait:10 swap'` ran with no other load in the virtual machine, but with up to 9% steal time. No lookup failed. The p99 of each 10 s, in ms:
+
+3.09 2.67 2.40 2.42 2.54 1.32 1.76 2.22 1.51 1.77 0.84 1.25 1.69 3.60 4.61 3.71 4.29 4.32 4.83 6.69 8.38 11.1 8.90 3.22 1.58 0.51 0.43 0.49 0.53 0.48 0.39 0.34 0.36 0.40 0.58
+
+The second swap reached 11.1 ms and slowed to 49 MB/s. The third stayed at or below 0.58 ms, which is 0.15 above the steady window before it. No older release ran through the same period,
+so the machine is the likely cause of the second swap's tail, but not a proven one. In three alternating pairs of shorter swaps afterwards, the p99 was level with that of 0.2.0.

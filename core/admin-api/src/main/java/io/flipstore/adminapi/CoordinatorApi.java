@@ -1,5 +1,7 @@
 package io.flipstore.adminapi;
 
+import java.time.Duration;
+
 /** The names that {@link CoordinatorClient} and the coordinator's HTTP routes share. */
 public final class CoordinatorApi {
   /** Grows with each incompatible change of a message. Adding a field is compatible. */
@@ -15,6 +17,18 @@ public final class CoordinatorApi {
   public static final String NOT_LEADER_CODE = "not_leader";
 
   public static final String LEADER_DETAIL = "leader_id";
+
+  /** The query parameter that is equal in all copies of one changing request. */
+  public static final String REQUEST_ID_PARAMETER = "request_id";
+
+  /** The query parameter, and the detail of {@link #TICKET_REQUIRED_CODE}, that holds a ticket. */
+  public static final String TICKET_PARAMETER = "ticket";
+
+  /** The error code that asks the caller to send its request again with the enclosed ticket. */
+  public static final String TICKET_REQUIRED_CODE = "ticket_required";
+
+  /** How long after the leader has issued a ticket its request can take effect. */
+  public static final Duration TICKET_LIFETIME = Duration.ofSeconds(5);
 
   public static final String HEARTBEAT_PATH = "/v1/heartbeat";
   public static final String HEARTBEAT_DELTA_PATH = "/v1/heartbeat/delta";

@@ -6,6 +6,7 @@ import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.DropResult;
 import io.flipstore.adminapi.admin.IdempotencyKey;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.PurgeRequest;
@@ -162,7 +163,7 @@ public final class CoordinatorClient {
 
   /** Sends the request once. {@link SwapWaiter#publish} repeats it until it is decided. */
   public PublishResult requestPublish(PublishRequest request) {
-    return callLeader(
+    return callWithChange(
         selectPath(CoordinatorApi.PUBLISH_PATH, request.ifVersion() != null),
         request,
         PublishResult.class);
@@ -170,7 +171,7 @@ public final class CoordinatorClient {
 
   /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
   public PublishResult requestDatasetPublish(DatasetPublishRequest request) {
-    return callLeader(
+    return callWithChange(
         selectPath(CoordinatorApi.PUBLISH_DATASET_PATH, request.ifVersion() != null),
         request,
         PublishResult.class);
@@ -178,12 +179,12 @@ public final class CoordinatorClient {
 
   /** Creates or extends a dataset. Repeat the call while the result has a wait reason. */
   public DatasetStatus createDataset(DatasetDefinition definition) {
-    return callLeader(CoordinatorApi.CREATE_DATASET_PATH, definition, DatasetStatus.class);
+    return callWithChange(CoordinatorApi.CREATE_DATASET_PATH, definition, DatasetStatus.class);
   }
 
   /** Sends the request once. {@link SwapWaiter#waitForDecision} repeats it until it is decided. */
   public PublishResult requestStage(StageRequest request) {
-    return callLeader(
+    return callWithChange(
         selectPath(CoordinatorApi.STAGE_PATH, request.keepsOtherBuild()),
         request,
         PublishResult.class);
@@ -191,7 +192,7 @@ public final class CoordinatorClient {
 
   /** Removes the build from the servers if it is the table's staged build. */
   public void unstageBuild(String table, BuildId buildId) {
-    connection.sendRequest(
+    connection.sendChange(
         getTablePath(table) + "/unstage", new UnstageRequest(buildId), retryTimeout);
   }
 
@@ -225,7 +226,7 @@ public final class CoordinatorClient {
 
   /** Sends the request once. {@link SwapWaiter#rollBack} repeats it until it is decided. */
   public PublishResult requestRollback(RollbackRequest request) {
-    return callLeader(CoordinatorApi.ROLLBACK_PATH, request, PublishResult.class);
+    return callWithChange(CoordinatorApi.ROLLBACK_PATH, request, PublishResult.class);
   }
 
   /** Returns the earlier publish or rollback that has {@code key}. */
@@ -239,16 +240,22 @@ public final class CoordinatorClient {
 
   /** Sets the policy fields in {@code changes}, by their JSON names, and returns the new policy. */
   public TablePolicy updatePolicy(String table, Map<String, Object> changes) {
-    return callLeader(getTablePath(table) + "/policy", changes, TablePolicy.class);
+    return callWithChange(getTablePath(table) + "/policy", changes, TablePolicy.class);
   }
 
-  public void dropTable(String table) {
-    sendCommand(getTablePath(table) + "/drop");
+  /** Drops the table. Poll {@link #getDropResult} while servers are pending. */
+  public DropResult dropTable(String table) {
+    return callWithChange(getTablePath(table) + "/drop", Map.of(), DropResult.class);
+  }
+
+  /** Returns how far the table's last drop has reached the servers. */
+  public DropResult getDropResult(String table) {
+    return callLeader(getTablePath(table) + "/drop", null, DropResult.class);
   }
 
   /** Bars rollback to the builds that are not served, and starts deleting them everywhere. */
   public PurgeResult purgeTable(String table, boolean isForced) {
-    return callLeader(
+    return callWithChange(
         getTablePath(table) + "/purge", new PurgeRequest(isForced), PurgeResult.class);
   }
 
@@ -257,7 +264,7 @@ public final class CoordinatorClient {
    * call until {@link PurgeResult#isBucketPurged()}.
    */
   public PurgeResult purgeBucket(String table) {
-    return callLeader(getTablePath(table) + "/purge-bucket", Map.of(), PurgeResult.class);
+    return callWithChange(getTablePath(table) + "/purge-bucket", Map.of(), PurgeResult.class);
   }
 
   public void drainServer(String serverId) {
@@ -315,7 +322,11 @@ public final class CoordinatorClient {
   }
 
   private void sendCommand(String path) {
-    connection.sendRequest(path, Map.of(), retryTimeout);
+    connection.sendChange(path, Map.of(), retryTimeout);
+  }
+
+  private <T> T callWithChange(String path, Object request, Class<T> responseType) {
+    return parseResponse(connection.sendChange(path, request, retryTimeout), responseType);
   }
 
   private <T> T callLeader(String path, @Nullable Object request, Class<T> responseType) {

@@ -31,6 +31,11 @@ final class LeaderConnection {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  @FunctionalInterface
+  private interface Attempt {
+    byte[] sendTo(CoordinatorAddress coordinator) throws IOException;
+  }
+
   private final ServiceClient client;
   private final List<CoordinatorAddress> coordinators;
   private final Map<String, Long> failureNanosById = new ConcurrentHashMap<>();
@@ -46,6 +51,28 @@ final class LeaderConnection {
    * connection. A null {@code body} makes a GET.
    */
   byte[] sendRequest(String path, @Nullable Object body, Duration retryTimeout) {
+    return callLeader(
+        path, retryTimeout, coordinator -> sendToCoordinator(coordinator, path, "", body));
+  }
+
+  /** Like {@link #sendRequest}, but no copy of the request takes effect after this has returned. */
+  byte[] sendChange(String path, Object body, Duration retryTimeout) {
+    TicketedRequest request = new TicketedRequest();
+    try {
+      return callLeader(
+          path,
+          retryTimeout,
+          coordinator ->
+              request.sendWithTicket(query -> sendToCoordinator(coordinator, path, query, body)));
+    } catch (AdminException e) {
+      if (e.getCode() == Code.UNAVAILABLE) {
+        sleepBeforeRetry(request.getRemainingLifetime());
+      }
+      throw e;
+    }
+  }
+
+  private byte[] callLeader(String path, Duration retryTimeout, Attempt attempt) {
     long startNanos = System.nanoTime();
     while (true) {
       Map<String, Exception> failures = new TreeMap<>();
@@ -53,7 +80,7 @@ final class LeaderConnection {
       while (!remaining.isEmpty()) {
         CoordinatorAddress coordinator = removeBestCandidate(remaining);
         try {
-          return sendToCoordinator(coordinator, path, body);
+          return attempt.sendTo(coordinator);
         } catch (IOException e) {
           failureNanosById.put(coordinator.id(), System.nanoTime());
           failures.put(coordinator.id() + " at " + coordinator.address(), e);
@@ -90,9 +117,10 @@ final class LeaderConnection {
   }
 
   private byte[] sendToCoordinator(
-      CoordinatorAddress coordinator, String path, @Nullable Object body) throws IOException {
+      CoordinatorAddress coordinator, String path, String querySuffix, @Nullable Object body)
+      throws IOException {
     String method = body == null ? "GET" : "POST";
-    String target = CoordinatorApi.addVersion(path);
+    String target = CoordinatorApi.addVersion(path) + querySuffix;
     failureNanosById.remove(coordinator.id());
     try {
       byte[] response =

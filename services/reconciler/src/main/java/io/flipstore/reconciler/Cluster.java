@@ -16,6 +16,7 @@ import io.flipstore.reconciler.rollout.Dataset;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.TableRecord;
@@ -36,6 +37,7 @@ public final class Cluster {
   public final ReconcilerClock clock;
   public final EventLog events;
   public final Fleet fleet;
+  public final EarlierLeases earlierLeases;
   public final HistoryGaps historyGaps = new HistoryGaps(this);
   public final NavigableMap<String, Table> tables = new TreeMap<>();
   public final NavigableMap<String, Dataset> datasets = new TreeMap<>();
@@ -60,6 +62,7 @@ public final class Cluster {
   /** The routing reaches this revision at the next update, even if its content is unchanged. */
   long requestedRevision;
 
+  final AppliedRequests appliedRequests;
   private ClusterState state;
 
   Cluster(String id, long epoch, SwapSettings settings, ReconcilerClock clock, ClusterState state) {
@@ -74,6 +77,8 @@ public final class Cluster {
     revision = Routing.createRevision(epoch, 0);
     revisionMillis = termStartMillis;
     fleet = new Fleet(state.servers(), termStartMillis);
+    earlierLeases = new EarlierLeases(this, state.control().maxLeaseMillis());
+    appliedRequests = new AppliedRequests(state.control().appliedRequestIds());
     for (PlacementRecord record : state.placements()) {
       placements.put(record.buildId(), Placement.fromRecord(record, fleet));
     }
@@ -83,6 +88,9 @@ public final class Cluster {
         .forEach((name, records) ->
             loadDataset(name, records).recordFlip(termStartMillis, revision + 1));
     for (Table table : tables.values()) {
+      if (table.isDropped()) {
+        table.recordDropRevision(termStartMillis, revision + 1);
+      }
       for (Version version : table.getRoutedVersions()) {
         getPlacement(version).wasActivatedBeforeTerm |= version.getState() != VersionState.STAGING;
       }
@@ -154,7 +162,8 @@ public final class Cluster {
   }
 
   private Dataset loadDataset(String name, List<TableRecord> records) {
-    Dataset dataset = Dataset.fromRecords(name, records, termStartMillis + timing.leaseMillis);
+    Dataset dataset =
+        Dataset.fromRecords(name, records, termStartMillis + earlierLeases.getMaxLeaseMillis());
     datasets.put(name, dataset);
     dataset.getTables().forEach(table -> tables.put(table.name, table));
     return dataset;
@@ -211,7 +220,8 @@ public final class Cluster {
             fleet.toRecords(),
             tables.values().stream().map(Table::toRecord).toList(),
             placements.values().stream().map(Placement::toRecord).toList(),
-            events.getDurableEvents());
+            events.getDurableEvents(),
+            new ControlRecord(appliedRequests.getRequestIds(), earlierLeases.getMaxLeaseMillis()));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

@@ -138,6 +138,7 @@ public final class Reconciler {
   /** Makes all decisions that are due, and updates the routing. Call it at least every 100 ms. */
   public void tick() {
     cluster.readClock();
+    cluster.earlierLeases.forgetIfEnded();
     failures.detectFailures();
     heartbeats.updateQuorumFlags();
     cluster.historyGaps.removeUnseenGaps();
@@ -192,6 +193,16 @@ public final class Reconciler {
   /** Returns the routing as of the last {@link #tick()}; the same object while it is unchanged. */
   public Routing getRouting() {
     return routing.getRouting();
+  }
+
+  /** Returns whether the request has taken effect, under this leader or an earlier one. */
+  public boolean isApplied(String requestId) {
+    return cluster.appliedRequests.isApplied(requestId);
+  }
+
+  /** Notes that the request has taken effect. */
+  public void markApplied(String requestId) {
+    cluster.appliedRequests.addRequest(requestId);
   }
 
   /** Requests a publish. Repeat the request until it is published or rejected. */
@@ -290,6 +301,7 @@ public final class Reconciler {
     Table dropped = cluster.getTable(table);
     if (!dropped.getRoutedVersions().isEmpty()) {
       dropped.getDataset().recordFlip(cluster.nowMillis, cluster.requestRevision());
+      dropped.recordDropRevision(cluster.nowMillis, cluster.requestRevision());
     }
     stagedBuilds.unstageBuild(dropped);
     dropped.getDataset().dropTable(dropped, cluster.clock.getEpochMillis());
@@ -297,10 +309,16 @@ public final class Reconciler {
     cluster.events.addWarning("Dropped table %s", table);
   }
 
-  /** Returns whether a client that starts now learns of the table's last flip or drop. */
-  public boolean isRoutingPropagated(String table) {
+  /** Returns the servers that may still answer from a version that a drop has removed. */
+  public List<String> getDropPendingServerIds(String table) {
     cluster.readClock();
-    return retirement.isFlipPropagated(cluster.getTable(table).getDataset());
+    Table dropped = cluster.getTable(table);
+    long maxLeaseMillis = cluster.earlierLeases.getMaxLeaseMillis();
+    return cluster.fleet.getServers().stream()
+        .filter(server -> dropped.mayServeDroppedVersion(server, cluster.nowMillis, maxLeaseMillis))
+        .map(server -> server.id)
+        .sorted()
+        .toList();
   }
 
   /** Notes the highest version in the bucket's drop record of a table. */

@@ -85,11 +85,13 @@ class SwapScenarioTest extends ScenarioFixture {
     cluster.servers.getFirst().pauseEndMillis = cluster.getNowMillis() + 2_000;
 
     getReconciler().dropTable(TABLE);
-    waitUntil(() -> getReconciler().isRoutingPropagated(TABLE));
+    waitUntil(() -> getReconciler().getDropPendingServerIds(TABLE).isEmpty());
 
     assertThat(cluster.servers).noneMatch(server -> server.routing.tables().containsKey(TABLE));
     getReconciler().dropTable(TABLE);
-    assertThat(getReconciler().isRoutingPropagated(TABLE)).as("after a repeated drop").isTrue();
+    assertThat(getReconciler().getDropPendingServerIds(TABLE))
+        .as("after a repeated drop")
+        .isEmpty();
   }
 
   private void waitUntil(BooleanSupplier condition) {

@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DropResult;
 import io.flipstore.adminapi.admin.PurgeRequest;
 import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.adminapi.status.DatasetStatus;
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.coordinator.leader.CurrentRequest;
 import io.flipstore.coordinator.leader.TablePolicies;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.Reconciler;
@@ -17,6 +19,7 @@ import io.flipstore.runtime.Json;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -40,6 +43,14 @@ final class AdminRoutes {
     router.addRoute("POST", getTableRoute("unfreeze"), exchange -> setFrozen(exchange, false));
     router.addRoute("POST", CoordinatorApi.CREATE_DATASET_PATH, this::createDataset);
     router.addRoute("POST", getTableRoute("drop"), this::dropTable);
+    router.addRoute(
+        "GET",
+        getTableRoute("drop"),
+        exchange -> {
+          String table = Limits.checkTableName(exchange.getPathParameter("table"));
+          exchange.requireRight(Right.ADMIN, table);
+          return getDropResult(table);
+        });
     addServerCommand(router, "drain", Reconciler::drainServer);
     addServerCommand(router, "undrain", Reconciler::undrainServer);
     addServerCommand(router, "decommission", Reconciler::decommissionServer);
@@ -104,12 +115,13 @@ final class AdminRoutes {
         reconciler -> {
           command.accept(reconciler, change.target());
           return Map.of();
-        });
+        },
+        _ -> Map.of());
   }
 
-  private Object dropTable(Exchange exchange) throws Exception {
+  private DropResult dropTable(Exchange exchange) throws Exception {
     Change change = createTableChange(exchange, "drop", Map.of());
-    Object result = runCommand(exchange, change, Reconciler::dropTable);
+    runCommand(exchange, change, Reconciler::dropTable);
     leader
         .requireTerm()
         .recorder()
@@ -117,22 +129,22 @@ final class AdminRoutes {
             change.target(),
             "Table '%s' is no longer served, but the drop is not final until the bucket records it. Repeat the drop"
                 .formatted(change.target()));
-    waitForPropagation(change.target());
+    long startNanos = System.nanoTime();
+    DropResult result;
+    // Each call blocks for one cycle of the leader's loop.
+    do {
+      result = getDropResult(change.target());
+    } while (!result.pendingServerIds().isEmpty()
+        && System.nanoTime() - startNanos < PROPAGATION_TIMEOUT.toNanos());
     return result;
   }
 
-  /** A timeout is no error, because a repeated drop could hit a version published meanwhile. */
-  private void waitForPropagation(String table) throws Exception {
-    long startNanos = System.nanoTime();
-    boolean isPropagated = false;
-    // Each call blocks for one cycle of the leader's loop.
-    while (!isPropagated && System.nanoTime() - startNanos < PROPAGATION_TIMEOUT.toNanos()) {
-      isPropagated =
-          leader
-              .requireTerm()
-              .loop()
-              .callReconciler(reconciler -> reconciler.isRoutingPropagated(table));
-    }
+  private DropResult getDropResult(String table) {
+    return new DropResult(
+        leader
+            .requireTerm()
+            .loop()
+            .callReconciler(reconciler -> reconciler.getDropPendingServerIds(table)));
   }
 
   private TablePolicy updatePolicy(Exchange exchange) throws Exception {
@@ -148,7 +160,8 @@ final class AdminRoutes {
               TablePolicy policy = mergePolicy(current, changes);
               reconciler.setPolicy(change.target(), policy);
               return policy;
-            });
+            },
+            reconciler -> TablePolicies.getPolicy(reconciler.getState(), change.target()));
     leader.requireTerm().recorder().tryConfirmTable(change.target());
     return result;
   }
@@ -160,7 +173,8 @@ final class AdminRoutes {
     return callReconciler(
         exchange,
         change,
-        reconciler -> new PurgeResult(reconciler.purgeTable(change.target(), request.isForced())));
+        reconciler -> new PurgeResult(reconciler.purgeTable(change.target(), request.isForced())),
+        _ -> new PurgeResult(List.of()));
   }
 
   private PurgeResult purgeBucket(Exchange exchange) throws Exception {
@@ -172,10 +186,22 @@ final class AdminRoutes {
         PurgeResult::isBucketPurged);
   }
 
-  private <T> T callReconciler(Exchange exchange, Change change, Function<Reconciler, T> command)
+  /** {@code repetition} answers a further copy of a request that has taken effect. */
+  private <T> T callReconciler(
+      Exchange exchange,
+      Change change,
+      Function<Reconciler, T> command,
+      Function<Reconciler, T> repetition)
       throws Exception {
     return audit.applyChange(
-        exchange, change, () -> leader.requireTerm().loop().callReconciler(command), _ -> true);
+        exchange,
+        change,
+        () ->
+            leader
+                .requireTerm()
+                .loop()
+                .callReconciler(CurrentRequest.applyOnce(command, _ -> true, repetition)),
+        _ -> true);
   }
 
   private static TablePolicy mergePolicy(TablePolicy policy, ObjectNode changes) {

@@ -14,9 +14,11 @@ import java.util.Optional;
 /** Adds the coordinator API to an HTTP service. Every route needs a valid token. */
 public final class ApiRouter {
   private final HttpService http;
+  private final LeaderAccess leader;
 
-  private ApiRouter(HttpService http) {
+  private ApiRouter(HttpService http, LeaderAccess leader) {
     this.http = http;
+    this.leader = leader;
   }
 
   public static void addRoutes(
@@ -25,8 +27,9 @@ public final class ApiRouter {
       RoleSource roles,
       StartGate gate,
       HistoryReplica history) {
-    ApiRouter router = new ApiRouter(http);
+
     LeaderAccess leader = new LeaderAccess(roles, new ServiceClient(context.getConfiguration()));
+    ApiRouter router = new ApiRouter(http, leader);
     AuditLog audit = new AuditLog(context.getDataDirectory());
     new HeartbeatRoute(leader).addTo(router);
     new LatencyRoutes(roles, history).addTo(router);
@@ -43,7 +46,7 @@ public final class ApiRouter {
         method,
         path,
         exchange -> {
-          Object result = handler.handle(exchange);
+          Object result = leader.callWithTicket(exchange, handler);
           Object body = result instanceof Optional<?> optional ? optional.orElse(null) : result;
           if (body != null) {
             exchange.sendJson(200, body);

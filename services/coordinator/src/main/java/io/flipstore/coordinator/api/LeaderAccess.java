@@ -2,10 +2,13 @@ package io.flipstore.coordinator.api;
 
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.coordinator.leader.CurrentRequest;
+import io.flipstore.reconciler.RequestTickets;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.HttpService;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives a route the local term, or relays its request to the leader. Thread-safe. */
 final class LeaderAccess {
   private static final Duration RELAY_TIMEOUT = Duration.ofMillis(1500);
+  private static final int MAX_REQUEST_ID_LENGTH = 64;
   private static final String RELAYED_PARAMETER = "relayed";
 
   private final RoleSource roles;
@@ -52,6 +56,33 @@ final class LeaderAccess {
           AdminException.Code.UNAVAILABLE,
           "leader " + leader.get().id() + " did not answer it: " + Errors.describe(e));
     }
+  }
+
+  /**
+   * Runs {@code handler}, except that a request with an id and no ticket only receives a ticket.
+   */
+  Object callWithTicket(Exchange exchange, HttpService.JsonHandler handler) throws Exception {
+    String requestId =
+        exchange.findQueryParameter(CoordinatorApi.REQUEST_ID_PARAMETER).orElse(null);
+    if (requestId == null) {
+      return handler.handle(exchange);
+    }
+    if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
+      throw HttpException.createBadRequest(
+          "request_id must have 1 to %d characters, but has %d"
+              .formatted(MAX_REQUEST_ID_LENGTH, requestId.length()));
+    }
+    RequestTickets tickets = requireTerm().loop().getTickets();
+    String value = exchange.findQueryParameter(CoordinatorApi.TICKET_PARAMETER).orElse(null);
+    if (value == null) {
+      throw new HttpException(
+          428,
+          CoordinatorApi.TICKET_REQUIRED_CODE,
+          "Send the request again with the ticket in details.ticket",
+          Map.of(CoordinatorApi.TICKET_PARAMETER, tickets.issueTicket(requestId)));
+    }
+    return CurrentRequest.callWithTicket(
+        tickets.redeemTicket(requestId, value), () -> handler.handle(exchange));
   }
 
   private HttpException createNotLeaderError() {

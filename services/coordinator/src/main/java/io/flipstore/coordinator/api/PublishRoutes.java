@@ -8,6 +8,7 @@ import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.admin.StageRequest;
 import io.flipstore.adminapi.admin.UnstageRequest;
 import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.coordinator.leader.CurrentRequest;
 import io.flipstore.protocol.Limits;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
@@ -98,13 +99,18 @@ final class PublishRoutes {
     return audit.applyChange(
         exchange,
         Change.createForTable("unstage", table, request, Right.PUBLISH),
-        () -> {
-          leader
-              .requireTerm()
-              .loop()
-              .runCommand(reconciler -> reconciler.unstageBuild(table, request.buildId()));
-          return Map.of();
-        },
+        () ->
+            leader
+                .requireTerm()
+                .loop()
+                .callReconciler(
+                    CurrentRequest.applyOnce(
+                        reconciler -> {
+                          reconciler.unstageBuild(table, request.buildId());
+                          return Map.of();
+                        },
+                        _ -> true,
+                        _ -> Map.of())),
         _ -> true);
   }
 

@@ -7,6 +7,7 @@ import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.admin.StageRequest;
 import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.coordinator.leader.CurrentRequest;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.BuildId;
@@ -23,8 +24,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Handles publishes, rollbacks and stage requests for one term. It reads the bucket on other
@@ -62,12 +63,13 @@ public final class PublishService {
         .or(() ->
             decideAfterCheck(
                 key,
-                (reconciler, builds) ->
-                    loop.isBucketChecked()
-                        ? reconciler.publishBuilds(request, builds)
-                        : request.createResult(
-                            PublishResult.State.WAITING,
-                            "the leader has not yet compared its state with the bucket's records"),
+                builds ->
+                    reconciler ->
+                        loop.isBucketChecked()
+                            ? reconciler.publishBuilds(request, builds)
+                            : request.createResult(
+                                PublishResult.State.WAITING,
+                                "the leader has not yet compared its state with the bucket's records"),
                 reason ->
                     loop.runCommand(reconciler -> reconciler.recordRejection(request, reason))))
         .orElseGet(() -> createWaitingResult(key));
@@ -86,8 +88,15 @@ public final class PublishService {
         new CheckKey(new TreeMap<>(Map.of(request.table(), request.buildId())), "", false);
     return decideAfterCheck(
             key,
-            (reconciler, builds) ->
-                decideStaging(reconciler, request, requireNonNull(builds.get(request.table()))),
+            builds ->
+                CurrentRequest.applyOnce(
+                    reconciler ->
+                        decideStaging(
+                            reconciler, request, requireNonNull(builds.get(request.table()))),
+                    result -> result.state() == PublishResult.State.STAGED,
+                    _ ->
+                        PublishResult.create(
+                            request.table(), request.buildId(), PublishResult.State.STAGED, null)),
             _ -> {})
         .orElseGet(() -> createWaitingResult(key));
   }
@@ -115,7 +124,7 @@ public final class PublishService {
         .or(() ->
             decideAfterCheck(
                 new CheckKey(request.builds(), request.idempotencyKey(), false),
-                (reconciler, builds) -> reconciler.dryRunPublish(request, builds),
+                builds -> reconciler -> reconciler.dryRunPublish(request, builds),
                 _ -> {}));
   }
 
@@ -174,7 +183,7 @@ public final class PublishService {
       return loop.callReconciler(reconciler -> reconciler.rollBack(request, Map.of()));
     }
     return decideAfterCheck(
-            key, (reconciler, builds) -> reconciler.rollBack(request, builds), _ -> {})
+            key, builds -> reconciler -> reconciler.rollBack(request, builds), _ -> {})
         .orElseGet(() -> createWaitingResult(key));
   }
 
@@ -185,7 +194,7 @@ public final class PublishService {
 
   private Optional<PublishResult> decideAfterCheck(
       CheckKey key,
-      BiFunction<Reconciler, Map<String, BuildDescription>, PublishResult> decision,
+      Function<Map<String, BuildDescription>, Function<Reconciler, PublishResult>> createDecision,
       Consumer<String> onFailedCheck) {
     Optional<CheckedBuilds> build;
     try {
@@ -200,6 +209,7 @@ public final class PublishService {
     if (build.isEmpty()) {
       return Optional.empty();
     }
+    Function<Reconciler, PublishResult> decision = createDecision.apply(build.get().descriptions());
     Optional<PublishResult> result =
         loop.callReconciler(reconciler ->
             build
@@ -207,7 +217,7 @@ public final class PublishService {
                     key.builds().values().stream()
                         .noneMatch(
                             buildId -> claims.wasClaimedSince(buildId, checked.claimSequence())))
-                .map(checked -> decision.apply(reconciler, checked.descriptions())));
+                .map(_ -> decision.apply(reconciler)));
     if (result.isEmpty() || result.get().state() != PublishResult.State.WAITING) {
       checks.discardResult(key);
     }

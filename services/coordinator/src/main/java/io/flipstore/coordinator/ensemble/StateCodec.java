@@ -1,7 +1,10 @@
 package io.flipstore.coordinator.ensemble;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a {@link ClusterState} into named documents, so that a commit writes only those that
@@ -33,7 +37,8 @@ public final class StateCodec {
 
   private static final String COPY_PREFIX = "copy-";
 
-  private record EventsDocument(List<ClusterEvent> events) {}
+  /** Also holds {@code control}, because release 0.3.0 refuses a document that it does not know. */
+  private record EventsDocument(List<ClusterEvent> events, @Nullable ControlRecord control) {}
 
   private StateCodec() {}
 
@@ -44,8 +49,8 @@ public final class StateCodec {
   public static Map<String, Object> splitState(ClusterState state) {
     Map<String, Object> documents = new HashMap<>();
     documents.put(SERVERS_NAME, state.servers());
-    if (!state.events().isEmpty()) {
-      documents.put(EVENTS_NAME, new EventsDocument(state.events()));
+    if (!state.events().isEmpty() || !state.control().equals(ControlRecord.EMPTY)) {
+      documents.put(EVENTS_NAME, new EventsDocument(state.events(), state.control()));
     }
     state.tables().forEach(table -> documents.put(TABLE_PREFIX + table.name(), table));
     for (PlacementRecord placement : state.placements()) {
@@ -94,6 +99,7 @@ public final class StateCodec {
     List<ServerRecord> servers = new ArrayList<>();
     List<TableRecord> tables = new ArrayList<>();
     List<ClusterEvent> events = List.of();
+    ControlRecord control = ControlRecord.EMPTY;
     List<PlacementRecord> placements = new ArrayList<>();
     for (Object document : new TreeMap<>(documents).values()) {
       if (document instanceof List<?> records) {
@@ -102,6 +108,7 @@ public final class StateCodec {
         tables.add(table);
       } else if (document instanceof EventsDocument stored) {
         events = List.copyOf(stored.events());
+        control = requireNonNullElse(stored.control(), control);
       } else if (document instanceof PlacementRecord placement) {
         // Format 1 has the copies inside the placement's document.
         List<PlacementRecord.Group> groups = new ArrayList<>(placement.groups());
@@ -113,7 +120,7 @@ public final class StateCodec {
       }
     }
     return new ClusterState(
-        List.copyOf(servers), List.copyOf(tables), List.copyOf(placements), events);
+        List.copyOf(servers), List.copyOf(tables), List.copyOf(placements), events, control);
   }
 
   private static String getCopyName(PlacementRecord placement, int index) {

@@ -10,6 +10,7 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.ReconcilerClock;
+import io.flipstore.reconciler.RequestTickets;
 import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.ClusterState;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +61,7 @@ public final class LeaderLoop {
 
   private final BlockingQueue<PendingCall<?>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CALLS);
   private final ReconcilerClock clock = new SystemClock();
+  private final RequestTickets tickets = new RequestTickets(clock);
   private final RoutingLog routingLog = new RoutingLog();
   private final ServerAcknowledgements acknowledgements = new ServerAcknowledgements();
   private final Map<String, Heartbeat> lastHeartbeats = new ConcurrentHashMap<>();
@@ -124,7 +127,9 @@ public final class LeaderLoop {
    * @throws AdminException from the command, or with code UNAVAILABLE if no commit confirmed it
    */
   public <T> T callReconciler(Function<Reconciler, T> command) {
+    Optional<RequestTickets.Ticket> ticket = CurrentRequest.findTicket();
     return submitCall(target -> {
+      ticket.ifPresent(tickets::checkTicket);
       String conflict = staleStateDetector.findConflict(target.getRouting());
       if (conflict != null) {
         throw PendingCall.createUnavailableError(conflict); // It must not take effect later.
@@ -199,6 +204,10 @@ public final class LeaderLoop {
   /** Returns the ZooKeeper transaction id of the last commit, or 0 before the first. */
   public long getCommittedZxid() {
     return committedZxid;
+  }
+
+  public RequestTickets getTickets() {
+    return tickets;
   }
 
   public boolean isEnded() {

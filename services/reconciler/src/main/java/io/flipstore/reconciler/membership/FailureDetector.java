@@ -188,7 +188,9 @@ public final class FailureDetector {
     // A server whose leases ran out while its zone kept reporting certainly serves nothing.
     boolean areLeasesOver =
         getUnresponsiveMillis(server, zone.lastUnresponsiveMillis)
-            > Math.max(cluster.timing.leaseMillis, cluster.settings.repairGracePeriod().toMillis());
+            > Math.max(
+                cluster.earlierLeases.getMaxLeaseMillis(),
+                cluster.settings.repairGracePeriod().toMillis());
     if (!server.isLost() && (isGraceOver || areLeasesOver)) {
       server.setAvailability(Availability.LOST);
       cluster.events.addWarning("Server %s is lost; its partitions are reassigned", server.id);

@@ -105,14 +105,15 @@ public final class HeartbeatProcessor {
    */
   public void updateQuorumFlags() {
     for (Server server : cluster.fleet.getServers()) {
-      server.expirePredecessor(cluster.nowMillis, cluster.timing.leaseMillis);
+      server.expirePredecessor(cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis());
     }
     if (cluster.fleet.getServers().stream().noneMatch(server -> server.getRecord().isNew())) {
       return;
     }
     long oldestRevision =
         cluster.fleet.getServers().stream()
-            .filter(server -> server.mayHoldLease(cluster.nowMillis, cluster.timing.leaseMillis))
+            .filter(server ->
+                server.mayHoldLease(cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis()))
             .mapToLong(Server::getAcknowledgedRevision)
             .min()
             .orElse(0);

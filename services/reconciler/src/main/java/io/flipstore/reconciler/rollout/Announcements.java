@@ -65,7 +65,8 @@ public final class Announcements {
         server ->
             !hasRevision(server, version.announcedRevision, !isRecorded)
                 && (!isRecorded
-                    || server.mayHoldLease(cluster.nowMillis, cluster.timing.leaseMillis));
+                    || server.mayHoldLease(
+                        cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis()));
     // The routing of stale servers may lack the new ones, which then do not count against them.
     List<Server> servers =
         cluster.fleet.getServers().stream()

@@ -107,7 +107,7 @@ public final class Rollout {
 
   /** Returns whether servers of {@code zone} may be answering from one of {@code versions}. */
   public static boolean mayBeServing(Cluster cluster, List<Version> versions, Zone zone) {
-    return cluster.nowMillis - zone.lastHeartbeatMillis <= cluster.timing.leaseMillis
+    return cluster.nowMillis - zone.lastHeartbeatMillis <= cluster.earlierLeases.getMaxLeaseMillis()
         && versions.stream().anyMatch(version -> new Coverage(cluster, version, zone).isPlaced());
   }
 

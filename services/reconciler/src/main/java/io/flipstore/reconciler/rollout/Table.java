@@ -5,6 +5,8 @@ import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.HistoryGap;
 import io.flipstore.reconciler.state.StagedBuildRecord;
@@ -35,6 +37,8 @@ public final class Table {
   private List<HistoryGap> historyGaps;
   private @Nullable StagedBuildRecord stagedBuild;
   private @Nullable PublishRejection lastRejection;
+  private long dropMillis = Timing.DISTANT_PAST;
+  private long dropRevision;
   private @Nullable TableRecord cachedRecord;
   private @Nullable List<Version> cachedPlacedVersions;
 
@@ -270,6 +274,20 @@ public final class Table {
     droppedVersion = highestVersion;
     isDropped = true;
     markChanged();
+  }
+
+  /** Notes the first routing revision of this term that lacks the dropped versions. */
+  public void recordDropRevision(long nowMillis, long revision) {
+    dropMillis = nowMillis;
+    dropRevision = revision;
+  }
+
+  /**
+   * Returns whether {@code server} may lack the last drop while it holds a lease from before it.
+   */
+  public boolean mayServeDroppedVersion(Server server, long nowMillis, long maxLeaseMillis) {
+    return server.getAcknowledgedRevision() < dropRevision
+        && nowMillis - Math.min(server.lastHeartbeatMillis, dropMillis) <= maxLeaseMillis;
   }
 
   /** Adopts the bucket's record of a drop, which state format 1 forgot at the next publish. */

@@ -47,7 +47,7 @@ public final class VersionLedger {
    */
   private void commitVersion(DatasetVersion version, SwapOutcome outcome, String reason) {
     long epochMillis = cluster.clock.getEpochMillis();
-    long expiryMillis = cluster.nowMillis + cluster.timing.leaseMillis;
+    long expiryMillis = cluster.earlierLeases.getLatestExpiryMillis();
     for (DatasetVersion older : version.getDataset().getPlacedVersions()) {
       if (older.getState() == VersionState.ACTIVE) {
         older.expiry.limitTo(expiryMillis);

@@ -13,13 +13,14 @@ public record ClusterState(
     List<ServerRecord> servers,
     List<TableRecord> tables,
     List<PlacementRecord> placements,
-    List<ClusterEvent> events) {
+    List<ClusterEvent> events,
+    ControlRecord control) {
   public static final ClusterState EMPTY = new ClusterState(List.of(), List.of(), List.of());
 
   /** Creates a state without events. */
   public ClusterState(
       List<ServerRecord> servers, List<TableRecord> tables, List<PlacementRecord> placements) {
-    this(servers, tables, placements, List.of());
+    this(servers, tables, placements, List.of(), ControlRecord.EMPTY);
   }
 
   /**

@@ -22,7 +22,6 @@ import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.adminapi.status.ZoneStatus;
 import io.flipstore.reconciler.Cluster;
-import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.rollout.Coverage;
@@ -297,7 +296,7 @@ public final class StatusReporter {
   }
 
   private VersionTimings getTimings(Version version, VersionRecord record, boolean isStalled) {
-    Timing timing = cluster.timing;
+
     Long publishedAtMillis = record.publishedAtMillis();
     Long deadlineRemainingMillis = progress.findDeadlineRemainingMillis(version.datasetVersion);
     return new VersionTimings(
@@ -306,13 +305,25 @@ public final class StatusReporter {
             .flatMap(other -> Stream.ofNullable(other.publication.stagedAtMillis()))
             .reduce(version.publication.requestedAtMillis(), Math::min),
         publishedAtMillis,
-        publishedAtMillis == null ? null : publishedAtMillis + timing.deadlineMillis,
+        publishedAtMillis == null ? null : getDeadlineEpochMillis(version, publishedAtMillis),
         record.activatedAtMillis(),
         record.finishedAtMillis(),
         deadlineRemainingMillis,
         deadlineRemainingMillis == null || isStalled
             ? null
             : progress.estimateRemainingMillis(version.datasetVersion));
+  }
+
+  /** Leases from before {@code swap.deadline} was shortened delay the deadline. */
+  private long getDeadlineEpochMillis(Version version, long publishedAtMillis) {
+    long deadlineMillis = publishedAtMillis + cluster.timing.deadlineMillis;
+    return version.isServed() && cluster.earlierLeases.mayBeRunning()
+        ? Math.max(
+            deadlineMillis,
+            cluster.clock.getEpochMillis()
+                + cluster.earlierLeases.getEndMillis()
+                - cluster.nowMillis)
+        : deadlineMillis;
   }
 
   private @Nullable Long findShortestLease(Version version) {

@@ -1,0 +1,52 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.protocol.routing.Routing;
+
+/**
+ * The leases that earlier leaders granted under a longer {@code swap.deadline}. They run until each
+ * server has received this leader's leases in their place, or until their duration has passed.
+ */
+public final class EarlierLeases {
+  private final Cluster cluster;
+  private long maxLeaseMillis;
+
+  EarlierLeases(Cluster cluster, long storedLeaseMillis) {
+    this.cluster = cluster;
+    maxLeaseMillis = Math.max(storedLeaseMillis, cluster.timing.leaseMillis);
+    if (mayBeRunning()) {
+      cluster.events.addWarning(
+          "swap.deadline was shortened. It applies once every server has reported, or in %d s",
+          maxLeaseMillis / 1000);
+    }
+  }
+
+  /** Returns the longest duration of a lease that a server may hold now. */
+  public long getMaxLeaseMillis() {
+    return maxLeaseMillis;
+  }
+
+  public boolean mayBeRunning() {
+    return maxLeaseMillis > cluster.timing.leaseMillis;
+  }
+
+  /** Returns when the last of them ends, or {@link Timing#DISTANT_PAST} if none is running. */
+  public long getEndMillis() {
+    return mayBeRunning() ? cluster.termStartMillis + maxLeaseMillis : Timing.DISTANT_PAST;
+  }
+
+  /** Returns when every lease that has been granted until now has ended. */
+  public long getLatestExpiryMillis() {
+    return Math.max(cluster.nowMillis + cluster.timing.leaseMillis, getEndMillis());
+  }
+
+  void forgetIfEnded() {
+    long firstRevision = Routing.createRevision(Routing.getEpoch(cluster.revision), 0);
+    if (mayBeRunning()
+        && (cluster.nowMillis > getEndMillis()
+            || cluster.fleet.getServers().stream()
+                .allMatch(server -> server.getAcknowledgedRevision() > firstRevision))) {
+      maxLeaseMillis = cluster.timing.leaseMillis;
+      cluster.events.addRecovery("The shortened swap.deadline now applies to every server");
+    }
+  }
+}

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * replace files through symbolic links.
  */
 public final class WatchedFiles {
+  /** Leaves the rest of the second to the reload, and to those who cache its results. */
+  private static final long POLL_INTERVAL_MILLIS = 500;
+
   private static final Logger LOG = LoggerFactory.getLogger(WatchedFiles.class);
   private static final ScheduledExecutorService POLLER =
       Executors.newSingleThreadScheduledExecutor(
@@ -40,7 +43,11 @@ public final class WatchedFiles {
    * cancelled.
    */
   public Future<?> startPolling(Runnable reload) {
-    return POLLER.scheduleWithFixedDelay(() -> reloadIfChanged(reload), 1, 1, TimeUnit.SECONDS);
+    return POLLER.scheduleWithFixedDelay(
+        Shutdown.reportFailures(() -> reloadIfChanged(reload)),
+        POLL_INTERVAL_MILLIS,
+        POLL_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   private void reloadIfChanged(Runnable reload) {

@@ -67,6 +67,7 @@ public final class BlobServiceMain implements Callable<Integer> {
 
   public static void main(String[] arguments) {
     Logging.configure("info");
+    Shutdown.haltOnUncaughtErrors();
     CommandLine commandLine = new CommandLine(new BlobServiceMain()).setExpandAtFiles(false);
     commandLine.setExecutionExceptionHandler((error, command, _) -> {
       command.getErr().println("error: " + Errors.describe(error));

@@ -37,6 +37,7 @@ public final class NodeOptions {
 
   /** Runs the service until the process is terminated. Does not return normally. */
   public void runService(ServiceStarter starter) throws Exception {
+    Shutdown.haltOnUncaughtErrors();
     try (NodeContext context =
         new NodeContext(id, dataDirectory, configOptions.loadConfiguration(), isInsecure)) {
       Shutdown.runUntilSignal(starter.start(context));

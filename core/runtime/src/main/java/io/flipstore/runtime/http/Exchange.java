@@ -2,6 +2,7 @@ package io.flipstore.runtime.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsExchange;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.auth.BearerTokens;
@@ -16,20 +17,32 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Not thread-safe. */
 public final class Exchange {
   /** The {@code contentLength} of a response whose length is not known in advance. */
   public static final long UNKNOWN_LENGTH = -1;
 
-  private static final int MAX_JSON_BYTES = 16 << 20;
+  /** The limit for routes that need the node right, such as heartbeats. */
+  public static final int MAX_NODE_BODY_BYTES = 16 << 20;
+
+  private static final int MAX_JSON_BYTES = 64 << 10;
+
+  /** The memory of a body while it is read and parsed, as a multiple of its size. */
+  private static final int BODY_MEMORY_FACTOR = 4;
+
   private static final int MAX_WRITE_BYTES = 16 << 10;
 
   private final HttpExchange exchange;
   private final TokenSet tokens;
+  private final RequestLimits limits;
   private Map<String, String> pathParameters = Map.of();
+  private RequestBudget.@Nullable Reservation reservation;
 
-  Exchange(HttpExchange exchange, TokenSet tokens) {
+  Exchange(HttpExchange exchange, TokenSet tokens, RequestLimits limits) {
+    this.limits = limits;
     this.exchange = exchange;
     this.tokens = tokens;
   }
@@ -59,7 +72,10 @@ public final class Exchange {
     return exchange.getRemoteAddress();
   }
 
-  /** Returns the holder of the request's bearer token, or fails with status 401. */
+  /**
+   * Returns the holder of the request's bearer token, or fails with status 401, or with 503 if the
+   * token has too many running requests.
+   */
   public Principal authenticate() {
     String token = BearerTokens.parseHeader(findHeader("Authorization").orElse(null));
     Optional<Principal> principal = token.isEmpty() ? Optional.empty() : tokens.authenticate(token);
@@ -69,6 +85,9 @@ public final class Exchange {
           401,
           "unauthenticated",
           token.isEmpty() ? "A bearer token is required" : "The token is unknown or revoked");
+    }
+    if (reservation == null) {
+      reservation = limits.admitRequest(principal.get());
     }
     return principal.get();
   }
@@ -93,17 +112,24 @@ public final class Exchange {
 
   /** Reads the request body, or fails with status 413 if it exceeds {@code maxBytes}. */
   public byte[] readBody(int maxBytes) throws IOException {
-    if (findHeader("Content-Length").map(Long::parseLong).orElse(0L) <= maxBytes) {
-      byte[] body = exchange.getRequestBody().readNBytes(maxBytes);
-      if (exchange.getRequestBody().read() < 0) {
-        return body;
+    int limitBytes = (int) Math.min(maxBytes, limits.getMaxBodyBytes());
+    long expectedBytes =
+        findHeader("Transfer-Encoding").isPresent()
+            ? limitBytes
+            : findHeader("Content-Length").map(Long::parseLong).orElse(0L);
+    if (expectedBytes <= limitBytes) {
+      reserveBytes(BODY_MEMORY_FACTOR * expectedBytes);
+      AtomicReference<byte[]> body = new AtomicReference<>();
+      runTransfer(() -> body.set(exchange.getRequestBody().readNBytes(limitBytes + 1)));
+      if (Objects.requireNonNull(body.get()).length <= limitBytes) {
+        return body.get();
       }
     }
     throw new HttpException(
-        413, "body_too_large", "The request body exceeds " + maxBytes + " bytes");
+        413, "body_too_large", "The request body exceeds " + limitBytes + " bytes");
   }
 
-  /** Parses a JSON body of at most 16 MiB, or fails with status 400 or 413. */
+  /** Parses a JSON body of at most 64 KiB, or fails with status 400 or 413. */
   public <T> T readJson(Class<T> type) throws IOException {
     return readJson(type, MAX_JSON_BYTES);
   }
@@ -139,7 +165,10 @@ public final class Exchange {
   }
 
   public void sendBytes(int status, String contentType, byte[] body) throws IOException {
-    writeInChunks(startResponse(status, contentType, body.length), body);
+    if (status == 200 && body.length > RequestLimits.SMALL_RESPONSE_BYTES) {
+      reserveBytes(body.length);
+    }
+    runTransfer(() -> writeInChunks(startResponse(status, contentType, body.length), body));
   }
 
   /**
@@ -162,10 +191,10 @@ public final class Exchange {
     setResponseHeader("X-Content-Type-Options", "nosniff");
     // HttpExchange uses -1 for an empty body and 0 for an unknown length.
     if (contentLength == 0 || exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
+      sendHeaders(status, -1);
       return OutputStream.nullOutputStream();
     }
-    exchange.sendResponseHeaders(status, contentLength == UNKNOWN_LENGTH ? 0 : contentLength);
+    sendHeaders(status, contentLength == UNKNOWN_LENGTH ? 0 : contentLength);
     return exchange.getResponseBody();
   }
 
@@ -175,5 +204,44 @@ public final class Exchange {
 
   boolean isResponseStarted() {
     return exchange.getResponseCode() != -1;
+  }
+
+  /** Completes the response, with status 204 if none has started. */
+  void finishResponse() throws IOException {
+    runTransfer(() -> {
+      if (!isResponseStarted()) {
+        sendHeaders(204, -1);
+      }
+      exchange.getResponseBody().close();
+      exchange.close();
+    });
+  }
+
+  void releaseReservation() {
+    if (reservation != null) {
+      reservation.releaseBytes();
+    }
+  }
+
+  private void sendHeaders(int status, long responseLength) throws IOException {
+    // The idle connections that the JDK server can keep are left to callers with a token.
+    if (reservation == null && exchange instanceof HttpsExchange) {
+      setResponseHeader("Connection", "close");
+    }
+    exchange.sendResponseHeaders(status, responseLength);
+  }
+
+  private void reserveBytes(long byteCount) {
+    if (reservation != null) {
+      reservation.addBytes(byteCount);
+    }
+  }
+
+  private void runTransfer(RequestBudget.Transfer transfer) throws IOException {
+    if (reservation == null) {
+      transfer.transferBytes();
+    } else {
+      reservation.runTransfer(transfer);
+    }
   }
 }

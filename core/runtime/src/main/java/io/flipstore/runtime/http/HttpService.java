@@ -28,22 +28,32 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each request runs on its own virtual thread, so handlers may block. An {@link HttpException}
  * becomes its response, an {@link IllegalArgumentException} status 400, and any other exception
- * status 500. Routes are open until their handler calls {@link Exchange#requireRight}.
+ * status 500. Routes are open until their handler calls {@link Exchange#requireRight}. {@link
+ * RequestLimits} bounds the memory of all callers.
  */
 public final class HttpService implements AutoCloseable {
   public static final String UNKNOWN_PATH_CODE = "unknown_path";
 
   private static final int ACCEPT_BACKLOG = 4096;
 
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   static {
     // The JDK server is configured only through system properties. Its defaults close all but 200
     // idle connections, and wait without a timeout for a request. Times are in seconds.
     Map.of(
-            "sun.net.httpserver.nodelay", "true",
-            "sun.net.httpserver.maxIdleConnections", "30000",
-            "jdk.httpserver.maxConnections", "30000",
-            "sun.net.httpserver.idleInterval", "60",
-            "sun.net.httpserver.maxReqTime", "60")
+            "sun.net.httpserver.nodelay",
+            "true",
+            "sun.net.httpserver.maxIdleConnections",
+            Long.toString(RequestLimits.getMaxIdleConnectionCount(HEAP_BYTES)),
+            "sun.net.httpserver.maxReqHeaderSize",
+            Integer.toString(RequestLimits.MAX_HEADER_BYTES),
+            "jdk.httpserver.maxConnections",
+            "30000",
+            "sun.net.httpserver.idleInterval",
+            "60",
+            "sun.net.httpserver.maxReqTime",
+            "60")
         .forEach(System.getProperties()::putIfAbsent);
   }
 
@@ -63,7 +73,13 @@ public final class HttpService implements AutoCloseable {
       new RepeatedErrorLog(LoggerFactory.getLogger(HttpService.class));
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final ExecutorService executor =
-      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http").factory());
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofVirtual()
+              .name("http")
+              // A failed request must not end the process.
+              .uncaughtExceptionHandler((_, error) -> errorLog.warn("HTTP request failed", error))
+              .factory());
+  private final RequestLimits limits;
   private final TokenStore tokenStore;
   private final HttpServer server;
 
@@ -71,6 +87,16 @@ public final class HttpService implements AutoCloseable {
   public HttpService(
       InetSocketAddress address, @Nullable HostCertificate certificate, TokenStore tokenStore)
       throws IOException {
+    this(address, certificate, tokenStore, new RequestLimits(HEAP_BYTES));
+  }
+
+  HttpService(
+      InetSocketAddress address,
+      @Nullable HostCertificate certificate,
+      TokenStore tokenStore,
+      RequestLimits limits)
+      throws IOException {
+    this.limits = limits;
     this.tokenStore = tokenStore;
     server = certificate == null ? HttpServer.create() : createHttpsServer(certificate);
     try {
@@ -79,7 +105,7 @@ public final class HttpService implements AutoCloseable {
       server.stop(0);
       throw new ListenException(address, e);
     }
-    server.setExecutor(executor);
+    server.setExecutor(request -> executor.execute(() -> limits.runRequest(request)));
     server.createContext("/", this::handleRequest);
   }
 
@@ -116,12 +142,18 @@ public final class HttpService implements AutoCloseable {
   }
 
   private void handleRequest(HttpExchange request) throws IOException {
-    Exchange exchange = new Exchange(request, tokenStore.getSnapshot());
+    Exchange exchange = new Exchange(request, tokenStore.getSnapshot(), limits);
+    try {
+      runHandler(request, exchange);
+      exchange.finishResponse();
+    } finally {
+      exchange.releaseReservation();
+    }
+  }
+
+  private void runHandler(HttpExchange request, Exchange exchange) throws IOException {
     try {
       selectRoute(request, exchange).handler().handle(exchange);
-      if (!exchange.isResponseStarted()) {
-        request.sendResponseHeaders(204, -1);
-      }
     } catch (Exception e) {
       HttpException error = toHttpException(e);
       if (exchange.isResponseStarted()) {
@@ -129,8 +161,6 @@ public final class HttpService implements AutoCloseable {
       }
       exchange.sendJson(error.getStatus(), error.toBody());
     }
-    request.getResponseBody().close();
-    request.close();
   }
 
   private Route selectRoute(HttpExchange request, Exchange exchange) {

@@ -19,6 +19,7 @@ import io.flipstore.runtime.Json;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -77,11 +78,14 @@ final class AdminRoutes {
                 .filter(table -> definition.name().equals(table.dataset()))
                 .count();
     long initialMemberCount = memberCount.get();
+    List<String> rightScopes = new ArrayList<>(definition.tables());
+    if (initialMemberCount == 0) {
+      rightScopes.add(definition.name()); // No table can have the name afterward.
+    }
     DatasetStatus status =
         audit.applyChange(
             exchange,
-            new Change(
-                "dataset-create", definition.name(), definition, Right.ADMIN, definition.tables()),
+            new Change("dataset-create", definition.name(), definition, Right.ADMIN, rightScopes),
             () -> term.loop().callReconciler(reconciler -> reconciler.createDataset(definition)),
             _ -> memberCount.get() != initialMemberCount);
     if (status.waitReason() == null) {
@@ -148,6 +152,7 @@ final class AdminRoutes {
   }
 
   private TablePolicy updatePolicy(Exchange exchange) throws Exception {
+    audit.requireRight(exchange, createTableChange(exchange, "policy", Map.of()));
     ObjectNode changes = exchange.readJson(ObjectNode.class);
     Change change = createTableChange(exchange, "policy", changes);
     mergePolicy(TablePolicy.DEFAULTS, changes); // Keeps invalid input out of the audit log.
@@ -167,6 +172,7 @@ final class AdminRoutes {
   }
 
   private PurgeResult purgeTable(Exchange exchange) throws Exception {
+    audit.requireRight(exchange, createTableChange(exchange, "purge", Map.of()));
     PurgeRequest request =
         exchange.readOptionalJson(PurgeRequest.class).orElse(new PurgeRequest(false));
     Change change = createTableChange(exchange, "purge", request);

@@ -62,6 +62,11 @@ final class AuditLog {
     }
   }
 
+  /** Records and refuses a caller who lacks the right, so that its body need not be read. */
+  void requireRight(Exchange exchange, Change change) throws Exception {
+    applyChange(exchange, change, () -> true, _ -> false);
+  }
+
   private synchronized void appendEntry(
       Exchange exchange, Change change, @Nullable Object result, @Nullable String error) {
     String line =

@@ -37,7 +37,7 @@ final class HeartbeatRoute {
 
   private void handleHeartbeat(Exchange exchange) throws IOException {
     exchange.requireRight(Right.NODE);
-    Heartbeat heartbeat = exchange.readJson(Heartbeat.class);
+    Heartbeat heartbeat = exchange.readJson(Heartbeat.class, Exchange.MAX_NODE_BODY_BYTES);
     checkHeartbeat(heartbeat);
     if (!relayHeartbeat(exchange, CoordinatorApi.HEARTBEAT_PATH, heartbeat)) {
       HeartbeatResponseCodec.sendResponse(
@@ -47,7 +47,7 @@ final class HeartbeatRoute {
 
   private void handleDelta(Exchange exchange) throws IOException {
     exchange.requireRight(Right.NODE);
-    HeartbeatDelta delta = exchange.readJson(HeartbeatDelta.class);
+    HeartbeatDelta delta = exchange.readJson(HeartbeatDelta.class, Exchange.MAX_NODE_BODY_BYTES);
     requireFields("delta", delta.changes());
     checkHeartbeat(delta.changes());
     if (!relayHeartbeat(exchange, CoordinatorApi.HEARTBEAT_DELTA_PATH, delta)) {

@@ -28,7 +28,8 @@ record LatencyRoutes(RoleSource roles, HistoryReplica history) {
 
   private void addReports(Exchange exchange) throws IOException {
     exchange.requireRight(Right.NODE);
-    LookupReportBatch batch = exchange.readJson(LookupReportBatch.class);
+    LookupReportBatch batch =
+        exchange.readJson(LookupReportBatch.class, Exchange.MAX_NODE_BODY_BYTES);
     List<LookupReport> reports = decodeReports(batch);
     LatencyStore store = history.getStore();
     if (batch.id() == null || store.recordBatchId(batch.id())) {

@@ -8,6 +8,7 @@ import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 
 /** The routes of the start gate, which work without a quorum. */
@@ -42,6 +43,7 @@ final class MemberRoutes {
   }
 
   private RestoreResult restoreCluster(Exchange exchange) throws Exception {
+    audit.requireRight(exchange, Change.createForNode("restore", roles.getStatus().id(), Map.of()));
     RestoreRequest request = exchange.readJson(RestoreRequest.class);
     return audit.applyChange(
         exchange,

@@ -94,6 +94,7 @@ final class PublishRoutes {
 
   private Object unstageBuild(Exchange exchange) throws Exception {
     String table = Limits.checkTableName(exchange.getPathParameter("table"));
+    audit.requireRight(exchange, Change.createForTable("unstage", table, Map.of(), Right.PUBLISH));
     UnstageRequest request =
         exchange.readOptionalJson(UnstageRequest.class).orElse(new UnstageRequest(null));
     return audit.applyChange(

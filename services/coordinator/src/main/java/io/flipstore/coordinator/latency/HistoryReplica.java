@@ -5,6 +5,7 @@ import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.NodeContext;
+import io.flipstore.runtime.Shutdown;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
@@ -82,13 +83,17 @@ public final class HistoryReplica implements AutoCloseable {
   }
 
   private void runLoop() {
-    mergePeerHistories();
+    Shutdown.reportFailures(this::mergePeerHistories).run();
     try {
       while (true) {
         Thread.sleep(SAVE_INTERVAL);
-        mergePeerHistories();
-        store.deleteIdleTables();
-        saveHistory();
+        Shutdown.reportFailures(
+                () -> {
+                  mergePeerHistories();
+                  store.deleteIdleTables();
+                  saveHistory();
+                })
+            .run();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -7,6 +7,7 @@ import io.flipstore.protocol.wire.LookupHistogram;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
+import io.flipstore.runtime.RepeatedErrorLog;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class SwapLatencyRecorder {
 
   private record VersionKey(String table, long version) {}
 
+  private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final Map<VersionKey, SwapObservation> observations = new ConcurrentHashMap<>();
   private final LeaderLoop loop;
   private final LatencyStore store;
@@ -51,6 +53,8 @@ public final class SwapLatencyRecorder {
         recordSwaps();
       } catch (AdminException e) {
         LOG.debug("Cannot record the latency of a swap; the next pass retries", e);
+      } catch (RuntimeException e) {
+        errorLog.warn("Cannot record the latency of a swap", e);
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }

@@ -8,6 +8,7 @@ import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.runtime.auth.Right;
+import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpService;
 import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.cluster.ServerAssignment;
@@ -71,7 +72,9 @@ public final class CanarySampler implements AutoCloseable {
         ProbeRequest.PATH,
         exchange -> {
           exchange.requireRight(Right.NODE);
-          return exchange.readJson(ProbeRequest.class).probeKeys(lookupServer.createProber());
+          return exchange
+              .readJson(ProbeRequest.class, Exchange.MAX_NODE_BODY_BYTES)
+              .probeKeys(lookupServer.createProber());
         });
   }
 

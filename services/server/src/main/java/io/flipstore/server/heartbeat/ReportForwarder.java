@@ -55,17 +55,17 @@ public final class ReportForwarder implements AutoCloseable {
 
   /** Returns the number of bytes sent. */
   private long forwardReports() {
-    if (unsentBatches.isEmpty()) {
-      createBatches();
-    }
     long sentBytes = 0;
     try {
+      if (unsentBatches.isEmpty()) {
+        createBatches();
+      }
       while (!unsentBatches.isEmpty() && sender.test(unsentBatches.element())) {
         sentBytes +=
             unsentBatches.remove().reports().stream().mapToLong(payload -> payload.length).sum();
       }
     } catch (RuntimeException e) {
-      unsentBatches.remove();
+      unsentBatches.poll();
       errorLog.warn("Cannot forward the clients' latency reports", e);
     }
     return sentBytes;

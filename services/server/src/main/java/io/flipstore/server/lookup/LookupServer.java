@@ -4,6 +4,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.runtime.Shutdown;
 import io.flipstore.server.lookup.cache.CacheEraser;
 import io.flipstore.server.lookup.cache.CacheWarmer;
 import io.flipstore.server.lookup.cache.KeyProber;
@@ -41,6 +42,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +78,7 @@ public final class LookupServer implements AutoCloseable {
     this(settings, endpoint, routingLog, damageListener, IoUring::open);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The keep-alives end with the event loops.
+  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the event loops.
   LookupServer(
       LookupSettings settings,
       LookupEndpoint endpoint,
@@ -101,6 +103,11 @@ public final class LookupServer implements AutoCloseable {
             settings.transport() == LookupTransport.IO_URING);
     cacheEraser = new CacheEraser(shared::eraseEntries);
     loops = new LookupLoops(settings, shared, ringOpener);
+    loops.acceptLoop.scheduleWithFixedDelay(
+        Shutdown.reportFailures(shared.authenticatedChannels::closeBackloggedChannels),
+        1,
+        1,
+        TimeUnit.SECONDS);
     getFallbacks().forEach(LOGGER::warn);
   }
 

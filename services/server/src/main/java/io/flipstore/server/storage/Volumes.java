@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.adminapi.heartbeat.DiskReport;
 import io.flipstore.adminapi.heartbeat.DiskState;
+import io.flipstore.runtime.Shutdown;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
@@ -206,12 +207,12 @@ public final class Volumes implements AutoCloseable {
   private void startProbes() throws IOException {
     List<Future<?>> firstProbes = all.stream().<Future<?>>map(Volume::startProbes).toList();
     timer.scheduleWithFixedDelay(
-        () -> {
+        Shutdown.reportFailures(() -> {
           for (Volume volume : all) {
             volume.getHealth().advanceOneSecond();
             volume.startProbes();
           }
-        },
+        }),
         1,
         1,
         SECONDS);

@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.request;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.protocol.wire.ErrorCode;
@@ -38,8 +39,8 @@ public final class Connection extends ByteToMessageDecoder {
   /** The time allowed for reading replies once they have backed up. */
   private static final long CLIENT_TIMEOUT_SECONDS = 30;
 
-  /** The longest time for which a revoked token still works. */
-  private static final long AUTHORIZATION_LIFETIME_NANOS = SECONDS.toNanos(2);
+  /** The longest time for which a token still works after its revocation was loaded. */
+  private static final long AUTHORIZATION_LIFETIME_NANOS = MILLISECONDS.toNanos(250);
 
   private static final double MIN_REPORTED_LOAD_INCREASE = 0.05;
 
@@ -106,9 +107,7 @@ public final class Connection extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     long nowNanos = shared.clock.getAsLong();
     try {
-      if (token != null && nowNanos >= authorizationExpiryNanos) {
-        authorizeToken(token, nowNanos);
-      }
+      renewAuthorization(nowNanos);
       int frameSize;
       while (!isClosed
           && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
@@ -192,8 +191,9 @@ public final class Connection extends ByteToMessageDecoder {
     }
     switch (type) {
       case HELLO -> {
+        boolean isFirstHello = token == null;
         token = Hello.readPayload(payload).token();
-        if (authorizeToken(token, nowNanos)) {
+        if (authorizeToken(token, nowNanos) && (!isFirstHello || admitConnection(token))) {
           shared.unauthenticatedChannels.removeChannel(channel);
           shared.endpoint.identity().writeFrame(replies.getBuffer());
           writeGoAwayIfDraining();
@@ -201,17 +201,34 @@ public final class Connection extends ByteToMessageDecoder {
       }
       case PING -> Frames.writeHeader(replies.getBuffer(), FrameType.PONG, requestId, 0);
       case SUBSCRIBE -> {
-        cancelSubscription();
-        subscriber =
-            new RoutingSubscriber(
-                channel, replies, shared.relay, Subscription.readPayload(payload));
-        subscriber.start();
+        if (subscriber == null) {
+          subscriber =
+              new RoutingSubscriber(
+                  channel,
+                  replies,
+                  shared.relay,
+                  () -> renewAuthorization(shared.clock.getAsLong()));
+        }
+        subscriber.start(Subscription.readPayload(payload));
       }
       case UNSUBSCRIBE -> cancelSubscription();
       case REPORT ->
           shared.clientReports.addReport(LookupReport.readPayload(payload), readableTables);
       default -> throw new ProtocolException("Unexpected " + type + " frame from a client");
     }
+  }
+
+  private boolean admitConnection(String acceptedToken) {
+    boolean isAdmitted = shared.authenticatedChannels.addChannel(channel, acceptedToken);
+    if (!isAdmitted) {
+      closeWithError(ErrorCode.OVERLOADED, "The server has too many connections with this token");
+    }
+    return isAdmitted;
+  }
+
+  /** Returns false, having closed the connection, if its token was revoked. */
+  private boolean renewAuthorization(long nowNanos) {
+    return token == null || nowNanos < authorizationExpiryNanos || authorizeToken(token, nowNanos);
   }
 
   private boolean authorizeToken(String presented, long nowNanos) {

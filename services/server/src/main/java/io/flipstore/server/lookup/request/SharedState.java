@@ -3,6 +3,7 @@ package io.flipstore.server.lookup.request;
 import io.flipstore.server.lookup.cache.RecordCache;
 import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.endpoint.AuthenticatedChannels;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.UnauthenticatedChannels;
 import io.flipstore.server.lookup.reply.BufferBudget;
@@ -26,6 +27,8 @@ public final class SharedState {
   public final ClientReports clientReports;
   final BiConsumer<OpenPartition, IOException> damageListener;
   public final UnauthenticatedChannels unauthenticatedChannels = new UnauthenticatedChannels();
+  public final AuthenticatedChannels authenticatedChannels =
+      new AuthenticatedChannels(Runtime.getRuntime().maxMemory());
   public final LookupStatistics statistics = new LookupStatistics();
   final BufferBudget largeBufferBudget = new BufferBudget();
   final ExtentCache extents = new ExtentCache();

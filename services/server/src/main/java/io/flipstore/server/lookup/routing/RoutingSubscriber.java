@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends one connection's ROUTING frames, one push at a time. The relay's thread encodes the
@@ -25,38 +26,57 @@ public final class RoutingSubscriber {
   private final EventLoop eventLoop;
   private final ReplyWriter replies;
   private final RoutingRelay relay;
-  private LargeUpdateMode mode;
+  private final BooleanSupplier isAuthorized;
+  private LargeUpdateMode mode = LargeUpdateMode.OMIT;
   private volatile long pushedRevision;
-  private final boolean acceptsRepliesAsKeepAlives;
+  private boolean acceptsRepliesAsKeepAlives;
   private boolean wasLastPushFresh;
   private long checkedWriteCount;
   private boolean isPushing;
   private boolean isPushDue;
-  private volatile boolean isCancelled;
 
+  /** Whether the running push belongs to a subscription that was replaced or cancelled. */
+  private boolean isPushObsolete;
+
+  private boolean isKeepAliveScheduled;
+  private boolean isCancelled;
+
+  /** Before each push, {@code isAuthorized} checks the connection's token. */
   public RoutingSubscriber(
-      Channel channel, ReplyWriter replies, RoutingRelay relay, Subscription subscription) {
+      Channel channel, ReplyWriter replies, RoutingRelay relay, BooleanSupplier isAuthorized) {
     this.channel = channel;
     eventLoop = channel.eventLoop();
     this.replies = replies;
     this.relay = relay;
+    this.isAuthorized = isAuthorized;
+  }
+
+  /**
+   * Replaces the previous subscription. However often it is called, the connection has one timer
+   * and one running push.
+   */
+  public void start(Subscription subscription) {
     mode = subscription.mode();
     acceptsRepliesAsKeepAlives = subscription.acceptsRepliesAsKeepAlives();
     pushedRevision = subscription.revision();
-  }
-
-  public void start() {
+    wasLastPushFresh = false;
+    isPushObsolete = true;
+    isCancelled = false;
     relay.addSubscriber(this);
-    // A random phase keeps the keep-alives of clients that started together apart.
-    eventLoop.schedule(
-        this::sendKeepAlive,
-        ThreadLocalRandom.current().nextLong(KEEP_ALIVE_MILLIS),
-        TimeUnit.MILLISECONDS);
-    schedulePush();
+    if (!isKeepAliveScheduled) {
+      isKeepAliveScheduled = true;
+      // A random phase keeps the keep-alives of clients that started together apart.
+      eventLoop.schedule(
+          this::sendKeepAlive,
+          ThreadLocalRandom.current().nextLong(KEEP_ALIVE_MILLIS),
+          TimeUnit.MILLISECONDS);
+    }
+    startPush();
   }
 
   public void cancel() {
     isCancelled = true;
+    isPushObsolete = true;
     relay.removeSubscriber(this);
   }
 
@@ -77,14 +97,10 @@ public final class RoutingSubscriber {
     return pushedRevision;
   }
 
-  /** Thread-safe. */
-  void schedulePush() {
-    eventLoop.execute(this::startPush);
-  }
-
   /** The keep-alives of thousands of sparse clients would be a large part of their traffic. */
   private void sendKeepAlive() {
     if (isCancelled) {
+      isKeepAliveScheduled = false;
       return;
     }
     eventLoop.schedule(this::sendKeepAlive, KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
@@ -102,8 +118,9 @@ public final class RoutingSubscriber {
   // A client whose replies have backed up catches up at the first keep-alive after they drain.
   private void startPush() {
     isPushDue = isPushing;
-    if (!isPushing && !isCancelled && channel.isWritable()) {
+    if (!isPushing && !isCancelled && channel.isWritable() && isAuthorized.getAsBoolean()) {
       isPushing = true;
+      isPushObsolete = false;
       long startNanos = BootClock.readNanos();
       relay
           .createPushAsync(pushedRevision)
@@ -112,6 +129,10 @@ public final class RoutingSubscriber {
   }
 
   private void sendPush(RoutingPush push, long startNanos) {
+    if (isPushObsolete) {
+      endPush();
+      return;
+    }
     boolean isLarge =
         push.updates().stream().mapToLong(update -> update.length).sum()
             > RoutingPush.MAX_FRAGMENT_BYTES;
@@ -128,7 +149,7 @@ public final class RoutingSubscriber {
   }
 
   private void sendFragment(RoutingPush push, int updateIndex, int offset, long startNanos) {
-    if (isCancelled || updateIndex == push.updates().size()) {
+    if (isPushObsolete || updateIndex == push.updates().size()) {
       finishPush(push, List.of(), startNanos);
       return;
     }
@@ -156,7 +177,8 @@ public final class RoutingSubscriber {
   }
 
   private void finishPush(RoutingPush push, List<byte[]> updates, long startNanos) {
-    if (isCancelled) {
+    if (isPushObsolete) {
+      endPush();
       return;
     }
     long ageMillis =
@@ -166,6 +188,10 @@ public final class RoutingSubscriber {
     replies.flush();
     wasLastPushFresh = ageMillis >= 0 && ageMillis <= RoutingPush.MAX_FRESH_AGE_MILLIS;
     checkedWriteCount = replies.getWriteCount();
+    endPush();
+  }
+
+  private void endPush() {
     isPushing = false;
     if (isPushDue) {
       startPush();

@@ -1,5 +1,7 @@
 // Usage: node http.js http://127.0.0.1:7380 TABLE KEY
-const [gatewayUrl, table, key] = process.argv.slice(2);
+import { readArguments } from "./arguments.js";
+
+const [gatewayUrl, table, key] = readArguments();
 
 // The batch endpoint takes any key. In a URL, fetch would normalize the keys "." and "..".
 const response = await fetch(`${gatewayUrl}/v1/tables/${table}/batch`, {

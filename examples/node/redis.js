@@ -1,7 +1,8 @@
 // Usage: node redis.js redis://127.0.0.1:7381 TABLE KEY
 import { createClient } from "redis";
+import { readArguments } from "./arguments.js";
 
-const [url, table, key] = process.argv.slice(2);
+const [url, table, key] = readArguments();
 const client = await createClient({ url }).connect();
 try {
   console.log(`${key} = ${(await client.get(`${table}:${key}`)) ?? "(absent)"}`);

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from http import HTTPStatus
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPException
 from urllib.parse import quote
 
 
@@ -31,9 +31,15 @@ def fetch_key(
     Reuse the connection for many lookups, but give each thread its own.
     """
     path = f"/v1/tables/{quote(table, safe='')}/keys/{quote(key, safe='')}"
-    connection.request("GET", path if version is None else f"{path}?version={version}")
-    response = connection.getresponse()
-    body = response.read()
+    if version is not None:
+        path += f"?version={version}"
+    try:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        body = response.read()
+    except (OSError, HTTPException) as error:
+        connection.close()  # Resets its state, so that the next request reconnects.
+        raise GatewayError(f"The gateway did not answer: {error!r}") from error
     if response.status == HTTPStatus.GONE:
         raise VersionGoneError(body.decode())
     if response.status not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND):

@@ -15,6 +15,11 @@ public final class IdentityChain {
       System.exit(2);
     }
     String cookie = arguments[2];
+    // The JVM replaces bytes that the locale cannot decode, which would make it a different key.
+    if (cookie.contains("\uFFFD")) {
+      System.err.println("COOKIE is not valid text in this locale; use a UTF-8 locale");
+      System.exit(2);
+    }
     try (FlipstoreClient client =
         FlipstoreClient.builder().configFile(Path.of(arguments[0])).zone(arguments[1]).build()) {
       LookupResult result =

@@ -18,6 +18,11 @@ public final class Lookup {
     String table = arguments[2];
     List<String> keys = List.of(arguments).subList(3, arguments.length);
     String firstKey = keys.get(0);
+    // The JVM replaces bytes that the locale cannot decode, which would make it a different key.
+    if (keys.stream().anyMatch(key -> key.contains("\uFFFD"))) {
+      System.err.println("A KEY is not valid text in this locale; use a UTF-8 locale");
+      System.exit(2);
+    }
 
     // A service builds one client at start and shares it among all its threads.
     try (FlipstoreClient client =

@@ -1,7 +1,6 @@
 package io.flipstore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.flipstore.client.internal.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +42,7 @@ public interface FlipstoreClient extends AutoCloseable {
   }
 
   default LookupResult get(String table, String key, long minVersion) {
-    return get(table, key.getBytes(UTF_8), minVersion);
+    return get(table, Keys.encodeKey(key), minVersion);
   }
 
   /**
@@ -58,7 +57,7 @@ public interface FlipstoreClient extends AutoCloseable {
   }
 
   default LookupResult get(String table, String key, Duration timeout) {
-    return get(table, key.getBytes(UTF_8), timeout);
+    return get(table, Keys.encodeKey(key), timeout);
   }
 
   /**
@@ -76,7 +75,7 @@ public interface FlipstoreClient extends AutoCloseable {
   }
 
   default CompletableFuture<LookupResult> getAsync(String table, String key, long minVersion) {
-    return getAsync(table, key.getBytes(UTF_8), minVersion);
+    return getAsync(table, Keys.encodeKey(key), minVersion);
   }
 
   /** The asynchronous form of {@link #get(String, byte[], long)}. */
@@ -87,7 +86,7 @@ public interface FlipstoreClient extends AutoCloseable {
   }
 
   default CompletableFuture<LookupResult> getAsync(String table, String key, Duration timeout) {
-    return getAsync(table, key.getBytes(UTF_8), timeout);
+    return getAsync(table, Keys.encodeKey(key), timeout);
   }
 
   /** The asynchronous form of {@link #get(String, byte[], long, Duration)}. */

@@ -1,6 +1,6 @@
 package io.flipstore.client;
 
-import java.nio.charset.StandardCharsets;
+import io.flipstore.client.internal.Keys;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -54,31 +54,31 @@ public final class Snapshot {
   }
 
   public LookupResult get(String table, byte[] key) {
-    return checkResult(table, client.get(table, key, getMinVersion()));
+    return checkResult(table, client.get(table, key, getMinVersion(table)));
   }
 
   public LookupResult get(String table, String key) {
-    return get(table, key.getBytes(StandardCharsets.UTF_8));
+    return get(table, Keys.encodeKey(key));
   }
 
   public CompletableFuture<LookupResult> getAsync(String table, byte[] key) {
     return client
-        .getAsync(table, key, getMinVersion())
+        .getAsync(table, key, getMinVersion(table))
         .thenApply(result -> checkResult(table, result));
   }
 
   public CompletableFuture<LookupResult> getAsync(String table, String key) {
-    return getAsync(table, key.getBytes(StandardCharsets.UTF_8));
+    return getAsync(table, Keys.encodeKey(key));
   }
 
   /** As {@link FlipstoreClient#getAll(String, List)}. */
   public List<LookupResult> getAll(String table, List<?> keys) {
-    return checkResults(table, client.getAll(table, keys, getMinVersion()));
+    return checkResults(table, client.getAll(table, keys, getMinVersion(table)));
   }
 
   public CompletableFuture<List<LookupResult>> getAllAsync(String table, List<?> keys) {
     return client
-        .getAllAsync(table, keys, getMinVersion())
+        .getAllAsync(table, keys, getMinVersion(table))
         .thenApply(results -> checkResults(table, results));
   }
 
@@ -134,8 +134,14 @@ public final class Snapshot {
             + " runs of a snapshot read");
   }
 
-  private long getMinVersion() {
-    return Math.max(minVersion, version.get());
+  /** A table outside the dataset may never reach the snapshot's version, so it gets no token. */
+  private long getMinVersion(String table) {
+    return isInDataset(table) ? Math.max(minVersion, version.get()) : FlipstoreClient.ANY_VERSION;
+  }
+
+  private boolean isInDataset(String table) {
+    String actualDataset = client.getDataset(table);
+    return actualDataset.equals(dataset) || actualDataset.equals(client.getDataset(dataset));
   }
 
   private List<LookupResult> checkResults(String table, List<LookupResult> results) {
@@ -146,8 +152,7 @@ public final class Snapshot {
   }
 
   private LookupResult checkResult(String table, LookupResult result) {
-    String actualDataset = client.getDataset(table);
-    if (!actualDataset.equals(dataset) && !actualDataset.equals(client.getDataset(dataset))) {
+    if (!isInDataset(table)) {
       throw new IllegalArgumentException(
           "Table '" + table + "' is not in dataset '" + dataset + "'");
     }

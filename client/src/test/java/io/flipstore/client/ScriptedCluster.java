@@ -52,7 +52,7 @@ final class ScriptedCluster implements AfterEachCallback {
   void startServers(String... zones) {
     for (String zone : zones) {
       int number = servers.size();
-      ScriptedServer server = new ScriptedServer(eventLoop);
+      ScriptedServer server = new ScriptedServer("server-" + number, eventLoop);
       servers.add(server);
       serverInfos.put(
           number,
@@ -180,6 +180,15 @@ final class ScriptedCluster implements AfterEachCallback {
     serverInfos.put(
         number,
         new ServerInfo(number, old.id(), old.zone(), old.group(), old.lookupAddress(), "", state));
+  }
+
+  /** Gives a routing entry another server's address. Takes effect with the next routing. */
+  void shareAddress(int number, int ownerNumber) {
+    ServerInfo old = serverInfos.get(number);
+    String address = servers.get(ownerNumber).getAddress();
+    serverInfos.put(
+        number,
+        new ServerInfo(number, old.id(), old.zone(), old.group(), address, "", old.state()));
   }
 
   private static VersionPhase getPhase(long version, Map<String, Long> activeVersions) {

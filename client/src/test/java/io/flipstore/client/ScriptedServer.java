@@ -103,8 +103,10 @@ final class ScriptedServer {
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
   private final EventLoopGroup eventLoop;
   private final Channel listener;
+  private final String id;
 
-  ScriptedServer(EventLoopGroup singleEventLoop) {
+  ScriptedServer(String id, EventLoopGroup singleEventLoop) {
+    this.id = id;
     eventLoop = singleEventLoop;
     listener =
         new ServerBootstrap()
@@ -216,7 +218,7 @@ final class ScriptedServer {
         return;
       }
       switch (type) {
-        case HELLO -> sendFrame(new HelloReply(clusterId, "server", acceptsReports)::writeFrame);
+        case HELLO -> sendFrame(new HelloReply(clusterId, id, acceptsReports)::writeFrame);
         case PING -> sendFrame(out -> Frames.writeHeader(out, FrameType.PONG, requestId, 0));
         case REPORT ->
             LookupReport.readPayload(Frames.slicePayload(frame, 0))

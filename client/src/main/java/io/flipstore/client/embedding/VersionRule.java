@@ -48,6 +48,19 @@ public final class VersionRule {
   }
 
   /**
+   * Also counts the unannounced versions of {@code table} as uncertain. The leader needs no
+   * announcement once the leases on their predecessor have ended, and a lease override can make
+   * servers answer from that predecessor again.
+   */
+  public synchronized void markDownloadsUncertain(TableRouting table) {
+    uncertainVersion =
+        table.versions().stream()
+            .filter(version -> version.phase() == VersionPhase.DOWNLOADING)
+            .mapToLong(VersionRouting::version)
+            .reduce(uncertainVersion, Math::max);
+  }
+
+  /**
    * Returns the lowest version that is at least the zone's active version, the floor and {@code
    * minVersion}, or null if {@code table} has none. A downloading version qualifies only if it has
    * already been delivered, so {@code minVersion} cannot expose one.

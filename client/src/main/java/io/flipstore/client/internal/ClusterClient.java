@@ -1,7 +1,5 @@
 package io.flipstore.client.internal;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.flipstore.client.ClientMetrics;
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.FlipstoreException;
@@ -168,7 +166,7 @@ public final class ClusterClient implements EmbeddedClient {
     Object[] elements = keys.toArray();
     byte[][] copies = new byte[elements.length][];
     for (int index = 0; index < copies.length; index++) {
-      copies[index] = copyKey(elements[index]);
+      copies[index] = Keys.copyKey(elements[index]);
     }
     return submitRequest(table, copies, minVersion, timeout, RESULT_LIST);
   }
@@ -233,7 +231,8 @@ public final class ClusterClient implements EmbeddedClient {
 
   private CompletableFuture<LookupResult> submitKey(
       String table, byte[] key, long minVersion, Duration timeout) {
-    return submitRequest(table, new byte[][] {copyKey(key)}, minVersion, timeout, SINGLE_RESULT);
+    return submitRequest(
+        table, new byte[][] {Keys.copyKey(key)}, minVersion, timeout, SINGLE_RESULT);
   }
 
   private <T> CompletableFuture<T> submitRequest(
@@ -272,25 +271,6 @@ public final class ClusterClient implements EmbeddedClient {
 
   private static LookupResult getFirstResult(LookupResult[] results) {
     return results[0];
-  }
-
-  private static byte[] copyKey(Object key) {
-    if (key instanceof byte[] bytes) {
-      return checkKeyLength(bytes).clone();
-    }
-    if (key instanceof String text) {
-      return checkKeyLength(text.getBytes(UTF_8));
-    }
-    String type = key == null ? "null" : key.getClass().getName();
-    throw new IllegalArgumentException("A key has type " + type + ", expected byte[] or String");
-  }
-
-  private static byte[] checkKeyLength(byte[] key) {
-    if (key.length > Limits.MAX_KEY_BYTES) {
-      throw new IllegalArgumentException(
-          "A key has " + key.length + " bytes, expected at most " + Limits.MAX_KEY_BYTES);
-    }
-    return key;
   }
 
   private static void checkBlockingAllowed() {

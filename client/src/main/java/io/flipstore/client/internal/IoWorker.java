@@ -287,7 +287,12 @@ final class IoWorker implements ConnectionListener {
     if (!startupResult.isDone()
         && (startup.isTokenRefused()
             || nowNanos - startNanos > state.settings.bootstrapTimeout().toNanos())) {
-      startupResult.completeExceptionally(createStartupFailure());
+      if (startup.isAwaitingZoneMajority() && !startup.isTokenRefused()) {
+        // The application starts, and its lookups fail until enough servers answer.
+        startupResult.complete(null);
+      } else {
+        startupResult.completeExceptionally(createStartupFailure());
+      }
     }
     finishEvent();
     eventLoop.schedule(

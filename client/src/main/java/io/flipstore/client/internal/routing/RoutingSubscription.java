@@ -5,6 +5,7 @@ import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.client.internal.transport.SharedThreads;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerQuorum;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.RoutingPush;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class RoutingSubscription {
   private static final int BOOTSTRAP_SOURCE_COUNT = 3;
   private static final int EXTRA_SOURCE_COUNT = 2;
   private static final int MAX_SOURCE_COUNT = 12;
+  private static final int MAJORITY_SOURCE_STEP = 32;
   private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
   private static final int ROUND_TRIPS_PER_SOURCE_TIMEOUT = 4;
 
@@ -39,8 +42,11 @@ public final class RoutingSubscription {
     final Endpoint endpoint;
     long lastFreshNanos;
     boolean hasReplied;
-    boolean hasRouting;
     boolean isExtra;
+
+    // Of its last push.
+    String serverId = "";
+    int ageMillis = RoutingPush.AGE_WITHOUT_LEASE;
 
     /** Whether its last push was fresh. Until the next one, every reply confirms that. */
     boolean isFresh;
@@ -97,13 +103,40 @@ public final class RoutingSubscription {
 
   /** Returns whether a {@link ServerQuorum} of lease holders has supplied its routing. */
   boolean hasRoutingOfServerQuorum() {
-    Set<String> addresses =
-        sources.stream()
-            .filter(source -> source.hasRouting)
-            .map(source -> source.endpoint.address)
-            .collect(Collectors.toSet());
     return ServerQuorum.isQuorum(
-        routingLog.getRouting(), server -> addresses.contains(server.lookupAddress()));
+        routingLog.getRouting(), matchSources(RoutingPush.AGE_PARTLY_EXPIRED));
+  }
+
+  /**
+   * Returns whether most servers of some zone have supplied their routing. Those under a lease
+   * override count, since it waives the end of old versions.
+   */
+  boolean hasRoutingOfZoneMajority() {
+    return ServerQuorum.hasZoneMajority(
+        routingLog.getRouting().servers().values(),
+        ServerInfo::zone,
+        matchSources(RoutingPush.AGE_OVERRIDDEN));
+  }
+
+  /** Returns whether a source has outlived its leases on an activated version, but not all. */
+  boolean hasPartlyExpiredSource() {
+    return sources.stream().anyMatch(source -> source.ageMillis == RoutingPush.AGE_PARTLY_EXPIRED);
+  }
+
+  /** Matches by id, because several entries of the routing may have one address. */
+  private Predicate<ServerInfo> matchSources(int maxAgeMillis) {
+    Set<String> serverIds =
+        sources.stream()
+            .filter(source -> source.ageMillis <= maxAgeMillis)
+            .map(source -> source.serverId)
+            .collect(Collectors.toSet());
+    return server -> serverIds.contains(server.id());
+  }
+
+  /** Subscribes to more servers, the connected ones and those of the client's zone first. */
+  void addMajoritySources(long nowNanos) {
+    addSources(sources.size() + MAJORITY_SOURCE_STEP, true, nowNanos);
+    sources.forEach(source -> source.isExtra = true);
   }
 
   void addAllSources(long nowNanos) {
@@ -158,7 +191,7 @@ public final class RoutingSubscription {
     }
     List<RoutingPush.Fragment> fragments = source == null ? List.of() : source.fragments;
     if (fragments.isEmpty() && push.updates().isEmpty() && decodingPushCount == 0) {
-      recordPush(endpoint, push, nowNanos);
+      recordPush(source, push, nowNanos);
       return;
     }
     if (source != null) {
@@ -176,7 +209,8 @@ public final class RoutingSubscription {
             (unused, failure) -> {
               decodingPushCount--;
               if (failure == null) {
-                recordPush(endpoint, push, nowNanos);
+                // A newer source of the same endpoint may lead to another server.
+                recordPush(sources.contains(source) ? source : null, push, nowNanos);
               } else if (connection != null) {
                 connection.close(String.valueOf(failure.getCause()));
               }
@@ -185,8 +219,7 @@ public final class RoutingSubscription {
             pool.eventLoop);
   }
 
-  private void recordPush(Endpoint endpoint, RoutingPush push, long nowNanos) {
-    Source source = findSource(endpoint);
+  private void recordPush(@Nullable Source source, RoutingPush push, long nowNanos) {
     if (source == null) {
       return;
     }
@@ -203,8 +236,9 @@ public final class RoutingSubscription {
       startDownload(source, System.nanoTime());
     } else {
       source.hasReplied = true;
-      source.hasRouting = push.revision() != 0 && push.ageMillis() != Integer.MAX_VALUE;
-      source.isFresh = source.hasRouting && push.ageMillis() <= RoutingPush.MAX_FRESH_AGE_MILLIS;
+      source.serverId = source.endpoint.serverId;
+      source.ageMillis = push.revision() == 0 ? RoutingPush.AGE_WITHOUT_LEASE : push.ageMillis();
+      source.isFresh = source.ageMillis <= RoutingPush.MAX_FRESH_AGE_MILLIS;
       if (source.isFresh) {
         source.lastFreshNanos = nowNanos;
         hasFreshRouting = true;
@@ -213,7 +247,7 @@ public final class RoutingSubscription {
           hasRoutingConfirmedSinceStart = true;
           confirmationListener.run();
         }
-        checkRevisionOrder(endpoint, push, nowNanos);
+        checkRevisionOrder(source.endpoint, push, nowNanos);
       }
     }
   }

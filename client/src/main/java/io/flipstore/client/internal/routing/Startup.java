@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.routing;
 
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.client.internal.transport.ConnectionFailure;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
@@ -10,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  * Decides when a new client may start. It asks several servers for routing and starts from the
  * highest revision: as soon as all have replied and one is in contact with the coordinators, or
  * after a bounded wait for unresponsive or stale ones. Confined to one event loop.
+ *
+ * <p>With {@link FloorMode#INSTANCE}, stale routing must come from most servers of some zone, one
+ * of which knows every publish that was reported as live.
  *
  * <p>With {@link FloorMode#ACROSS_RESTARTS} the wait is unbounded: the routing must name every
  * version that an earlier process can have delivered, and the floors start from those.
@@ -64,6 +68,12 @@ public final class Startup {
       }
       return false;
     }
+    if (isAwaitingZoneMajority()) {
+      if (isPollDue && elapsedNanos > UNRESPONSIVE_SERVER_TIMEOUT_NANOS) {
+        subscription.addMajoritySources(nowNanos);
+      }
+      return false;
+    }
     if (pool.isPreconnecting()
         && pool.hasRecentHandshake(MAX_HANDSHAKE_GAP_FACTOR, nowNanos)
         && nowNanos - startNanos < pool.settings.bootstrapTimeout().toNanos() / 2) {
@@ -75,6 +85,14 @@ public final class Startup {
     }
     return elapsedNanos > UNRESPONSIVE_SERVER_TIMEOUT_NANOS
         || (subscription.haveAllSourcesReplied() && !pool.isPreconnecting());
+  }
+
+  /** Returns whether the client has routing, but may lack a publish that was reported as live. */
+  public boolean isAwaitingZoneMajority() {
+    return state.floorMode == FloorMode.INSTANCE
+        && state.routingLog.getRouting().revision() != 0
+        && !subscription.hasFreshRouting()
+        && !subscription.hasRoutingOfZoneMajority();
   }
 
   /** Returns whether every server has failed and at least one of them refused the token. */
@@ -102,9 +120,12 @@ public final class Startup {
 
   private void recoverFloors() {
     for (TableRouting table : state.routingLog.getRouting().tables().values()) {
-      state
-          .resolveVersionRule(table)
-          .recoverFloor(table, subscription.hasRoutingConfirmedSinceStart());
+      VersionRule rule = state.resolveVersionRule(table);
+      boolean isConfirmed = subscription.hasRoutingConfirmedSinceStart();
+      rule.recoverFloor(table, isConfirmed);
+      if (!isConfirmed && subscription.hasPartlyExpiredSource()) {
+        rule.markDownloadsUncertain(table);
+      }
     }
   }
 }

@@ -14,7 +14,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of one event loop: one per bootstrap address and per server in the routing. */
@@ -122,7 +124,16 @@ public final class ConnectionPool {
                 .filter(server -> !server.zone().equals(zone))
                 .toList(),
             fallbackSeed);
+    Set<String> addressesOfAvailableServers =
+        routing.servers().values().stream()
+            .filter(server -> server.state() != ServerState.UNAVAILABLE)
+            .map(ServerInfo::lookupAddress)
+            .collect(Collectors.toSet());
     for (ServerInfo server : routing.servers().values()) {
+      if (server.state() == ServerState.UNAVAILABLE
+          && addressesOfAvailableServers.contains(server.lookupAddress())) {
+        continue; // Another server has taken over its address.
+      }
       Endpoint endpoint = claimEndpoint(server.lookupAddress(), unclaimed, nowNanos);
       endpointsByNumber[server.number()] = endpoint;
       endpoint.applyState(server.state(), nowNanos);

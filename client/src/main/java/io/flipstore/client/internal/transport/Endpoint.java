@@ -52,6 +52,9 @@ public final class Endpoint {
    */
   boolean isStandby;
 
+  /** The id in the last handshake. Another server may have had the address before. */
+  public String serverId = "";
+
   private @Nullable Connection connection;
   private @Nullable ConnectionFailure lastFailure;
   private boolean isDown;

@@ -331,6 +331,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     acceptsReports = reply.acceptsReports();
     checkClusterId();
     isEstablished = true;
+    endpoint.serverId = reply.serverId();
     endpoint.recordHandshake(nowNanos);
   }
 

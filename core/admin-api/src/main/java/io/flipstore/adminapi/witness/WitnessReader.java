@@ -27,17 +27,17 @@ public final class WitnessReader {
 
   /**
    * Brings the log to at least the revision of the server at {@code address}, and returns that
-   * revision.
+   * server's answer, without its snapshot.
    */
-  public long readServer(String address, Duration timeout) throws IOException {
-    long revision =
-        fetchWitness(address, "?" + ServerWitness.REVISION_ONLY_PARAMETER, timeout).revision();
+  public ServerWitness readServer(String address, Duration timeout) throws IOException {
+    ServerWitness witness =
+        fetchWitness(address, "?" + ServerWitness.REVISION_ONLY_PARAMETER, timeout);
     synchronized (this) {
-      if (revision > log.getRouting().revision()) {
+      if (witness.revision() > log.getRouting().revision()) {
         log.applyUpdate(fetchWitness(address, "", SNAPSHOT_TIMEOUT).routingSnapshot());
       }
     }
-    return revision;
+    return witness;
   }
 
   private ServerWitness fetchWitness(String address, String query, Duration timeout)

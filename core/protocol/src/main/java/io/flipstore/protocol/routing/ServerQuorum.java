@@ -22,15 +22,33 @@ public final class ServerQuorum {
    */
   public static <T> boolean isQuorum(
       Collection<T> servers, Function<T, String> zoneGetter, Predicate<T> isMember) {
-    Map<String, Integer> marginsByZone = new HashMap<>();
-    for (T server : servers) {
-      marginsByZone.merge(zoneGetter.apply(server), isMember.test(server) ? 1 : -1, Integer::sum);
-    }
+    Map<String, Integer> marginsByZone = computeMargins(servers, zoneGetter, isMember);
     return 2 * marginsByZone.values().stream().filter(margin -> margin > 0).count()
         > marginsByZone.size();
   }
 
   public static boolean isQuorum(Routing routing, Predicate<ServerInfo> isMember) {
     return isQuorum(routing.servers().values(), ServerInfo::zone, isMember);
+  }
+
+  /**
+   * Returns whether {@code isMember} matches most registered {@code servers} of some zone. The
+   * leader reports no publish as live while that holds for the servers that lack its last flip, so
+   * a starting client learns of every live publish from any such majority.
+   */
+  public static <T> boolean hasZoneMajority(
+      Collection<T> servers, Function<T, String> zoneGetter, Predicate<T> isMember) {
+    return computeMargins(servers, zoneGetter, isMember).values().stream()
+        .anyMatch(margin -> margin > 0);
+  }
+
+  /** Returns, by zone, the number of members minus the number of other servers. */
+  private static <T> Map<String, Integer> computeMargins(
+      Collection<T> servers, Function<T, String> zoneGetter, Predicate<T> isMember) {
+    Map<String, Integer> marginsByZone = new HashMap<>();
+    for (T server : servers) {
+      marginsByZone.merge(zoneGetter.apply(server), isMember.test(server) ? 1 : -1, Integer::sum);
+    }
+    return marginsByZone;
   }
 }

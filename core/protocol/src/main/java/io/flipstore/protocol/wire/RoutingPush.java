@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The payload of {@link FrameType#ROUTING}.
  *
  * @param revision the server's routing revision
- * @param ageMillis the time since the server sent its last answered heartbeat, or {@link
- *     Integer#MAX_VALUE} if none was answered or all its leases have ended
+ * @param ageMillis the time since the server sent its last answered heartbeat, or one of the codes
+ *     from {@link #AGE_PARTLY_EXPIRED} on, which all mean stale routing
  * @param updates the arguments for {@code RoutingLog.applyUpdate}, in order; empty in a keep-alive
  * @param fragment if set, the frame has only a part of an update of the next push without a
  *     fragment
@@ -23,12 +23,28 @@ public record RoutingPush(
   /** Above this age, the server counts as having lost contact with the coordinators. */
   public static final int MAX_FRESH_AGE_MILLIS = 3000;
 
+  /** The leases on an activated version have ended, and others have not. */
+  public static final int AGE_PARTLY_EXPIRED = Integer.MAX_VALUE - 2;
+
+  /** The server answers only under an operator's lease override. */
+  public static final int AGE_OVERRIDDEN = Integer.MAX_VALUE - 1;
+
+  /** No heartbeat was answered, or all leases have ended. */
+  public static final int AGE_WITHOUT_LEASE = Integer.MAX_VALUE;
+
   /** The bytes of an update from {@code offset} on. */
   @SuppressWarnings("ArrayRecordComponent") // A message that is never compared or modified.
   public record Fragment(int updateLength, int offset, byte[] bytes) {}
 
   public RoutingPush(long revision, int ageMillis, List<byte[]> updates) {
     this(revision, ageMillis, updates, null);
+  }
+
+  /** Returns the age after a further {@code elapsedMillis}. A code stays as it is. */
+  public int getAgeMillisAfter(long elapsedMillis) {
+    return ageMillis >= AGE_PARTLY_EXPIRED
+        ? ageMillis
+        : (int) Math.min(ageMillis + elapsedMillis, AGE_PARTLY_EXPIRED - 1);
   }
 
   public void writeFrame(ByteBuf out) {

@@ -44,9 +44,7 @@ record RestoredState(ClusterState state, long highestEpoch, List<String> unreada
     List<ServerRecord> servers =
         state.servers().stream()
             .map(server ->
-                responses.answeredAddresses().contains(server.httpAddress())
-                    ? server
-                    : markUnavailable(server))
+                responses.answeredIds().contains(server.id()) ? server : markUnavailable(server))
             .toList();
     return new RestoredState(
         new ClusterState(servers, state.tables(), state.placements()),

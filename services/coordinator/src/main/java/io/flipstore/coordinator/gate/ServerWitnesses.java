@@ -14,8 +14,10 @@ import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -29,25 +31,25 @@ final class ServerWitnesses {
    * The answers of one round.
    *
    * @param routing the newest routing that any server reported
-   * @param answeredAddresses those of the {@code serverCount} available servers that answered
+   * @param answeredIds those of the {@code serverCount} available servers that answered. An address
+   *     would also stand for a dead server that had it before
    */
-  record Responses(Routing routing, Set<String> answeredAddresses, int serverCount) {
+  record Responses(Routing routing, Set<String> answeredIds, int serverCount) {
     /** Returns whether the answers include every acknowledged and every delivered version. */
     boolean hasMajority() {
       return !hasMissingServers()
-          || (answeredAddresses.size() * 2 > serverCount
+          || (answeredIds.size() * 2 > serverCount
               && (routing.revision() == 0
-                  || ServerQuorum.isQuorum(
-                      routing, server -> answeredAddresses.contains(server.httpAddress()))));
+                  || ServerQuorum.isQuorum(routing, server -> answeredIds.contains(server.id()))));
     }
 
     boolean hasMissingServers() {
-      return answeredAddresses.size() < serverCount;
+      return answeredIds.size() < serverCount;
     }
 
     String describeAnswers() {
       return "only %d of %d servers answer, expected most servers, and most of those in most zones"
-          .formatted(answeredAddresses.size(), serverCount);
+          .formatted(answeredIds.size(), serverCount);
     }
   }
 
@@ -69,7 +71,7 @@ final class ServerWitnesses {
     WitnessReader reader = new WitnessReader(client, clusterId);
     RoutingLog log = reader.getLog();
     Set<String> asked = new HashSet<>();
-    Set<String> answered = new HashSet<>();
+    Map<String, String> idsByAddress = new HashMap<>();
     Set<String> pending = new HashSet<>(bootstrapAddresses);
     pending.addAll(disk.serverAddresses());
     while (!pending.isEmpty()) {
@@ -77,8 +79,9 @@ final class ServerWitnesses {
           .gather(
               Gatherers.mapConcurrent(
                   MAX_CONCURRENT_REQUESTS,
-                  address -> Optional.of(address).filter(_ -> fetchRouting(address, reader))))
-          .forEach(address -> address.ifPresent(answered::add));
+                  address -> fetchRouting(address, reader).map(id -> Map.entry(address, id))))
+          .flatMap(Optional::stream)
+          .forEach(answer -> idsByAddress.put(answer.getKey(), answer.getValue()));
       asked.addAll(pending);
       log.getRouting().servers().values().forEach(server -> pending.add(server.httpAddress()));
       pending.removeAll(asked);
@@ -91,16 +94,16 @@ final class ServerWitnesses {
                 .filter(server -> server.state() != ServerState.UNAVAILABLE)
                 .map(ServerInfo::httpAddress)
                 .toList();
-    answered.retainAll(Set.copyOf(expected));
-    return new Responses(routing, answered, expected.size());
+    idsByAddress.keySet().retainAll(Set.copyOf(expected));
+    return new Responses(routing, Set.copyOf(idsByAddress.values()), expected.size());
   }
 
-  private boolean fetchRouting(String address, WitnessReader reader) {
+  /** Returns the id of the server that answered at {@code address}. */
+  private Optional<String> fetchRouting(String address, WitnessReader reader) {
     try {
-      reader.readServer(address, REQUEST_TIMEOUT);
-      return true;
+      return Optional.of(reader.readServer(address, REQUEST_TIMEOUT).serverId());
     } catch (IOException | HttpException | ProtocolException e) {
-      return false;
+      return Optional.empty();
     }
   }
 }

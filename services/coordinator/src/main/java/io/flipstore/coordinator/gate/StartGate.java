@@ -157,7 +157,7 @@ public final class StartGate {
     LOG.warn("Restored tables {} from the bucket and the servers", restored.getTableNames());
     return new RestoreResult(
         ensemble.self().id(),
-        responses.answeredAddresses().size(),
+        responses.answeredIds().size(),
         responses.serverCount(),
         restored.getTableNames(),
         restored.unreadableObjects());

@@ -67,12 +67,15 @@ public final class Announcements {
                 && (!isRecorded
                     || server.mayHoldLease(
                         cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis()));
-    // The routing of stale servers may lack the new ones, which then do not count against them.
-    List<Server> servers =
-        cluster.fleet.getServers().stream()
-            .filter(isStale.or(server -> !server.getRecord().isNew()))
-            .toList();
-    return !ServerQuorum.isQuorum(servers, server -> server.zone.name, isStale);
+    return !ServerQuorum.isQuorum(
+        listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
+  }
+
+  /** The routing of stale servers may lack the new ones, which then do not count against them. */
+  static List<Server> listCountedServers(Cluster cluster, Predicate<Server> isStale) {
+    return cluster.fleet.getServers().stream()
+        .filter(isStale.or(server -> !server.getRecord().isNew()))
+        .toList();
   }
 
   private static boolean hasRevision(Server server, long revision, boolean mustBeStored) {

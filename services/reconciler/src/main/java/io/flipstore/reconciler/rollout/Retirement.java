@@ -2,6 +2,8 @@ package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerQuorum;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Retires the versions that no zone asks for, keeps one for rollback, and completes the swap. */
@@ -28,9 +31,12 @@ public final class Retirement {
     if (activeVersions.size() == 1 && !newest.isPending()) {
       return;
     }
+    boolean isAwaitingZoneMajority = isAwaitingZoneMajority(newest);
     for (DatasetVersion version : activeVersions) {
       if (version.number < newest.number
-          && cluster.fleet.getZones().stream().noneMatch(version::isActiveIn)) {
+          && cluster.fleet.getZones().stream().noneMatch(version::isActiveIn)
+          && (!isAwaitingZoneMajority
+              || cluster.nowMillis >= version.expiry.getEstimatedMillis())) {
         retireVersion(version, newest);
       }
     }
@@ -41,6 +47,33 @@ public final class Retirement {
           cluster.clock.getEpochMillis());
       cluster.events.addInfo("Finished the swap to %s", newest);
     }
+  }
+
+  /**
+   * Returns whether every zone has flipped to {@code newest}, but a client could still start from a
+   * {@linkplain ServerQuorum#hasZoneMajority zone's majority} that does not know this. A rollback
+   * does not wait for unreachable servers, and says so in its outcome.
+   */
+  private boolean isAwaitingZoneMajority(DatasetVersion newest) {
+    Dataset dataset = newest.getDataset();
+    if (newest.isRollback()
+        || cluster.fleet.getZones().stream()
+            .anyMatch(
+                zone -> !newest.isActiveIn(zone) && !dataset.getActiveVersions(zone).isEmpty())) {
+      return false;
+    }
+    // An earlier leader's flips are in every revision of this term.
+    long flipRevision =
+        Math.max(
+            dataset.lastFlipRevision,
+            Routing.createRevision(Routing.getEpoch(cluster.revision), 0));
+    Predicate<Server> isStale =
+        server ->
+            server.getAcknowledgedRevision() < flipRevision
+                && server.mayHoldLease(
+                    cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis());
+    return ServerQuorum.hasZoneMajority(
+        Announcements.listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
   }
 
   /**

@@ -172,7 +172,13 @@ public final class SwapProgress {
     }
     return switch (version.getPhase()) {
       case SwapPhase.CANARY -> "checking the error and hit rates of the flipped zones";
-      case SwapPhase.DRAIN -> "draining the previous version";
+      case SwapPhase.DRAIN ->
+          ServerQuorum.hasZoneMajority(
+                  cluster.fleet.getServers(),
+                  server -> server.zone.name,
+                  server -> !server.isLive() || server.getRecord().hasPredecessor())
+              ? "most servers of a zone are unresponsive or were replaced, and may still serve the previous version to a starting client; start or decommission them, or wait until their leases end"
+              : "draining the previous version";
       default -> "waiting for the servers to receive the new routing";
     };
   }

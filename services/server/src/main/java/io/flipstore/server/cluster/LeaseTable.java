@@ -123,6 +123,10 @@ public final class LeaseTable {
     return getTerm(table, version).slackMillis();
   }
 
+  long getOverrideExpiryNanos() {
+    return overrideExpiryNanos;
+  }
+
   /** Returns the time until the override ends, or 0 if none is in effect. */
   public long getOverrideRemainingMillis(long nowNanos) {
     return getRemainingMillis(overrideExpiryNanos, nowNanos);

@@ -3,9 +3,11 @@ package io.flipstore.server.cluster;
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.catalog.ServedVersion;
+import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.storage.Inventory;
 import java.io.IOException;
@@ -122,10 +124,18 @@ public final class ServingState {
     long confirmedAtNanos =
         Objects.requireNonNullElse(
             next.confirmedAtNanos(), BootClock.readNanos() - UNCONFIRMED_AGE.toNanos());
+    LeaseTable granted = next.leases().withOverride(LeaseTable.NO_LEASE);
     lookupServer.confirmRouting(
-        confirmedAtNanos,
-        Math.max(
-            next.leases().getLastExpiryNanos(), confirmedAtNanos + MIN_ROUTING_LIFETIME.toNanos()));
+        new RoutingValidity(
+            confirmedAtNanos,
+            next.assignment().getVersions().stream()
+                .filter(version -> version.routing().phase() == VersionPhase.ACTIVATED)
+                .mapToLong(version ->
+                    granted.getExpiryNanos(version.build().table(), version.routing().version()))
+                .reduce(Long.MAX_VALUE, Math::min),
+            Math.max(
+                granted.getLastExpiryNanos(), confirmedAtNanos + MIN_ROUTING_LIFETIME.toNanos()),
+            next.leases().getOverrideExpiryNanos()));
   }
 
   private void installCatalog(ClusterView nextView, Inventory nextInventory) {

@@ -25,6 +25,7 @@ import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.request.SharedState;
 import io.flipstore.server.lookup.routing.ClientReports;
 import io.flipstore.server.lookup.routing.RoutingRelay;
+import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.bootstrap.ServerBootstrap;
@@ -165,13 +166,11 @@ public final class LookupServer implements AutoCloseable {
   }
 
   /**
-   * Records that the routing log was current at {@code heartbeatSentAtNanos}, a {@link BootClock}
-   * time, and sends any new revision to the subscribed clients. Call it after {@link #setCatalog}.
-   *
-   * @param expiryNanos when this server stops counting toward the quorum of a starting gateway
+   * Records the {@code validity} of the routing log, and sends any new revision to the subscribed
+   * clients. Call it after {@link #setCatalog}.
    */
-  public void confirmRouting(long heartbeatSentAtNanos, long expiryNanos) {
-    shared.relay.confirmRouting(heartbeatSentAtNanos, expiryNanos);
+  public void confirmRouting(RoutingValidity validity) {
+    shared.relay.confirmRouting(validity);
   }
 
   /** Returns the traffic of a version, which is empty if it is not in the catalog. */

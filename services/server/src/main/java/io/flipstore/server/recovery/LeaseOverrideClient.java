@@ -67,7 +67,7 @@ public final class LeaseOverrideClient {
         callServers(
             servers.stream().map(ServerInfo::httpAddress).toList(),
             address -> {
-              boolean isCurrent = witnesses.readServer(address, TIMEOUT) >= revision;
+              boolean isCurrent = witnesses.readServer(address, TIMEOUT).revision() >= revision;
               var request = new LeaseOverride(duration, reason, isCurrent ? new byte[0] : snapshot);
               client.sendRequest("POST", address, RecoveryRoutes.OVERRIDE_PATH, request, TIMEOUT);
             });

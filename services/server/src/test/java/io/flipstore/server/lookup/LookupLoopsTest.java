@@ -21,6 +21,7 @@ import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.ReadAuthorizer;
+import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.buffer.ByteBuf;
@@ -165,7 +166,8 @@ class LookupLoopsTest {
       }
       for (int step = 1; !clients.stream().allMatch(Future::isDone); step++) {
         routingLog.publish(new Routing("cluster", step, Map.of(), Map.of(), Map.of()));
-        server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
+        server.confirmRouting(
+            RoutingValidity.createWithExpiry(BootClock.readNanos(), Long.MAX_VALUE));
         Thread.sleep(2);
       }
       for (Future<BlockingConnection> client : clients) {

@@ -29,6 +29,7 @@ import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.request.LookupStatistics;
+import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.lookup.system.DirectFiles;
 import io.netty.buffer.ByteBuf;
@@ -408,7 +409,7 @@ class LookupServerTest {
         out -> new Subscription(0, Subscription.LargeUpdateMode.OMIT).writeFrame(out));
     assertThat(receiveRouting()).isEqualTo(new RoutingPush(0, Integer.MAX_VALUE, List.of()));
     routingLog.publish(new Routing("cluster", 3, Map.of(), Map.of("a", 1), Map.of()));
-    server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
+    server.confirmRouting(RoutingValidity.createWithExpiry(BootClock.readNanos(), Long.MAX_VALUE));
     RoutingLog clientLog = new RoutingLog();
     while (clientLog.getRouting().revision() == 0) {
       receiveRouting().updates().forEach(clientLog::applyUpdate);
@@ -419,7 +420,7 @@ class LookupServerTest {
   @Test
   void replacesKeepAlivesWithRepliesUntilItsRoutingIsStale() throws IOException {
     routingLog.publish(new Routing("cluster", 3, Map.of(), Map.of(), Map.of()));
-    server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
+    server.confirmRouting(RoutingValidity.createWithExpiry(BootClock.readNanos(), Long.MAX_VALUE));
     connection.sendFrames(
         new Subscription(
                 3, Subscription.LargeUpdateMode.OMIT, /* acceptsRepliesAsKeepAlives= */ true)

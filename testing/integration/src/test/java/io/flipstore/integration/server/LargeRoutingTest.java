@@ -24,6 +24,7 @@ import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.LookupSettings;
 import io.flipstore.server.lookup.LookupTransport;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
+import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -93,6 +94,6 @@ class LargeRoutingTest {
     }
     ServerInfo self = new ServerInfo(0, "server", "a", 0, address, "", ServerState.SERVING);
     log.publish(new Routing("cluster", tableCount, Map.of(0, self), Map.of(), tables));
-    server.confirmRouting(BootClock.readNanos(), Long.MAX_VALUE);
+    server.confirmRouting(RoutingValidity.createWithExpiry(BootClock.readNanos(), Long.MAX_VALUE));
   }
 }

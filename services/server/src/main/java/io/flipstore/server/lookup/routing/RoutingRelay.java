@@ -33,8 +33,7 @@ public final class RoutingRelay {
           new DefaultThreadFactory("routing-relay", true));
   private final RoutingLog log;
   private final Set<RoutingSubscriber> subscribers = ConcurrentHashMap.newKeySet();
-  private volatile long confirmedAtNanos;
-  private volatile long expiryNanos = Long.MIN_VALUE;
+  private volatile RoutingValidity validity = RoutingValidity.UNCONFIRMED;
 
   public RoutingRelay(RoutingLog log) {
     this.log = log;
@@ -56,9 +55,8 @@ public final class RoutingRelay {
     subscribers.remove(subscriber);
   }
 
-  public void confirmRouting(long heartbeatSentAtNanos, long newExpiryNanos) {
-    confirmedAtNanos = heartbeatSentAtNanos;
-    expiryNanos = newExpiryNanos;
+  public void confirmRouting(RoutingValidity newValidity) {
+    validity = newValidity;
     long revision = getRevision();
     long delayNanos = 0;
     for (RoutingSubscriber subscriber : subscribers) {
@@ -74,23 +72,15 @@ public final class RoutingRelay {
     return CompletableFuture.supplyAsync(() -> createPush(clientRevision), encoder);
   }
 
-  long getAgeMillis() {
-    long expiry = expiryNanos;
-    long confirmed = confirmedAtNanos;
-    long nowNanos = BootClock.readNanos();
-    return nowNanos >= expiry
-        ? Long.MAX_VALUE
-        : TimeUnit.NANOSECONDS.toMillis(nowNanos - confirmed);
+  int getAgeMillis() {
+    return validity.getAgeMillis(BootClock.readNanos());
   }
 
   private RoutingPush createPush(long clientRevision) {
     // The age is read first, so that it never describes a later revision than the one sent.
-    long ageMillis = getAgeMillis();
+    int ageMillis = getAgeMillis();
     synchronized (log) {
-      return new RoutingPush(
-          getRevision(),
-          Math.clamp(ageMillis, 0, Integer.MAX_VALUE),
-          log.getUpdatesSince(clientRevision));
+      return new RoutingPush(getRevision(), ageMillis, log.getUpdatesSince(clientRevision));
     }
   }
 }

@@ -181,12 +181,11 @@ public final class RoutingSubscriber {
       endPush();
       return;
     }
-    long ageMillis =
-        push.ageMillis() + TimeUnit.NANOSECONDS.toMillis(BootClock.readNanos() - startNanos);
-    new RoutingPush(push.revision(), Math.clamp(ageMillis, 0, Integer.MAX_VALUE), updates)
-        .writeFrame(replies.getBuffer());
+    int ageMillis =
+        push.getAgeMillisAfter(TimeUnit.NANOSECONDS.toMillis(BootClock.readNanos() - startNanos));
+    new RoutingPush(push.revision(), ageMillis, updates).writeFrame(replies.getBuffer());
     replies.flush();
-    wasLastPushFresh = ageMillis >= 0 && ageMillis <= RoutingPush.MAX_FRESH_AGE_MILLIS;
+    wasLastPushFresh = ageMillis <= RoutingPush.MAX_FRESH_AGE_MILLIS;
     checkedWriteCount = replies.getWriteCount();
     endPush();
   }

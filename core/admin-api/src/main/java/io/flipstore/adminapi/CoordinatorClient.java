@@ -229,7 +229,7 @@ public final class CoordinatorClient {
     return callWithChange(CoordinatorApi.ROLLBACK_PATH, request, PublishResult.class);
   }
 
-  /** Returns the earlier publish or rollback that has {@code key}. */
+  /** Returns the earlier publish that has {@code key}. */
   public Optional<PublishResult> findPublish(IdempotencyKey key) {
     return findResult(CoordinatorApi.FIND_PUBLISH_PATH, key);
   }

@@ -49,11 +49,25 @@ public final class SwapWaiter {
     return pollUntil(request, this::checkDecided);
   }
 
-  /** Waits until the version's outcome is decided. {@code onProgress} receives pending statuses. */
+  /** Returns the status of the version or, if the leader has retried it, of its last retry. */
+  public VersionStatus getLatestAttempt(String table, long version) {
+    return pollUntil(() -> followRetries(table, version), _ -> true);
+  }
+
+  private VersionStatus followRetries(String table, long version) {
+    VersionStatus status = client.getVersionStatus(table, version);
+    Long retryVersion = status.retryVersion();
+    return retryVersion == null ? status : followRetries(table, retryVersion);
+  }
+
+  /**
+   * Waits until the outcome of the version's last attempt is decided. {@code onProgress} receives
+   * pending statuses.
+   */
   public VersionStatus waitForOutcome(
       String table, long version, Consumer<VersionStatus> onProgress) {
     return pollUntil(
-        () -> client.getVersionStatus(table, version),
+        () -> followRetries(table, version),
         status -> {
           if (status.outcome() != SwapOutcome.PENDING) {
             return true;

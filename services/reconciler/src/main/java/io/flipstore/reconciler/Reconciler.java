@@ -24,6 +24,7 @@ import io.flipstore.reconciler.membership.ServerOperations;
 import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.placement.Rebalancer;
 import io.flipstore.reconciler.placement.Repairer;
+import io.flipstore.reconciler.placement.RetainedFiles;
 import io.flipstore.reconciler.placement.StragglerDetector;
 import io.flipstore.reconciler.placement.TurnScheduler;
 import io.flipstore.reconciler.rollout.Dataset;
@@ -46,6 +47,7 @@ import io.flipstore.reconciler.status.SwapProgress;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -66,6 +68,7 @@ public final class Reconciler {
   private final FailureDetector failures;
   private final TurnScheduler turns;
   private final StragglerDetector stragglers;
+  private final RetainedFiles retainedFiles;
   private final Repairer repairer;
   private final Rebalancer rebalancer;
   private final ServerOperations serverOperations;
@@ -100,8 +103,9 @@ public final class Reconciler {
     heartbeats = new HeartbeatProcessor(cluster, failures);
     turns = new TurnScheduler(cluster);
     stragglers = new StragglerDetector(cluster, turns);
-    repairer = new Repairer(cluster);
-    rebalancer = new Rebalancer(cluster);
+    retainedFiles = new RetainedFiles(cluster);
+    repairer = new Repairer(cluster, retainedFiles);
+    rebalancer = new Rebalancer(cluster, retainedFiles);
     serverOperations = new ServerOperations(cluster, repairer);
     ledger = new VersionLedger(cluster);
     CapacityPlanner capacity = new CapacityPlanner(cluster, turns);
@@ -147,6 +151,7 @@ public final class Reconciler {
       stragglers.detectStragglers();
       repairer.repairAssignments();
       rebalancer.rebalanceGroups();
+      retainedFiles.evictForRequests();
       serverOperations.updateDrainProgress();
       cluster.datasets.values().forEach(this::advanceSwap);
       cluster.updatePlacementRoles();
@@ -244,12 +249,10 @@ public final class Reconciler {
     return publisher.dryRunPublish(request, new TreeMap<>(builds));
   }
 
-  /**
-   * Returns the result of the publish or rollback that took a number under this key, if any did.
-   */
+  /** Returns the result of the publish that has this key, if there is one. */
   public @Nullable PublishResult findPublish(Set<String> tables, String idempotencyKey) {
     Version version = publisher.findByIdempotencyKey(new TreeSet<>(tables), idempotencyKey);
-    return version == null ? null : publisher.describeVersion(version);
+    return version == null ? null : publisher.describePublish(version);
   }
 
   /** Returns the versions whose publish record must be written to the bucket. */
@@ -431,17 +434,23 @@ public final class Reconciler {
     dataset.updateZones(cluster.fleet.getZoneNames());
     DatasetVersion reserved = dataset.findNewest(VersionState.RESERVED);
     if (reserved != null) {
-      ledger.expireReservation(reserved);
+      ledger.advanceReservation(reserved);
     }
+    Optional.ofNullable(dataset.findNewest(VersionState.ACTIVE)).ifPresent(rollout::checkCanary);
     DatasetVersion next = dataset.findNewest(VersionState.STAGING);
     if (next != null) {
       downloadPhase.advanceVersion(next);
     }
     DatasetVersion active = dataset.findNewest(VersionState.ACTIVE);
     if (active != null) {
+      // After a first flip, this starts the check in the same tick.
+      rollout.checkCanary(active);
       rollout.advanceRollout(active);
       // The drain runs during the last zone's canary check.
-      if (retirement.hasDrained(dataset) && !rollout.isObserving(active)) {
+      // A cancelled version keeps its predecessor, which returns if the rollback fails.
+      if (retirement.hasDrained(dataset)
+          && !Rollout.isObserving(cluster, active)
+          && !active.isCancelled()) {
         retirement.retireOlderVersions(active);
       }
     }

@@ -254,7 +254,8 @@ class ConsoleTest {
             ZONES.stream().map(zone -> new ZoneProgress(zone, zone.equals("a"), 1, 2, 8)).toList(),
             List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP)),
             null,
-            new SwapLatency(slow, slow));
+            new SwapLatency(slow, slow),
+            null);
     return new TableStatus(
         name,
         null,

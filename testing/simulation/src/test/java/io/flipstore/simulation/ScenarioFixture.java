@@ -111,4 +111,31 @@ abstract class ScenarioFixture {
             List.of(new ColumnSummary("value", type, nullCount, 1_000, Map.of())),
             0));
   }
+
+  void killZone(String zone) {
+    getServersOfZone(zone).forEach(SimulatedServer::killProcess);
+    cluster.scheduler.runFor(20_000);
+  }
+
+  void restartAllProcesses() {
+    cluster.servers.forEach(SimulatedServer::killProcess);
+    cluster.leader.isStopped = true;
+    cluster.electLeader();
+    cluster.servers.forEach(SimulatedServer::startProcess);
+  }
+
+  void limitDisks(long capacityBytes) {
+    cluster.servers.forEach(server -> server.disk.capacityBytes = capacityBytes);
+    cluster.scheduler.runFor(3_000);
+  }
+
+  void waitUntilActive(String zone, long version) {
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> getTableStatus().activeVersions().getOrDefault(zone, 0L) == version,
+                30 * MINUTE_MILLIS,
+                50))
+        .as("zone %s flips to version %d", zone, version)
+        .isTrue();
+  }
 }

@@ -42,6 +42,9 @@ final class SimulatedCluster {
   final SplittableRandom random;
   final SwapSettings settings;
 
+  /** The settings with which the next leader starts. */
+  SwapSettings leaderSettings;
+
   /** The time between two rounds of a leader, each of which ends in one write. */
   final long roundMillis;
 
@@ -65,6 +68,7 @@ final class SimulatedCluster {
 
   SimulatedCluster(long seed, SwapSettings settings, long roundMillis) {
     this.settings = settings;
+    leaderSettings = settings;
     this.roundMillis = roundMillis;
     random = new SplittableRandom(seed);
     electLeader();

@@ -41,7 +41,11 @@ final class SimulatedLeader implements ReconcilerClock {
     clockOriginMillis = cluster.random.nextLong(-1L << 40, 1L << 40);
     reconciler =
         new Reconciler(
-            SimulatedCluster.CLUSTER_ID, epoch, cluster.settings, this, cluster.committedState);
+            SimulatedCluster.CLUSTER_ID,
+            epoch,
+            cluster.leaderSettings,
+            this,
+            cluster.committedState);
     cluster.scheduler.scheduleOnce(cluster.roundMillis, this::runRound);
   }
 

@@ -42,6 +42,11 @@ public record DatasetPublishRequest(
     this(dataset, builds, isForced, idempotencyKey, dataTimeMillis, null, false);
   }
 
+  public DatasetPublishRequest withIfVersion(long version) {
+    return new DatasetPublishRequest(
+        dataset, builds, isForced, idempotencyKey, dataTimeMillis, version, isUrgent);
+  }
+
   /** Returns an answer that has no version number and no sizes. */
   public PublishResult createResult(PublishResult.State state, String reason) {
     return PublishResult.create(builds.firstKey(), builds.firstEntry().getValue(), state, reason);

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param blockers the servers that hold the swap back, worst first, at most ten
  * @param stall null unless the swap is pending and makes no progress in some zone
  * @param latency null if no client reported a lookup around the swap
+ * @param retryVersion the number under which the leader published the builds again, after it had to
+ *     roll this version back for a reason that does not lie in them
  */
 public record VersionStatus(
     String table,
@@ -44,7 +46,8 @@ public record VersionStatus(
     List<ZoneProgress> zones,
     List<SwapBlocker> blockers,
     @Nullable SwapStall stall,
-    @Nullable SwapLatency latency) {
+    @Nullable SwapLatency latency,
+    @Nullable Long retryVersion) {
   public VersionStatus {
     datasetBuilds = Objects.requireNonNullElse(datasetBuilds, Map.of()); // Absent in 0.1.0.
   }

@@ -76,6 +76,9 @@ public final class HeartbeatProcessor {
       cluster.historyGaps.recordRevision(heartbeat.highestRevision());
       server.setIdentity(heartbeat.identity());
       server.fencedIncarnation = null;
+      if (heartbeat.versions().isEmpty() && !server.allocations.getAll().isEmpty()) {
+        cluster.datasets.values().forEach(dataset -> dataset.recordServerStart(cluster.nowMillis));
+      }
 
     } else if (heartbeat.sequence() <= previous.sequence()) {
       return;

@@ -7,6 +7,7 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.PartitionAssignment;
 import io.flipstore.reconciler.placement.Repairer;
+import io.flipstore.reconciler.placement.RetainedFiles;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
 import java.util.List;
@@ -149,7 +150,8 @@ public final class ServerOperations {
     long freeBytes =
         server.group.servers.stream()
             .filter(other -> !other.equals(server) && other.isEligible())
-            .mapToLong(other -> Math.max(0, other.getUnassignedBytes()))
+            .mapToLong(other ->
+                Math.max(0, other.getUnassignedBytes() + RetainedFiles.getRetainedBytes(other)))
             .sum();
     return freeBytes
         >= getServedAssignments(server).mapToLong(PartitionAssignment::getSizeBytes).sum();

@@ -76,10 +76,8 @@ public final class CapacityPlanner {
 
   /** Applies a plan. The caller must then reserve a version for the builds, or stage them. */
   public void applyPlan(CapacityPlan plan) {
-    for (DatasetVersion version : plan.evictedVersions()) {
-      version.evictFiles();
-      cluster.events.addInfo("Evicted the files of %s to free disk space", version);
-    }
+    plan.evictedVersions().forEach(version -> RetainedFiles.evictVersion(cluster, version));
+
     for (CapacityPlan.Build build : plan.builds()) {
       Placement placement = build.placement();
       for (ReplicaGroup group : build.fullGroups()) {
@@ -162,10 +160,6 @@ public final class CapacityPlanner {
         .noneMatch(version -> version.buildId.equals(buildId));
   }
 
-  private static boolean isOnlyRetained(Placement placement) {
-    return !placement.getRole().isServed() && !placement.getRole().isNewest();
-  }
-
   private CapacityPlan planWithEvictions(
       List<Placement> placements, List<DatasetVersion> evictedVersions, Set<BuildId> freedBuilds) {
     Map<Server, Long> plannedBytes = new HashMap<>();
@@ -234,11 +228,8 @@ public final class CapacityPlanner {
   private String describeShortage(List<Placement> placements, ReplicaGroup group) {
     long freeBytes = 0;
     for (Server server : group.getPlacementTargets()) {
-      long retainedBytes =
-          server.allocations.getAll().stream()
-              .filter(allocation -> isOnlyRetained(allocation.placement))
-              .mapToLong(Allocation::getAssignedBytes)
-              .sum();
+      long retainedBytes = RetainedFiles.getRetainedBytes(server);
+
       freeBytes +=
           Math.max(
               0,

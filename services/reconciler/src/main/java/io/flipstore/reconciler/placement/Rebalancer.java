@@ -25,10 +25,12 @@ public final class Rebalancer {
           .thenComparingInt(server -> server.number);
 
   private final Cluster cluster;
+  private final RetainedFiles retainedFiles;
   private long lastRunMillis = Timing.DISTANT_PAST;
 
-  public Rebalancer(Cluster cluster) {
+  public Rebalancer(Cluster cluster, RetainedFiles retainedFiles) {
     this.cluster = cluster;
+    this.retainedFiles = retainedFiles;
   }
 
   public void rebalanceGroups() {
@@ -61,6 +63,8 @@ public final class Rebalancer {
         if (owners != null) {
           placement.addCopy(group, owners);
           cluster.events.addInfo("Placed a copy of table %s in %s", placement.table, group);
+        } else {
+          retainedFiles.requestSpace(group, placement);
         }
       }
     }

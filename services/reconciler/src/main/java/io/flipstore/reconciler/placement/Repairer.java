@@ -28,9 +28,11 @@ public final class Repairer {
 
   private final Queue<GroupCopy> unresolvedCopies = new ArrayDeque<>();
   private final Cluster cluster;
+  private final RetainedFiles retainedFiles;
 
-  public Repairer(Cluster cluster) {
+  public Repairer(Cluster cluster, RetainedFiles retainedFiles) {
     this.cluster = cluster;
+    this.retainedFiles = retainedFiles;
   }
 
   public void repairAssignments() {
@@ -70,6 +72,18 @@ public final class Repairer {
         .orElse(null);
   }
 
+  private @Nullable Server findTargetOrRequestSpace(PartitionAssignment assignment) {
+    Server target = findTarget(assignment);
+    if (target == null) {
+      assignment.getOwner().server.group.servers.stream()
+          .filter(server ->
+              assignment.getAllocations().stream()
+                  .noneMatch(replica -> replica.server.equals(server)))
+          .forEach(server -> retainedFiles.requestSpace(server, assignment.getSizeBytes()));
+    }
+    return target;
+  }
+
   /** Continues where the previous tick stopped. */
   private void resolveCandidates() {
     if (unresolvedCopies.isEmpty()) {
@@ -90,7 +104,7 @@ public final class Repairer {
     int count = 0;
     for (PartitionAssignment assignment : allocation.getAssignments()) {
       if (assignment.findCandidate() == null && needsCandidate(assignment)) {
-        Server target = findTarget(assignment);
+        Server target = findTargetOrRequestSpace(assignment);
         if (target == null || !isImprovement(allocation.server, target)) {
           break;
         }
@@ -193,7 +207,7 @@ public final class Repairer {
   }
 
   private void replaceCandidate(PartitionAssignment assignment, Allocation candidate) {
-    Server target = findTarget(assignment);
+    Server target = findTargetOrRequestSpace(assignment);
     boolean isOnlySlow = candidate.server.isEligible() && !candidate.server.progress.isStalled();
     if (target != null
         && isImprovement(candidate.server, target)

@@ -3,7 +3,6 @@ package io.flipstore.reconciler.rollout;
 import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
-import io.flipstore.adminapi.heartbeat.DiskState;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.PublishResult.State;
 import io.flipstore.adminapi.status.VersionKind;
@@ -11,10 +10,10 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
-import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.CapacityPlan;
 import io.flipstore.reconciler.placement.CapacityPlanner;
+import io.flipstore.reconciler.placement.RetainedFiles;
 import io.flipstore.runtime.ByteSize;
 import java.util.HashSet;
 import java.util.List;
@@ -32,9 +31,6 @@ final class Admission {
   record Decision(PublishResult result, @Nullable CapacityPlan plan) {}
 
   private record Evaluation(State state, @Nullable String reason) {}
-
-  /** How long a publish waits for the space of a disk that is not healthy, before it is refused. */
-  private static final long DISK_RECOVERY_TIMEOUT_SECONDS = 90;
 
   private final Cluster cluster;
   private final CapacityPlanner capacity;
@@ -121,7 +117,7 @@ final class Admission {
         capacity.planBuilds(
             new TreeMap<>(Map.of(table, build)), Set.of(build.buildId()), replacedBuilds);
     Evaluation evaluation =
-        requireNonNullElse(evaluateSpace(plan, null), new Evaluation(State.STAGED, null));
+        requireNonNullElse(evaluateSpace(plan), new Evaluation(State.STAGED, null));
     return new Decision(
         PublishResult.create(table, build.buildId(), evaluation.state(), evaluation.reason()),
         plan);
@@ -141,7 +137,7 @@ final class Admission {
             State.WAITING, "waiting for the swap to version " + version.number + " to finish");
       }
     }
-    Evaluation space = evaluateSpace(plan, dataset);
+    Evaluation space = evaluateSpace(plan);
     if (space != null) {
       return space;
     }
@@ -166,12 +162,10 @@ final class Admission {
     return new Evaluation(State.ADMISSIBLE, null);
   }
 
-  /**
-   * Returns null if the plan can be applied. The swap of {@code supersededDataset} frees no space.
-   */
-  private @Nullable Evaluation evaluateSpace(
-      CapacityPlan plan, @Nullable Dataset supersededDataset) {
-    if (!plan.getFullGroups().isEmpty() && mayGainSpace(plan, supersededDataset)) {
+  /** Returns null if the plan can be applied. */
+  private @Nullable Evaluation evaluateSpace(CapacityPlan plan) {
+    if (!plan.getFullGroups().isEmpty() && mayGainSpace(plan)) {
+
       return new Evaluation(
           State.WAITING, "waiting for disk space in " + plan.getFullGroups().getFirst());
     }
@@ -203,16 +197,8 @@ final class Admission {
               && totalMillis + capacity.estimateFlipMillis()
                   <= cluster.timing.getTransferBudgetMillis(
                       LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis);
-      // A swap that waits only for unreachable zones must not block publishes until its deadline.
-      case ACTIVE -> {
-        List<Zone> laggingZones =
-            cluster.fleet.getZones().stream()
-                .filter(zone ->
-                    version.getDataset().getActiveVersions(zone).stream()
-                        .allMatch(active -> active.number < version.number))
-                .toList();
-        yield !laggingZones.isEmpty() && laggingZones.stream().noneMatch(zone -> zone.isReachable);
-      }
+      case ACTIVE -> Rollout.waitsOnlyForUnreachableZones(cluster, version);
+
       case RESERVED, RETAINED, REMOVED -> false;
     };
   }
@@ -221,9 +207,8 @@ final class Admission {
    * Space returns when a swap retires its old version, when an unresponsive server reports again,
    * or when a disk recovers.
    */
-  private boolean mayGainSpace(CapacityPlan plan, @Nullable Dataset supersededDataset) {
-    return cluster.datasets.values().stream()
-            .anyMatch(dataset -> !dataset.equals(supersededDataset) && dataset.hasPendingVersion())
+  private boolean mayGainSpace(CapacityPlan plan) {
+    return cluster.datasets.values().stream().anyMatch(Dataset::hasPendingVersion)
         || (plan.shortage() != null
             && plan.getFullGroups().stream()
                 .anyMatch(group ->
@@ -231,14 +216,8 @@ final class Admission {
                         && group.servers.stream()
                             .anyMatch(server ->
                                 server.isExpected()
-                                    && (!server.isEligible() || mayRegainDisk(server)))));
-  }
-
-  private static boolean mayRegainDisk(Server server) {
-    return server.getDisks().stream()
-        .anyMatch(disk ->
-            disk.state() != DiskState.HEALTHY
-                && disk.stateAgeSeconds() < DISK_RECOVERY_TIMEOUT_SECONDS);
+                                    && (!server.isEligible()
+                                        || RetainedFiles.mayRegainDisk(server)))));
   }
 
   private static long getCompetingBytes(Server server, Set<BuildId> ignoredBuilds) {

@@ -22,6 +22,10 @@ final class CanaryCheck {
   /** Fewer errors, or fewer hits in the previous version, than this can be chance. */
   private static final int MIN_EVENT_COUNT = 50;
 
+  /** How long after a server's start its traffic is unknown, because clients are reconnecting. */
+  private static final long RECONNECTION_MILLIS = 5_000;
+
+  private final boolean hasRestartedServer;
   private final Version previous;
   private final Version version;
   private final TablePolicy policy;
@@ -31,6 +35,8 @@ final class CanaryCheck {
     this.previous = previous;
     this.version = version;
     policy = version.table.getPolicy();
+    hasRestartedServer =
+        cluster.nowMillis - version.datasetVersion.serverStartMillis < RECONNECTION_MILLIS;
     flippedZones =
         cluster.fleet.getZones().stream()
             .filter(zone -> version.table.isActiveIn(version, zone))
@@ -52,15 +58,16 @@ final class CanaryCheck {
   }
 
   /**
-   * Returns whether a flipped zone has a server that has yet to report to this leader, or enough
-   * traffic and too few results.
+   * Returns whether a server has just restarted, or a flipped zone has a server that has yet to
+   * report to this leader, or enough traffic and too few results.
    */
   boolean isAwaitingResults() {
-    return flippedZones.stream()
-        .anyMatch(zone ->
-            zone.getServers().stream()
-                    .anyMatch(server -> server.heartbeat == null && server.isAwaited())
-                || (hasEnoughTraffic(zone) && hasTooFewResults(sumResults(zone))));
+    return hasRestartedServer
+        || flippedZones.stream()
+            .anyMatch(zone ->
+                zone.getServers().stream()
+                        .anyMatch(server -> server.heartbeat == null && server.isAwaited())
+                    || (hasEnoughTraffic(zone) && hasTooFewResults(sumResults(zone))));
   }
 
   /** Once enough lookups have named only a few distinct keys, waiting adds no evidence. */

@@ -9,6 +9,7 @@ import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -156,6 +157,59 @@ public final class Dataset {
     return List.copyOf(versionsByTable.values());
   }
 
+  /**
+   * Returns the live versions that {@code version} replaces, or none if they have retired. A still
+   * older version, which is active only for an unreachable zone, does not take their place.
+   */
+  List<Version> getPredecessors(DatasetVersion version) {
+    List<Version> candidates = getLiveVersionsBelow(version.number);
+    return candidates.stream()
+            .anyMatch(older -> older.table.hasActivatedVersionBetween(older.number, version.number))
+        ? List.of()
+        : candidates;
+  }
+
+  /** Returns what an automatic rollback restores: the live versions before any cancelled ones. */
+  List<Version> getFallbackVersions() {
+    long limit = Long.MAX_VALUE;
+    for (DatasetVersion active : getVersionsInState(VersionState.ACTIVE).reversed()) {
+      if (!canBeSkipped(active)) {
+        break;
+      }
+      limit = active.number;
+    }
+    return getLiveVersionsBelow(limit);
+  }
+
+  /**
+   * Returns the active version whose expiry is the deadline of version {@code number}. That is the
+   * newest older one, unless it is cancelled and a zone is still on its predecessor.
+   */
+  @Nullable DatasetVersion findReplacedVersion(long number) {
+    DatasetVersion replaced = null;
+    for (DatasetVersion active : getVersionsInState(VersionState.ACTIVE).reversed()) {
+      if (active.number < number) {
+        replaced = replaced == null || active.isActiveInAnyZone() ? active : replaced;
+        if (!canBeSkipped(active)) {
+          break;
+        }
+      }
+    }
+    return replaced;
+  }
+
+  private boolean canBeSkipped(DatasetVersion active) {
+    return active.isCancelled() && !getPredecessors(active).isEmpty();
+  }
+
+  /** Notes that a server has lost its traffic counts and canary results. */
+  public void recordServerStart(long nowMillis) {
+    DatasetVersion active = findNewest(VersionState.ACTIVE);
+    if (active != null) {
+      active.serverStartMillis = nowMillis;
+    }
+  }
+
   /** Returns the version of each table that the clients of {@code zone} ask for. */
   public List<Version> getActiveVersions(Zone zone) {
     return tables.values().stream()
@@ -224,9 +278,27 @@ public final class Dataset {
   public void dropTable(Table table, long epochMillis) {
     List<DatasetVersion> placedVersions = getPlacedVersions();
     table.markDropped();
-    placedVersions.stream()
-        .filter(version -> version.getTableVersions().isEmpty())
-        .forEach(version -> version.markDropped(epochMillis));
+    for (DatasetVersion version : placedVersions) {
+      if (version.getTableVersions().isEmpty()) {
+        if (version.isServed() && version.isPending() && version.hasExplicitDataset()) {
+          removeReplacedVersions(version, epochMillis);
+        }
+        version.markDropped(epochMillis);
+      }
+    }
+  }
+
+  /**
+   * Completes a swap that has no table left. Only a rollback can leave other tables behind: those
+   * that got their first builds in the version that it cancels.
+   */
+  private void removeReplacedVersions(DatasetVersion emptied, long epochMillis) {
+    for (DatasetVersion older : getVersionsInState(VersionState.ACTIVE)) {
+      if (older.number < emptied.number && older.hasFlag(Flag.ABANDONED)) {
+        older.getTableVersions().forEach(version -> version.table.deactivateVersion(version));
+        older.markDropped(epochMillis);
+      }
+    }
   }
 
   void markChanged() {

@@ -98,7 +98,7 @@ public final class DatasetJoins {
     List<Version> liveVersions = dataset.getLiveVersions();
     if (!liveVersions.isEmpty()
         && tables.stream().anyMatch(table -> table.getHighestVersion() > 0)) {
-      ledger.republishBuilds(liveVersions, VersionKind.JOIN, "", "tables joined " + dataset);
+      ledger.republishBuilds(liveVersions, VersionKind.JOIN, "", "tables joined " + dataset, null);
     }
     return dataset;
   }

@@ -40,6 +40,9 @@ public final class DatasetVersion {
   /** The {@link SwapPhase} in which the last tick left the swap; null before the first. */
   @Nullable String phase;
 
+  /** When a server last reported without leases, as after a restart, while this was active. */
+  long serverStartMillis = Timing.DISTANT_PAST;
+
   /** The routing revision in which this leader announced the version, or 0. */
   long announcedRevision;
 
@@ -137,6 +140,20 @@ public final class DatasetVersion {
     return kind == VersionKind.ROLLBACK || kind == VersionKind.AUTOMATIC_ROLLBACK;
   }
 
+  /** Returns whether it was rolled back between its first flip and the end of its swap. */
+  public boolean isCancelled() {
+    return outcome == SwapOutcome.ROLLED_BACK && wasActivated() && !isRollback();
+  }
+
+  boolean wasRolledBackBeforeFlip() {
+    return outcome == SwapOutcome.ROLLED_BACK && !wasActivated();
+  }
+
+  /** Returns whether the bucket has the publish record of each table. */
+  boolean isRecorded() {
+    return getTableVersions().stream().allMatch(version -> version.hasFlag(Flag.RECORDED));
+  }
+
   /** Returns whether servers download it at full speed while its swap is pending. */
   public boolean isUrgent() {
     return isRollback()
@@ -174,6 +191,11 @@ public final class DatasetVersion {
 
   public boolean isActiveIn(Zone zone) {
     return tableVersions.stream().anyMatch(version -> version.table.isActiveIn(version, zone));
+  }
+
+  boolean isActiveInAnyZone() {
+    return getTableVersions().stream()
+        .anyMatch(version -> version.table.getActiveVersions().containsValue(number));
   }
 
   boolean hasFlag(Flag flag) {
@@ -237,7 +259,10 @@ public final class DatasetVersion {
   }
 
   VersionRecord toRecord(
-      Publication publication, Set<Flag> tableFlags, @Nullable SwapLatency latency) {
+      Publication publication,
+      Set<Flag> tableFlags,
+      @Nullable SwapLatency latency,
+      List<String> aliasKeys) {
     return new VersionRecord(
         publication,
         state,
@@ -247,7 +272,8 @@ public final class DatasetVersion {
         publishedAtMillis,
         Collections.unmodifiableMap(new TreeMap<>(activatedAtMillis)),
         finishedAtMillis,
-        latency);
+        latency,
+        aliasKeys);
   }
 
   private void applyTransition(VersionTransition transition) {

@@ -7,6 +7,7 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.placement.RetainedFiles;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.Collection;
@@ -40,7 +41,7 @@ public final class DownloadPhase {
 
   public void advanceVersion(DatasetVersion version) {
     version.phase = SwapPhase.DOWNLOAD;
-    DatasetVersion live = version.getDataset().findNewest(VersionState.ACTIVE);
+    DatasetVersion live = version.getDataset().findReplacedVersion(version.number);
     long remainingMillis =
         (live == null ? version.initialDeadlineMillis : live.expiry.getSafeMillis())
             - cluster.nowMillis;
@@ -48,9 +49,10 @@ public final class DownloadPhase {
     boolean mayWaitForCopies =
         !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
     if (mayWaitForCopies
-        && getReachableZones()
-            .anyMatch(zone ->
-                Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing))) {
+        && (isFlipPremature(version)
+            || getReachableZones()
+                .anyMatch(zone ->
+                    Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing)))) {
       return;
     }
     List<Zone> coveredZones =
@@ -106,6 +108,20 @@ public final class DownloadPhase {
     }
   }
 
+  /**
+   * Returns whether a flip would end the canary check of the previous version, or would keep disk
+   * space that admission has given to a reserved successor.
+   */
+  private boolean isFlipPremature(DatasetVersion version) {
+    DatasetVersion previous = version.getDataset().findNewest(VersionState.ACTIVE);
+    DatasetVersion successor = version.getDataset().findNewest(VersionState.RESERVED);
+    return (previous != null && previous.isPending() && Rollout.isObserving(cluster, previous))
+        || (successor != null
+            && successor.getTableVersions().stream()
+                .flatMap(table -> cluster.getPlacement(table).getAllocations().stream())
+                .anyMatch(allocation -> RetainedFiles.isOvercommitted(allocation.server)));
+  }
+
   private void flipFirstZones(DatasetVersion version, Collection<Zone> zones) {
     version.phase = SwapPhase.FLIP;
     if (announcements.announceVersion(version)) {
@@ -116,7 +132,7 @@ public final class DownloadPhase {
   /** Returns the tables' versions whose builds are not live yet. */
   private static Stream<Version> getChangedVersions(DatasetVersion version) {
     List<BuildId> liveBuilds =
-        version.getDataset().getLiveVersions().stream().map(live -> live.buildId).toList();
+        version.getDataset().getFallbackVersions().stream().map(live -> live.buildId).toList();
     return version.getTableVersions().stream().filter(next -> !liveBuilds.contains(next.buildId));
   }
 
@@ -135,7 +151,10 @@ public final class DownloadPhase {
       version.abortSwap(SwapOutcome.REJECTED, reason, cluster.clock.getEpochMillis());
       cluster.events.addWarning("Rejected %s: %s", version, reason);
     } else if (isRolledBackAtDeadline(version)) {
-      rollbacks.rollBackAutomatically(dataset.getLiveVersions(), describeFailure(version));
+      rollbacks.rollBackAutomatically(
+          dataset.getFallbackVersions(),
+          describeFailure(version),
+          isDeadlineUnknown(version) ? version : null);
     } else if (remainingMillis <= cluster.timing.flipMarginMillis) {
       // Without leases on the live version, a partly covered successor is all that can be served.
       getReachableZones()
@@ -150,7 +169,7 @@ public final class DownloadPhase {
   }
 
   /** A server that this leader cannot hear may still answer under a lease from an earlier one. */
-  private static boolean mayHoldLeases(Dataset dataset, Zone zone) {
+  static boolean mayHoldLeases(Dataset dataset, Zone zone) {
     return dataset.getActiveVersions(zone).stream()
         .anyMatch(current ->
             zone.getServers().stream()
@@ -159,12 +178,15 @@ public final class DownloadPhase {
                         && server.allocations.findAllocation(current.buildId) != null));
   }
 
+  private boolean isDeadlineUnknown(DatasetVersion version) {
+    return LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis
+        > cluster.timing.downloadMarginMillis;
+  }
+
   private String describeFailure(DatasetVersion version) {
-    boolean isDeadlineUnknown =
-        LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis
-            > cluster.timing.downloadMarginMillis;
+
     String cause =
-        isDeadlineUnknown
+        isDeadlineUnknown(version)
             ? "it was not downloaded when a new leader found no lease that proves time is left before its deadline"
             : "it was not downloaded before its deadline";
     return cause + " (" + progress.describeWait(version) + ")";

@@ -59,10 +59,12 @@ public final class LeaseIssuer {
     }
   }
 
+  /** Returns whether servers must not name the version as the successor of an expired one. */
   private static boolean isIncomplete(DatasetVersion version) {
-    return version.getState() == VersionState.STAGING
-        && !version.hasFlag(Flag.FULLY_STAGED)
-        && !(version.isDeliverable && DownloadPhase.prefersErrorsToStaleData(version));
+    return version.isCancelled()
+        || (version.getState() == VersionState.STAGING
+            && !version.hasFlag(Flag.FULLY_STAGED)
+            && !(version.isDeliverable && DownloadPhase.prefersErrorsToStaleData(version)));
   }
 
   private long getDurationMillis(Version version, Heartbeat heartbeat) {
@@ -92,12 +94,11 @@ public final class LeaseIssuer {
 
   /** Returns when the active version that {@code pendingVersion} replaces loses its leases. */
   public static long estimateSwapExpiryMillis(DatasetVersion pendingVersion) {
-    long expiryMillis = pendingVersion.initialDeadlineMillis;
-    for (DatasetVersion older : pendingVersion.getDataset().getPlacedVersions()) {
-      if (older.number < pendingVersion.number && older.getState() == VersionState.ACTIVE) {
-        expiryMillis = older.expiry.getEstimatedMillis();
-      }
-    }
-    return expiryMillis;
+    DatasetVersion replaced =
+        pendingVersion.getDataset().findReplacedVersion(pendingVersion.number);
+
+    return replaced == null
+        ? pendingVersion.initialDeadlineMillis
+        : replaced.expiry.getEstimatedMillis();
   }
 }

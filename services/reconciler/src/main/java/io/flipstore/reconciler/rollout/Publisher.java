@@ -27,6 +27,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -65,11 +66,16 @@ public final class Publisher {
     checkMembership(request);
     RequestKey key = new RequestKey(builds.keySet(), request.idempotencyKey());
     Version existing = findByIdempotencyKey(builds.navigableKeySet(), request.idempotencyKey());
-    existing = existing != null ? existing : findNewestWithBuilds(request);
     if (existing != null) {
       queue.remove(key);
-      return describeVersion(existing);
+      return describePublish(existing);
     }
+    List<Version> unchanged = findUnchangedVersions(request);
+    if (!unchanged.isEmpty()) {
+      queue.remove(key);
+      return publishUnchanged(request, builds, unchanged);
+    }
+
     Admission.Decision decision =
         admission.decideAdmission(request, builds, getRequestsBefore(key));
     WaitingRequest waiting = queue.get(key);
@@ -94,6 +100,40 @@ public final class Publisher {
     version.initialDeadlineMillis = cluster.nowMillis + cluster.timing.leaseMillis;
     cluster.updatePlacementRoles();
     return describeVersion(firstTable.getVersion(version.number));
+  }
+
+  /** Gives the request's key to the version that already has its builds, if the checks pass. */
+  private PublishResult publishUnchanged(
+      DatasetPublishRequest request,
+      NavigableMap<String, BuildDescription> builds,
+      List<Version> versions) {
+    Version first = versions.getFirst();
+    // A command that is run again has a new default key, and the condition of its first run.
+    boolean isRerun =
+        Objects.equals(request.ifVersion(), findPrecedingNumber(first.datasetVersion))
+            && first.datasetVersion.kind == VersionKind.PUBLISH;
+    String rejection =
+        PublishChecks.findRejection(
+            cluster, isRerun ? request.withIfVersion(first.number) : request, builds);
+    if (rejection != null) {
+      recordRejection(request.builds(), rejection);
+      return request.createResult(State.REJECTED, rejection);
+    }
+    versions.forEach(version -> version.addAliasKey(request.idempotencyKey()));
+    cluster.requestRevision();
+    return describeVersion(first);
+  }
+
+  /** Returns the last version that was published before {@code version} and not dropped, or 0. */
+  private static long findPrecedingNumber(DatasetVersion version) {
+    return version.getDataset().getVersions().stream()
+        .filter(older ->
+            older.number < version.number
+                && older.wasPublished()
+                && !older.getTableVersions().isEmpty())
+        .mapToLong(older -> older.number)
+        .max()
+        .orElse(0);
   }
 
   /** Throws unless each table of the request is in its dataset, or is a new lone table. */
@@ -202,9 +242,20 @@ public final class Publisher {
             !publication.isCarried() && publication.requestedAtMillis() >= epochMillis);
   }
 
+  /** Describes a publish by a table that it named and that has not been dropped, if one is left. */
+  public PublishResult describePublish(Version version) {
+    return describeVersion(
+        !version.isDropped()
+            ? version
+            : version.datasetVersion.getTableVersions().stream()
+                .filter(other -> !other.publication.isCarried())
+                .findFirst()
+                .orElse(version));
+  }
+
   public PublishResult describeVersion(Version version) {
     DatasetVersion shared = version.datasetVersion;
-    boolean isRemoved = version.getState() == VersionState.REMOVED;
+    boolean isRemoved = shared.getState() == VersionState.REMOVED;
     if (isRemoved && !shared.wasPublished()) {
       return PublishResult.create(
           version.table.name,
@@ -237,7 +288,8 @@ public final class Publisher {
     List<Version> versions =
         tables.stream()
             .flatMap(name -> Stream.ofNullable(cluster.tables.get(name)))
-            .flatMap(table -> Stream.ofNullable(table.findByIdempotencyKey(idempotencyKey)))
+            .flatMap(table ->
+                Stream.ofNullable(table.findByIdempotencyKey(VersionKind.PUBLISH, idempotencyKey)))
             .toList();
     if (versions.isEmpty()) {
       return null;
@@ -254,17 +306,26 @@ public final class Publisher {
     return first;
   }
 
-  /** Returns the first table's part of the newest version, if that has all requested builds. */
-  private @Nullable Version findNewestWithBuilds(DatasetPublishRequest request) {
+  /**
+   * Returns the named tables' parts of the newest version, if the request would change nothing in
+   * them and they can store its key. Otherwise the request needs a version of its own.
+   */
+  private List<Version> findUnchangedVersions(DatasetPublishRequest request) {
     Dataset dataset = cluster.findDataset(request.dataset());
     if (dataset == null || dataset.getPlacedVersions().isEmpty()) {
-      return null;
+      return List.of();
     }
+    Long dataTimeMillis = request.dataTimeMillis();
     List<Version> matches =
         dataset.getPlacedVersions().getLast().getTableVersions().stream()
             .filter(version -> version.buildId.equals(request.builds().get(version.table.name)))
+            .filter(
+                version -> version.getState() != VersionState.RETAINED && version.canAddAliasKey())
+            .filter(version ->
+                dataTimeMillis == null
+                    || dataTimeMillis.equals(version.publication.dataTimeMillis()))
             .toList();
-    return matches.size() == request.builds().size() ? matches.getFirst() : null;
+    return matches.size() == request.builds().size() ? matches : List.of();
   }
 
   private List<PublishResult> getRequestsBefore(RequestKey key) {

@@ -45,11 +45,12 @@ public final class Retention {
     if (table == null) {
       return builds;
     }
-    DatasetVersion target = Rollbacks.findDefaultTarget(table.getDataset());
-    if (target != null
-        && target.getTableVersions().stream().noneMatch(version -> version.hasFlag(Flag.PURGED))) {
-      Optional.ofNullable(target.getBuilds().get(tableName)).ifPresent(builds::add);
+    for (DatasetVersion target : Rollbacks.getPossibleDefaultTargets(table.getDataset())) {
+      if (target.getTableVersions().stream().noneMatch(version -> version.hasFlag(Flag.PURGED))) {
+        Optional.ofNullable(target.getBuilds().get(tableName)).ifPresent(builds::add);
+      }
     }
+
     TablePolicy policy = table.getPolicy();
     table.getVersions().reversed().stream()
         .filter(version -> !version.hasFlag(Flag.PURGED) && !version.hasFlag(Flag.BUILD_DELETED))

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,9 @@ public final class Rollbacks {
    * Returns the newest version that was once active, whose data is neither that published last nor
    * data that a rollback has left since.
    */
-  static @Nullable DatasetVersion findDefaultTarget(Dataset dataset) {
+  private static @Nullable DatasetVersion findDefaultTarget(List<DatasetVersion> history) {
     Set<Map<String, Long>> excludedContents = new HashSet<>();
-    for (DatasetVersion version : dataset.getVersions().reversed()) {
+    for (DatasetVersion version : history.reversed()) {
       if (version.wasPublished()
           && (excludedContents.isEmpty() || version.hasFlag(Flag.ABANDONED))) {
         excludedContents.add(version.getContentIds());
@@ -50,6 +51,16 @@ public final class Rollbacks {
       }
     }
     return null;
+  }
+
+  /** Returns the default target, and those that would replace it if the running swaps failed. */
+  static List<DatasetVersion> getPossibleDefaultTargets(Dataset dataset) {
+    List<DatasetVersion> history = dataset.getVersions();
+    return IntStream.rangeClosed(1, history.size())
+        .filter(length -> length == history.size() || history.get(length - 1).isServed())
+        .boxed()
+        .flatMap(length -> Stream.ofNullable(findDefaultTarget(history.subList(0, length))))
+        .toList();
   }
 
   /** Returns, by table, the builds of the target that servers no longer hold. */
@@ -89,27 +100,42 @@ public final class Rollbacks {
         target.getTableVersions(),
         VersionKind.ROLLBACK,
         request.idempotencyKey(),
-        "an operator requested a rollback");
+        "an operator requested a rollback",
+        null);
   }
 
-  void rollBackAutomatically(List<Version> targets, String reason) {
-    republishBuilds(targets, VersionKind.AUTOMATIC_ROLLBACK, "", reason);
+  /**
+   * @param retried a downloading version that is not at fault. The rollback cancels it, so it is
+   *     published again afterwards
+   */
+  void rollBackAutomatically(
+      List<Version> targets, String reason, @Nullable DatasetVersion retried) {
+    republishBuilds(targets, VersionKind.AUTOMATIC_ROLLBACK, "", reason, retried);
   }
 
   private DatasetVersion republishBuilds(
-      List<Version> targets, VersionKind kind, String idempotencyKey, String cause) {
+      List<Version> targets,
+      VersionKind kind,
+      String idempotencyKey,
+      String cause,
+      @Nullable DatasetVersion retried) {
+
     Dataset dataset = targets.getFirst().table.getDataset();
     long targetNumber = targets.stream().mapToLong(target -> target.number).max().orElseThrow();
     Set<BuildId> targetBuilds =
         targets.stream().map(target -> target.buildId).collect(Collectors.toSet());
     String reason =
         "%s; the %s of version %d %s published again as version %d"
-            .formatted(
-                cause,
-                targets.size() == 1 ? "build" : "builds",
-                targetNumber,
-                targets.size() == 1 ? "was" : "were",
-                cluster.getNextVersionNumber(dataset));
+                .formatted(
+                    cause,
+                    targets.size() == 1 ? "build" : "builds",
+                    targetNumber,
+                    targets.size() == 1 ? "was" : "were",
+                    cluster.getNextVersionNumber(dataset))
+            + (retried == null
+                ? ""
+                : ", and version %d is retried as version %d"
+                    .formatted(retried.number, cluster.getNextVersionNumber(dataset) + 1));
     for (DatasetVersion version : dataset.getVersions()) {
       // A build that failed to download was never judged, so a later rollback may still choose it.
       boolean isAbandoned =
@@ -122,15 +148,27 @@ public final class Rollbacks {
       }
     }
     cluster.events.addWarning("Rolled back %s: %s", dataset, reason);
-    return ledger.republishBuilds(targets, kind, idempotencyKey, reason);
+    return ledger.republishBuilds(targets, kind, idempotencyKey, reason, retried);
   }
 
   private @Nullable DatasetVersion findExistingVersion(RollbackRequest request) {
-    return cluster.getDataset(request.table()).getTables().stream()
-        .flatMap(table -> Stream.ofNullable(table.findByIdempotencyKey(request.idempotencyKey())))
-        .map(version -> version.datasetVersion)
-        .findFirst()
-        .orElse(null);
+    Dataset dataset = cluster.getDataset(request.table());
+    DatasetVersion existing =
+        dataset.getTables().stream()
+            .flatMap(table ->
+                Stream.ofNullable(
+                    table.findByIdempotencyKey(VersionKind.ROLLBACK, request.idempotencyKey())))
+            .map(version -> version.datasetVersion)
+            .findFirst()
+            .orElse(null);
+    Long targetNumber = request.targetVersion();
+    if (existing != null
+        && targetNumber != null
+        && !getVersion(dataset, targetNumber).getBuildIds().equals(existing.getBuildIds())) {
+      throw createRejection(
+          dataset, "the idempotency key belongs to " + existing + ", which has another target");
+    }
+    return existing;
   }
 
   private NavigableMap<String, BuildId> getMissingBuilds(DatasetVersion target) {
@@ -146,7 +184,7 @@ public final class Rollbacks {
     }
     DatasetVersion target =
         request.targetVersion() == null
-            ? findDefaultTarget(dataset)
+            ? findDefaultTarget(dataset.getVersions())
             : getVersion(dataset, request.targetVersion());
     if (target == null) {
       throw createRejection(

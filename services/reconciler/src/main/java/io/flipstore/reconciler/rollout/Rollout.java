@@ -2,10 +2,15 @@ package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Brings every zone, one at a time, to the highest version that any zone has activated. */
 public final class Rollout {
@@ -37,7 +42,6 @@ public final class Rollout {
 
   /** Flips the next zone to {@code version}, if the zones before it are healthy on it. */
   public void advanceRollout(DatasetVersion version) {
-    checkCanary(version);
     boolean isRollbackDue =
         !version.hasFlag(Flag.ABANDONED)
             && cluster.nowMillis - version.getDataset().lastFlipMillis
@@ -48,10 +52,9 @@ public final class Rollout {
       if (current.isEmpty()) {
         continue;
       }
-      if (current.stream().anyMatch(active -> isExpiring(active.datasetVersion))) {
-        cluster.events.addWarning(
-            "The leases on %s end in zone %s", current.getFirst().datasetVersion, zone.name);
-        flipZone(version, zone);
+      if (current.stream().anyMatch(active -> isExpiring(active.datasetVersion))
+          || hasLostLeases(current, zone)) {
+        leaveExpiredVersions(version.getDataset(), zone);
       } else if (isRollbackDue && !zone.isReachable && hasAbandonedBuild(current, version)) {
         // The zone's clients would otherwise read the abandoned build, also from other zones.
         cluster.events.addWarning(
@@ -59,7 +62,7 @@ public final class Rollout {
             zone.name, version);
         flipZone(version, zone);
       } else if (!version.hasFlag(Flag.ABANDONED)
-          && !isObserving(version)
+          && !isObserving(cluster, version)
           && (!mayBeServing(cluster, current, zone) || isCovered(version, zone))
           && !CacheWarmUp.delaysFlip(cluster, version, zone)) {
         flipZone(version, zone);
@@ -70,9 +73,31 @@ public final class Rollout {
     }
   }
 
+  /** Returns whether the zone's servers have no lease on its version and cannot get one. */
+  private boolean hasLostLeases(List<Version> current, Zone zone) {
+    return zone.isReachable
+        && current.stream()
+            .anyMatch(active -> cluster.nowMillis >= active.datasetVersion.expiry.getSafeMillis())
+        && !DownloadPhase.mayHoldLeases(current.getFirst().table.getDataset(), zone);
+  }
+
+  /** Flips a zone regardless of its coverage, but never to a cancelled version. */
+  private void leaveExpiredVersions(Dataset dataset, Zone zone) {
+    DatasetVersion target =
+        dataset.getFallbackVersions().stream()
+            .map(fallback -> fallback.datasetVersion)
+            .max(Comparator.comparingLong(fallback -> fallback.number))
+            .orElseThrow();
+    DatasetVersion current = dataset.getActiveVersions(zone).getFirst().datasetVersion;
+    if (current.number < target.number && !target.isActiveIn(zone)) {
+      cluster.events.addWarning("The leases on %s end in zone %s", current, zone.name);
+      flipZone(target, zone);
+    }
+  }
+
   private String findPhase(DatasetVersion version) {
-    if (isObserving(version)) {
-      return version.getTableVersions().stream().anyMatch(this::isSoaking)
+    if (isObserving(cluster, version)) {
+      return version.getTableVersions().stream().anyMatch(table -> isSoaking(cluster, table))
           ? SwapPhase.CANARY
           : SwapPhase.FLIP;
     }
@@ -92,13 +117,27 @@ public final class Rollout {
   }
 
   /** Returns whether the effect of the last flip to {@code version} is still being measured. */
-  public boolean isObserving(DatasetVersion version) {
+  public static boolean isObserving(Cluster cluster, DatasetVersion version) {
     if (cluster.nowMillis - version.getDataset().lastFlipMillis < cluster.getRoundTripMillis()) {
       return !version.isRollback();
     }
-    return version.getTableVersions().stream().anyMatch(this::isSoaking)
+    return version.getTableVersions().stream().anyMatch(table -> isSoaking(cluster, table))
         && cluster.nowMillis
             < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.rollbackMarginMillis;
+  }
+
+  /** Such a swap must not block publishes until its deadline. */
+  static boolean waitsOnlyForUnreachableZones(Cluster cluster, DatasetVersion version) {
+    List<Zone> laggingZones =
+        cluster.fleet.getZones().stream()
+            .filter(zone ->
+                version.getDataset().getActiveVersions(zone).stream()
+                    .allMatch(active -> active.number < version.number))
+            .toList();
+    return version.wasActivated()
+        && !laggingZones.isEmpty()
+        && laggingZones.stream().noneMatch(zone -> zone.isReachable)
+        && !isObserving(cluster, version);
   }
 
   boolean isCovered(DatasetVersion version, Zone zone) {
@@ -124,7 +163,7 @@ public final class Rollout {
             active.hasFlag(Flag.ABANDONED) && !next.getBuildIds().contains(active.buildId));
   }
 
-  private boolean isSoaking(Version version) {
+  private static boolean isSoaking(Cluster cluster, Version version) {
     long soakMillis = version.table.getPolicy().soakMillis();
     return version.getSoakRemainingMillis(cluster.nowMillis) > 0
         || (version.isAwaitingCanaryResults
@@ -133,14 +172,16 @@ public final class Rollout {
   }
 
   /** Judges each table whose build changes by its own policy. One failure rolls all tables back. */
-  private void checkCanary(DatasetVersion version) {
+  public void checkCanary(DatasetVersion version) {
     version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
+    DatasetVersion successor = version.getDataset().findNewest(VersionState.STAGING);
     if (!version.isPending()
         || version.isRollback()
-        || version.getDataset().findNewest(VersionState.STAGING) != null) {
+        || (successor != null && successor.isRollback())) {
       return;
     }
-    List<Version> predecessors = version.getDataset().getLiveVersionsBelow(version.number);
+    List<Version> predecessors = version.getDataset().getPredecessors(version);
+
     for (Version previous : predecessors) {
       Version next = previous.table.findVersion(version.number);
       if (next == null || next.buildId.equals(previous.buildId)) {
@@ -153,9 +194,22 @@ public final class Rollout {
       next.isAwaitingCanaryResults = check.isAwaitingResults();
       String failure = check.findFailure();
       if (failure != null) {
-        rollbacks.rollBackAutomatically(predecessors, next.table.qualifyReason(failure));
+        rollbacks.rollBackAutomatically(
+            predecessors,
+            next.table.qualifyReason(failure),
+            successor != null && isIndependent(successor, version, predecessors)
+                ? successor
+                : null);
         return;
       }
     }
+  }
+
+  /** Returns whether {@code successor} has no build that {@code failed} introduced. */
+  private static boolean isIndependent(
+      DatasetVersion successor, DatasetVersion failed, List<Version> predecessors) {
+    Set<BuildId> failedBuilds = new HashSet<>(failed.getBuildIds());
+    predecessors.forEach(previous -> failedBuilds.remove(previous.buildId));
+    return Collections.disjoint(successor.getBuildIds(), failedBuilds);
   }
 }

@@ -3,6 +3,7 @@ package io.flipstore.reconciler.rollout;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Timing;
@@ -97,11 +98,16 @@ public final class Table {
     return version;
   }
 
-  public @Nullable Version findByIdempotencyKey(String key) {
+  public @Nullable Version findByIdempotencyKey(VersionKind requestKind, String key) {
     return versions.values().stream()
-        .filter(version -> !key.isEmpty() && version.publication.idempotencyKey().equals(key))
+        .filter(version -> !key.isEmpty() && version.hasIdempotencyKey(requestKind, key))
         .findFirst()
         .orElse(null);
+  }
+
+  boolean hasActivatedVersionBetween(long lowerNumber, long upperNumber) {
+    return versions.subMap(lowerNumber, false, upperNumber, false).values().stream()
+        .anyMatch(version -> version.datasetVersion.wasActivated());
   }
 
   /** Returns the versions that have a placement, in ascending order. */
@@ -163,6 +169,11 @@ public final class Table {
     } else {
       activeVersions.remove(zone);
     }
+    markChanged();
+  }
+
+  void deactivateVersion(Version version) {
+    activeVersions.values().removeIf(number -> number == version.number);
     markChanged();
   }
 

@@ -1,17 +1,22 @@
 package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.status.SwapLatency;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's part of a {@link DatasetVersion}: the build that the version number names. */
 public final class Version {
+  private static final int MAX_ALIAS_KEY_COUNT = 8;
+
   public final Table table;
   public final DatasetVersion datasetVersion;
   public final Publication publication;
@@ -26,12 +31,14 @@ public final class Version {
 
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
   private @Nullable SwapLatency latency;
+  private List<String> aliasKeys;
 
   Version(Table table, DatasetVersion datasetVersion, VersionRecord record) {
     this.table = table;
     this.datasetVersion = datasetVersion;
     publication = record.publication();
     latency = record.latency();
+    aliasKeys = record.aliasKeys();
     number = publication.version();
     buildId = publication.build().buildId();
     record.flags().stream().filter(flag -> !flag.isShared()).forEach(flags::add);
@@ -66,6 +73,39 @@ public final class Version {
     }
   }
 
+  /** {@code requestKind} is PUBLISH or ROLLBACK. Each has its own keys. */
+  boolean hasIdempotencyKey(VersionKind requestKind, String key) {
+    return requestKind == VersionKind.ROLLBACK
+        ? publication.kind() == requestKind && publication.idempotencyKey().equals(key)
+        : aliasKeys.contains(key)
+            || (publication.kind() != VersionKind.ROLLBACK
+                && publication.idempotencyKey().equals(key));
+  }
+
+  boolean canAddAliasKey() {
+    return aliasKeys.size() < MAX_ALIAS_KEY_COUNT;
+  }
+
+  void addAliasKey(String key) {
+    aliasKeys = Stream.concat(aliasKeys.stream(), Stream.of(key)).toList();
+    table.markChanged();
+  }
+
+  /** Returns the version under which the leader published this one again after cancelling it. */
+  public @Nullable Version findRetry() {
+    if (!datasetVersion.wasRolledBackBeforeFlip()) {
+      return null;
+    }
+    return table.getVersions().stream()
+        .filter(later ->
+            later.number > number
+                && later.buildId.equals(buildId)
+                && later.publication.kind() == publication.kind()
+                && later.publication.requestedAtMillis() == publication.requestedAtMillis())
+        .findFirst()
+        .orElse(null);
+  }
+
   public void setLatency(SwapLatency newLatency) {
     latency = newLatency;
     table.markChanged();
@@ -79,7 +119,7 @@ public final class Version {
   }
 
   public VersionRecord toRecord() {
-    return datasetVersion.toRecord(publication, flags, latency);
+    return datasetVersion.toRecord(publication, flags, latency, aliasKeys);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Commits reserved version numbers, and tracks which publish records the bucket still lacks. */
 public final class VersionLedger {
@@ -23,9 +24,14 @@ public final class VersionLedger {
    * committed at once and its publish records follow, so this works while the blob store is down.
    *
    * @param reason given to pending versions that no zone has activated, which are cancelled
+   * @param retried the cancelled version, if any, whose builds get the number after that
    */
   DatasetVersion republishBuilds(
-      List<Version> sources, VersionKind kind, String idempotencyKey, String reason) {
+      List<Version> sources,
+      VersionKind kind,
+      String idempotencyKey,
+      String reason,
+      @Nullable DatasetVersion retried) {
     Dataset dataset = sources.getFirst().table.getDataset();
     long number = cluster.getNextVersionNumber(dataset);
     long epochMillis = cluster.clock.getEpochMillis();
@@ -36,6 +42,13 @@ public final class VersionLedger {
                     source.publication.copyToVersion(
                         dataset.findExplicitName(), number, kind, idempotencyKey, epochMillis))
                 .toList());
+    if (retried != null) {
+      // It is reserved before the commit below would delete the placements of its builds.
+      dataset.reserveVersion(
+          retried.getTableVersions().stream()
+              .map(source -> source.publication.withVersion(number + 1))
+              .toList());
+    }
     commitVersion(version, SwapOutcome.ROLLED_BACK, reason);
     return version;
   }
@@ -91,11 +104,27 @@ public final class VersionLedger {
   /** Notes one table's publish record. The last record of a reserved version commits it. */
   public void confirmRecord(Version tableVersion) {
     tableVersion.addFlag(Flag.RECORDED);
-    DatasetVersion version = tableVersion.datasetVersion;
-    if (version.getState() == VersionState.RESERVED
-        && version.getTableVersions().stream().allMatch(other -> other.hasFlag(Flag.RECORDED))) {
-      commitVersion(version, SwapOutcome.SUPERSEDED, "superseded by version " + version.number);
+    if (tableVersion.datasetVersion.getState() == VersionState.RESERVED) {
+      commitIfDue(tableVersion.datasetVersion);
     }
+  }
+
+  /** A retry is reserved together with a rollback, which its commit must not cancel. */
+  private void commitIfDue(DatasetVersion reserved) {
+    Dataset dataset = reserved.getDataset();
+    if (!reserved.isRecorded()
+        || dataset.getPlacedVersions().stream()
+            .anyMatch(older ->
+                older.isServed()
+                    && older.isPending()
+                    && older.isRollback()
+                    && !Rollout.waitsOnlyForUnreachableZones(cluster, older))) {
+      return;
+    }
+    if (reserved.isRollback()) {
+      dataset.getVersionsInState(VersionState.ACTIVE).forEach(live -> live.addFlag(Flag.ABANDONED));
+    }
+    commitVersion(reserved, SwapOutcome.SUPERSEDED, "superseded by version " + reserved.number);
   }
 
   /** Abandons a publish record. A reserved version is rejected; its number is never reused. */
@@ -109,8 +138,11 @@ public final class VersionLedger {
     cluster.events.addWarning("No publish record was written for %s: %s", tableVersion, reason);
   }
 
-  public void expireReservation(DatasetVersion version) {
-    if (cluster.nowMillis >= version.initialDeadlineMillis) {
+  /** Commits a reserved version that is due, and rejects one whose publish record is overdue. */
+  public void advanceReservation(DatasetVersion version) {
+    if (version.isRecorded()) {
+      commitIfDue(version);
+    } else if (cluster.nowMillis >= version.initialDeadlineMillis) {
       rejectRecord(
           version.getTableVersions().getFirst(),
           "the blob store did not accept the publish record within the swap deadline");

@@ -52,4 +52,22 @@ public record Publication(
         earlierDataTimeMillis,
         false);
   }
+
+  /** Returns the facts of the same request under a later number. */
+  public Publication withVersion(long newVersion) {
+    return new Publication(
+        table,
+        newVersion,
+        build,
+        kind,
+        idempotencyKey,
+        isForced,
+        dataTimeMillis,
+        requestedAtMillis,
+        dataset,
+        isCarried,
+        stagedAtMillis,
+        earlierDataTimeMillis,
+        isUrgent);
+  }
 }

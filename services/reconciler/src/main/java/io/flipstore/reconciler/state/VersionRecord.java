@@ -1,5 +1,7 @@
 package io.flipstore.reconciler.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionState;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The durable state of one version of a table. The tables of a dataset store the same life cycle
  * for a version, and differ only in {@code publication} and the flags that are not shared. Times
  * are epoch milliseconds, for display only.
+ *
+ * @param aliasKeys the idempotency keys of later publishes that found their build in this version
  */
 public record VersionRecord(
     Publication publication,
@@ -21,7 +25,36 @@ public record VersionRecord(
     @Nullable Long publishedAtMillis,
     Map<String, Long> activatedAtMillis,
     @Nullable Long finishedAtMillis,
-    @Nullable SwapLatency latency) {
+    @Nullable SwapLatency latency,
+    List<String> aliasKeys) {
+  public VersionRecord {
+    aliasKeys = requireNonNullElse(aliasKeys, List.of()); // Release 0.3.0 omits it.
+  }
+
+  /** Creates a record without {@code aliasKeys}. */
+  public VersionRecord(
+      Publication publication,
+      VersionState stage,
+      SwapOutcome outcome,
+      @Nullable String reason,
+      List<Flag> flags,
+      @Nullable Long publishedAtMillis,
+      Map<String, Long> activatedAtMillis,
+      @Nullable Long finishedAtMillis,
+      @Nullable SwapLatency latency) {
+    this(
+        publication,
+        stage,
+        outcome,
+        reason,
+        flags,
+        publishedAtMillis,
+        activatedAtMillis,
+        finishedAtMillis,
+        latency,
+        List.of());
+  }
+
   /** A fact that stays true once set. */
   public enum Flag {
     /** Its publish record is in the bucket, or is no longer needed. */

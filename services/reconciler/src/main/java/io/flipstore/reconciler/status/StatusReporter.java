@@ -112,6 +112,7 @@ public final class StatusReporter {
     VersionRecord record = version.toRecord();
     BuildSummary build = version.publication.build();
     boolean isPending = version.isPending();
+    Version retry = version.findRetry();
     List<SwapBlocker> blockers =
         isPending && version.isServed() ? progress.getBlockers(version.datasetVersion) : List.of();
     Long publishedAtMillis = record.publishedAtMillis();
@@ -145,7 +146,8 @@ public final class StatusReporter {
             : List.of(),
         blockers,
         stall,
-        record.latency());
+        record.latency(),
+        retry == null ? null : retry.number);
   }
 
   public ServerStatus getServerStatus(Server server) {

@@ -52,8 +52,8 @@ final class SwapOptions {
           .printAndCheck(output, false);
     } else {
       // A repeated request may name a version whose swap has ended since.
-      VersionStatus status =
-          waiter.pollUntil(() -> client.getVersionStatus(result.table(), version), _ -> true);
+      VersionStatus status = waiter.getLatestAttempt(result.table(), version);
+
       SwapReport.fromStatus(status).printAndCheck(output, true);
     }
   }

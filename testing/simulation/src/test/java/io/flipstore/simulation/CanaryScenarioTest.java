@@ -1,0 +1,137 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The canary check beside outages, restarts and other commands. */
+class CanaryScenarioTest extends ScenarioFixture {
+  private final SimulatedTraffic traffic = new SimulatedTraffic(cluster, TABLE, ZONES);
+
+  @Test
+  void versionIsNotComparedWithOneThatOnlyADeadZoneHas() {
+    swapTo(createSmallBuild());
+    killZone("c");
+    BuildDescription reduced = createBadBuild();
+    cluster.publishBuild(new PublishRequest(TABLE, reduced.buildId(), true, "reduced", null));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    long version = cluster.startSwap(TABLE, createBadBuild());
+    assertOutcome(version, SwapOutcome.LIVE);
+    assertThat(getTableStatus().activeVersions().values()).containsOnly(version);
+  }
+
+  @Test
+  void publishWaitsForTheCanaryCheckOfTheLastReachableZone() {
+    swapTo(createSmallBuild());
+    killZone("c");
+    traffic.zones.retainAll(Set.of("b"));
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+    waitUntilActive("b", bad);
+    long next = cluster.startSwap(TABLE, createLargeBuild(60));
+    assertThat(getReconciler().getVersionStatus(TABLE, bad).reason()).contains("hit rate fell");
+    assertOutcome(next, SwapOutcome.LIVE);
+  }
+
+  @Test
+  void versionIsJudgedWhileALaterOneDownloadsAndThatOneStillGoesLive() {
+    swapTo(createSmallBuild());
+    traffic.zones.retainAll(Set.of("c"));
+    cluster.isolatedZones.add("c");
+    cluster.scheduler.runFor(20_000);
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+    waitUntilActive("b", bad);
+    BuildDescription good = createLargeBuild(60);
+    long next = cluster.startSwap(TABLE, good);
+    cluster.isolatedZones.clear();
+    assertThat(assertOutcome(bad, SwapOutcome.ROLLED_BACK).reason()).contains("hit rate fell");
+    assertThat(assertOutcome(next + 2, SwapOutcome.LIVE).buildId()).isEqualTo(good.buildId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullRestartDuringTheSoakFlipsEveryZoneAndKeepsTheCheck(boolean isBad) {
+    swapTo(createSmallBuild());
+    setSoakTime(10 * MINUTE_MILLIS);
+    BuildDescription build = createSmallBuild();
+    long version = cluster.startSwap(TABLE, build);
+    waitUntilActive("a", version);
+    if (isBad) {
+      traffic.zones.clear();
+      traffic.badBuilds.add(build.buildId());
+    }
+    restartAllProcesses();
+    cluster.scheduler.runFor(3_000);
+    assertThat(getTableStatus().activeVersions().values()).containsOnly(version);
+    traffic.zones.addAll(ZONES); // The callers reconnect after the servers.
+    assertOutcome(version, isBad ? SwapOutcome.ROLLED_BACK : SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void rollbackThatMissesItsDeadlineRestoresTheLastFullyLiveBuild(int soakMinutes) {
+    BuildDescription first = createSmallBuild();
+    swapTo(first);
+    swapTo(createSmallBuild());
+    BuildDescription live = createSmallBuild();
+    swapTo(live);
+    setSoakTime(25 * MINUTE_MILLIS);
+    long cancelled = cluster.startSwap(TABLE, createSmallBuild());
+    waitUntilActive("a", cancelled);
+    cluster.scheduler.runFor(5_000 + soakMinutes * MINUTE_MILLIS);
+    cluster.blobStore.corruptBuilds.add(first.buildId());
+    long rollback = cluster.requestRollback(new RollbackRequest(TABLE, 1L, "rollback")).version();
+    assertOutcome(rollback, SwapOutcome.ROLLED_BACK);
+    assertThat(assertOutcome(rollback + 1, SwapOutcome.LIVE).buildId()).isEqualTo(live.buildId());
+    assertThat(getReconciler().getVersionStatus(TABLE, cancelled).timings().activatedAtMillis())
+        .containsOnlyKeys("a");
+  }
+
+  @Test
+  void failedSwapDoesNotExposeTheRollbackTargetToRetention() {
+    BuildDescription target = createSmallBuild();
+    swapTo(target);
+    swapTo(createSmallBuild());
+    getReconciler()
+        .setPolicy(TABLE, new TablePolicy(0.5, 3_000, 200, 1, 0.5, false, 1, MINUTE_MILLIS));
+    limitDisks(1_000_000);
+    long bad = cluster.startSwap(TABLE, createBadBuild(createBuildThatEvicts()));
+    assertThat(getTableStatus().versions().getFirst().stage()).isEqualTo(VersionState.REMOVED);
+    assertThat(getReconciler().getBuildsToKeep(TABLE)).contains(target.buildId());
+    assertOutcome(bad, SwapOutcome.ROLLED_BACK);
+    assertOutcome(bad + 1, SwapOutcome.LIVE);
+    assertThat(getReconciler().getRollbackBuildsToLoad(RollbackRequest.create(TABLE)))
+        .containsValue(target.buildId());
+  }
+
+  /** Fits beside one small build, and not beside two. */
+  private BuildDescription createBuildThatEvicts() {
+    return cluster.blobStore.addBuild(
+        new BuildDescription(
+            new BuildId(1), 0, 1, 1_000, 0, "key", List.of("value"), List.of(997_000L, 997_000L)));
+  }
+
+  private BuildDescription createBadBuild() {
+    return createBadBuild(createSmallBuild());
+  }
+
+  private BuildDescription createBadBuild(BuildDescription build) {
+    traffic.badBuilds.add(build.buildId());
+    return build;
+  }
+
+  private void setSoakTime(long soakMillis) {
+    getReconciler()
+        .setPolicy(TABLE, new TablePolicy(0.5, soakMillis, 200, 1, 0.5, false, 5, MINUTE_MILLIS));
+  }
+}

@@ -1,0 +1,84 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.reconciler.SwapSettings;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the leader concludes from leases that it cannot revoke. */
+class LeaseScenarioTest extends ScenarioFixture {
+  private static final Duration SHORT_DEADLINE = Duration.ofSeconds(20);
+
+  @Test
+  void noZoneFlipsWhileMostServersHoldLeasesOfALongerDeadline() {
+    swapTo(createSmallBuild());
+    cluster.isolatedZones.addAll(List.of("a", "b"));
+    shortenDeadline();
+    shortenDeadline(); // A second failover must not forget the longer leases.
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    cluster.scheduler.runFor(20 * MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions().values()).containsOnly(1L);
+    waitUntilActive("c", version);
+    assertThat(getServersOfZone("a")).noneMatch(SimulatedServer::hasLease);
+  }
+
+  @Test
+  void statusGivesTheDeadlineThatLongerLeasesAllow() {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    shortenDeadline();
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    long deadlineMillis =
+        getReconciler().getVersionStatus(TABLE, version).timings().deadlineAtMillis();
+    cluster.scheduler.runFor(deadlineMillis - cluster.leader.getEpochMillis());
+    assertThat(isolated.findServedVersion(TABLE, 1)).isNull();
+  }
+
+  @Test
+  void shorterDeadlineAppliesAtOnceIfEveryServerHasReported() {
+    swapTo(createSmallBuild());
+    shortenDeadline();
+    long startMillis = cluster.getNowMillis();
+    assertOutcome(cluster.startSwap(TABLE, createCorruptBuild()), SwapOutcome.ROLLED_BACK);
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(SHORT_DEADLINE.toMillis());
+  }
+
+  @Test
+  void dropNamesAServerUntilItsLeaseHasEndedAlsoUnderANewLeader() {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
+    cluster.electLeader();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
+    cluster.scheduler.runFor(29 * MINUTE_MILLIS);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).isEmpty();
+    assertThat(isolated.findServedVersion(TABLE, 1)).isNull();
+  }
+
+  /** The checker, which knows only one deadline, keeps applying the longer one. */
+  private void shortenDeadline() {
+    SwapSettings settings = cluster.settings;
+    cluster.leaderSettings =
+        new SwapSettings(
+            SHORT_DEADLINE,
+            settings.groupsPerZone(),
+            settings.transferTurns(),
+            settings.turnDuration(),
+            settings.heartbeatInterval(),
+            settings.serverTimeout(),
+            settings.repairGracePeriod(),
+            settings.stragglerTimeout(),
+            settings.settleTime(),
+            settings.drainTime());
+    cluster.electLeader();
+    cluster.scheduler.runFor(SHORT_DEADLINE.toMillis() + 2_000);
+  }
+}

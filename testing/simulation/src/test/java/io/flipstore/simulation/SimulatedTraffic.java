@@ -1,0 +1,62 @@
+package io.flipstore.simulation;
+
+import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Gives the servers lookups, and the canary results that the real sampler would report. */
+final class SimulatedTraffic {
+  /** The builds that lack the keys which all other builds have. */
+  final Set<BuildId> badBuilds = new HashSet<>();
+
+  /** The zones whose clients send lookups. */
+  final Set<String> zones = new HashSet<>();
+
+  private final String table;
+
+  /** A server reports by version number, so only one table can have traffic. */
+  SimulatedTraffic(SimulatedCluster cluster, String table, Collection<String> zones) {
+    this.table = table;
+    this.zones.addAll(zones);
+    cluster.scheduler.scheduleRepeatedly(
+        () -> 200, () -> cluster.servers.forEach(this::sampleKeys));
+  }
+
+  private void sampleKeys(SimulatedServer server) {
+    server.lookupRates.clear();
+    TableRouting routing = server.routing.tables().get(table);
+    Long number = routing == null ? null : routing.activeVersions().get(server.zone);
+    if (number == null
+        || !zones.contains(server.zone)
+        || server.findServedVersion(table, number) == null) {
+      return;
+    }
+    server.lookupRates.put(number, 1000.0);
+    List<VersionRouting> activated =
+        routing.versions().stream()
+            .filter(version -> version.phase() == VersionPhase.ACTIVATED)
+            .toList();
+    if (activated.size() > 1 && activated.getLast().version() == number) {
+      VersionRouting baseline = activated.get(activated.size() - 2);
+      server.canaryReports.put(
+          number,
+          new CanaryReport(
+              baseline.version(),
+              1000,
+              1000,
+              countHits(baseline),
+              countHits(activated.getLast()),
+              0));
+    }
+  }
+
+  private int countHits(VersionRouting version) {
+    return badBuilds.contains(version.buildId()) ? 10 : 900;
+  }
+}

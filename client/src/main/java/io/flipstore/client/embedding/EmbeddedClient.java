@@ -1,13 +1,16 @@
 package io.flipstore.client.embedding;
 
 import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.LookupResult;
 import io.flipstore.client.internal.ClusterClient;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,16 @@ public interface EmbeddedClient extends FlipstoreClient {
 
   /** Waits for routing up to the bootstrap timeout. After a failure the client keeps trying. */
   void awaitStartup();
+
+  /** Starts a batch whose progress {@code observer} follows. */
+  CompletableFuture<List<LookupResult>> getAllAsync(
+      String table, List<?> keys, long minVersion, Duration timeout, RequestObserver observer);
+
+  /** Bounds the large values in transfer. Call it before the first lookup. */
+  void setTransferBudget(TransferBudget budget);
+
+  /** Returns the cluster id of the routing, or the empty string before the first routing. */
+  String getRoutingClusterId();
 
   /** Returns a copy of each table's totals, which the client keeps from the first call on. */
   Map<String, LookupHistogram> getLookupHistograms();

@@ -9,6 +9,8 @@ import io.flipstore.client.LookupResult;
 import io.flipstore.client.LookupTimeoutException;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.embedding.RequestObserver;
+import io.flipstore.client.embedding.TransferBudget;
 import io.flipstore.client.internal.retry.Request;
 import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.WarmUp;
@@ -158,6 +160,16 @@ public final class ClusterClient implements EmbeddedClient {
   @Override
   public CompletableFuture<List<LookupResult>> getAllAsync(
       String table, List<?> keys, long minVersion, Duration timeout) {
+    return getAllAsync(table, keys, minVersion, timeout, null);
+  }
+
+  @Override
+  public CompletableFuture<List<LookupResult>> getAllAsync(
+      String table,
+      List<?> keys,
+      long minVersion,
+      Duration timeout,
+      @Nullable RequestObserver observer) {
     checkArguments(table, minVersion);
     if (keys.size() > MAX_BATCH_KEYS) {
       throw new IllegalArgumentException(
@@ -168,7 +180,17 @@ public final class ClusterClient implements EmbeddedClient {
     for (int index = 0; index < copies.length; index++) {
       copies[index] = Keys.copyKey(elements[index]);
     }
-    return submitRequest(table, copies, minVersion, timeout, RESULT_LIST);
+    return submitRequest(table, copies, minVersion, timeout, RESULT_LIST, observer);
+  }
+
+  @Override
+  public void setTransferBudget(TransferBudget budget) {
+    state.transport.transferBudget = budget;
+  }
+
+  @Override
+  public String getRoutingClusterId() {
+    return state.routing.routingLog.getRouting().clusterId();
   }
 
   public void setLookupListener(@Nullable LookupListener listener) {
@@ -232,7 +254,7 @@ public final class ClusterClient implements EmbeddedClient {
   private CompletableFuture<LookupResult> submitKey(
       String table, byte[] key, long minVersion, Duration timeout) {
     return submitRequest(
-        table, new byte[][] {Keys.copyKey(key)}, minVersion, timeout, SINGLE_RESULT);
+        table, new byte[][] {Keys.copyKey(key)}, minVersion, timeout, SINGLE_RESULT, null);
   }
 
   private <T> CompletableFuture<T> submitRequest(
@@ -240,7 +262,8 @@ public final class ClusterClient implements EmbeddedClient {
       byte[][] keys,
       long minVersion,
       Duration timeout,
-      Function<LookupResult[], T> resultMapper) {
+      Function<LookupResult[], T> resultMapper,
+      @Nullable RequestObserver observer) {
     if (timeout.isNegative()
         || timeout.isZero()
         || timeout.compareTo(SettingsParser.MAX_DURATION) > 0) {
@@ -249,6 +272,7 @@ public final class ClusterClient implements EmbeddedClient {
     }
     Request<T> request =
         new Request<>(table, keys, minVersion, System.nanoTime(), timeout.toNanos(), resultMapper);
+    request.observer = observer;
     if (keys.length == 0) {
       request.completeFuture();
     } else {

@@ -8,6 +8,7 @@ import io.flipstore.client.internal.retry.Failures;
 import io.flipstore.client.internal.retry.Request;
 import io.flipstore.client.internal.routing.RoutingSubscription;
 import io.flipstore.client.internal.routing.Startup;
+import io.flipstore.client.internal.transport.Connection;
 import io.flipstore.client.internal.transport.ConnectionListener;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
@@ -41,6 +42,9 @@ final class IoWorker implements ConnectionListener {
   private static final long STARTUP_POLL_MILLIS = 5;
   private static final long TIMER_SLACK_NANOS = 50_000;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 500;
+
+  /** A routing source sends something at least four times in this time. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ClientState state;
   private final EventLoop eventLoop;
@@ -159,6 +163,11 @@ final class IoWorker implements ConnectionListener {
   @Override
   public void onAnswer(LookupFrame frame, byte @Nullable [] value, long nowNanos) {
     dispatcher.handleAnswer(frame, value, nowNanos);
+  }
+
+  @Override
+  public void onDroppedValue(LookupFrame frame, int valueBytes, long nowNanos) {
+    dispatcher.handleDroppedValue(frame, valueBytes, nowNanos);
   }
 
   @Override
@@ -294,9 +303,38 @@ final class IoWorker implements ConnectionListener {
         startupResult.completeExceptionally(createStartupFailure());
       }
     }
+    if (startupResult.isDone()) {
+      closeSilentConnections(nowNanos);
+    }
     finishEvent();
     eventLoop.schedule(
         () -> pollStartup(startup, startNanos), STARTUP_POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** A new connection to the address of a load balancer may reach a server that answers. */
+  private void closeSilentConnections(long nowNanos) {
+    for (Endpoint endpoint : pool.listEndpoints()) {
+      Connection connection = endpoint.getConnection();
+      if (connection != null && connection.getReplyWaitNanos(nowNanos) > 2 * MAX_SILENCE_NANOS) {
+        connection.close(
+            "no reply for "
+                + TimeUnit.NANOSECONDS.toMillis(connection.getReplyWaitNanos(nowNanos))
+                + " ms");
+      }
+    }
+  }
+
+  private boolean hasAnsweringServer(long nowNanos) {
+    for (Endpoint endpoint : pool.listEndpoints()) {
+      Connection connection = endpoint.getConnection();
+      if (connection != null
+          && connection.isEstablished()
+          && !endpoint.isDown()
+          && connection.getNanosSinceInput(nowNanos) < MAX_SILENCE_NANOS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private FlipstoreException createStartupFailure() {
@@ -318,12 +356,13 @@ final class IoWorker implements ConnectionListener {
     long nowNanos = System.nanoTime();
     subscription.maintainSources(dispatcher.getUsualLatencyNanos(), nowNanos);
     if (dispatcher.isAwaitingRouting()) {
+      dispatcher.cancelAbandonedRequests();
       subscription.addExtraSources(nowNanos);
     }
     reports.sendReportIfDue(state.counters.lookupCount.sum(), nowNanos);
     connectionCount = pool.maintainConnections(nowNanos);
     readinessFailure =
-        connectionCount == 0
+        !hasAnsweringServer(nowNanos)
             ? Failures.createUnreachable("No server is reachable", pool.listEndpoints())
                 .getMessage()
             : state.routing.revisionConflict;

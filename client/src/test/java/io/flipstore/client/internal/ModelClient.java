@@ -1,5 +1,6 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.internal.retry.Dispatcher;
 import io.flipstore.client.internal.retry.Request;
@@ -93,7 +94,12 @@ final class ModelClient implements ConnectionListener {
     }
     Request<?> request =
         new Request<>(
-            QueueingModel.TABLE, keys, 0, model.nowNanos, model.timeoutNanos, results -> results);
+            QueueingModel.TABLE,
+            keys,
+            0,
+            model.nowNanos,
+            model.timeoutNanos,
+            LookupResult[]::clone);
     dispatcher.startRequest(request, model.nowNanos);
     onReadComplete();
     return request.future.whenComplete((unused, failure) -> {
@@ -106,6 +112,11 @@ final class ModelClient implements ConnectionListener {
   @Override
   public void onAnswer(LookupFrame attempt, byte @Nullable [] value, long nowNanos) {
     dispatcher.handleAnswer(attempt, value, nowNanos);
+  }
+
+  @Override
+  public void onDroppedValue(LookupFrame frame, int valueBytes, long nowNanos) {
+    dispatcher.handleDroppedValue(frame, valueBytes, nowNanos);
   }
 
   @Override

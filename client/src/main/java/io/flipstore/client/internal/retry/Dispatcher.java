@@ -19,10 +19,12 @@ import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.Lane;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +127,50 @@ public final class Dispatcher implements Router {
     repeatLookup(frame, nowNanos);
   }
 
+  /** Ends the request of a value that the transfer budget had no room for. */
+  public void handleDroppedValue(LookupFrame frame, int valueBytes, long nowNanos) {
+    Attempt attempt = (Attempt) frame;
+    if (!attempt.lookup.isDone) {
+      Request<?> request = attempt.lookup.request;
+      if (request.observer == null) {
+        shedRequest(request);
+      } else {
+        request.observer.recordDroppedValue(valueBytes);
+        cancelRequest(request);
+      }
+    }
+    retries.endAttempt(attempt, Attempt.Outcome.LATE_ANSWER, nowNanos);
+  }
+
+  /** Ends the requests that wait for routing and that their observers have abandoned. */
+  public void cancelAbandonedRequests() {
+    requestsAwaitingRouting.stream()
+        .filter(request -> request.observer != null && request.observer.isAbandoned())
+        .toList()
+        .forEach(this::cancelRequest);
+  }
+
+  private void awaitRouting(Request<?> request) {
+    requestsAwaitingRouting.add(request);
+    if (request.observer != null) {
+      releasePendingKeys(request);
+      request.observer.recordRoutingWait();
+    }
+  }
+
+  private void cancelRequest(Request<?> request) {
+    request.cancelLookups();
+    requestsAwaitingRouting.remove(request);
+    releaseRequest(request);
+    request.future.completeExceptionally(new CancellationException("The observer ended the call"));
+    request.discardData();
+  }
+
+  private void releasePendingKeys(Request<?> request) {
+    pendingKeyCount.addAndGet(-request.pendingKeyCount);
+    request.pendingKeyCount = 0;
+  }
+
   private void completeLookup(Attempt attempt, byte @Nullable [] value, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
     lookup.markDone();
@@ -137,6 +183,11 @@ public final class Dispatcher implements Router {
       failRequest(request, Failures.createBatchTooLarge(MAX_BATCH_BYTES));
       return;
     }
+    if (request.observer != null
+        && !request.observer.tryKeepAnswer(value == null ? 0 : value.length)) {
+      cancelRequest(request);
+      return;
+    }
     request.results[lookup.keyIndex] = new LookupResult(lookup.version, value);
     if (--request.unansweredCount > 0) {
       return;
@@ -146,7 +197,7 @@ public final class Dispatcher implements Router {
       // The predecessor of the token's version is still served; see TableView.selectVersion.
       // The activation may have arrived while the lookup was in flight.
       if (findTableOrReroute(lookup, nowNanos) != null) {
-        requestsAwaitingRouting.add(request);
+        awaitRouting(request);
       }
     } else if (lookup.version < rule.getUncertainVersion()) {
       failRequest(request, Failures.createUncertainVersion(request.table, lookup.version));
@@ -154,6 +205,7 @@ public final class Dispatcher implements Router {
       releaseRequest(request);
       listener.recordSuccess(request, nowNanos);
       request.completeFuture();
+      request.discardData();
     } else {
       routeRequest(request, nowNanos);
     }
@@ -234,12 +286,13 @@ public final class Dispatcher implements Router {
     releaseRequest(request);
     listener.recordFailure(request, failure);
     request.future.completeExceptionally(failure);
+    request.discardData();
   }
 
   private void releaseRequest(Request<?> request) {
     deadlines.removeRequest(request);
     counters.lookupCount.add(request.keys.length);
-    pendingKeyCount.addAndGet(-request.keys.length);
+    releasePendingKeys(request);
   }
 
   private void routeRequest(Request<?> request, long nowNanos) {
@@ -252,7 +305,7 @@ public final class Dispatcher implements Router {
     VersionRouting version = table.selectVersion(request.minVersion);
     if (version == null) {
       // The activation may have happened already and be on its way to this client.
-      requestsAwaitingRouting.add(request);
+      awaitRouting(request);
     } else {
       startLookups(request, table, version, nowNanos);
     }
@@ -264,6 +317,10 @@ public final class Dispatcher implements Router {
     request.cancelLookups();
     if (request.lookups.length > 0) {
       counters.retryCount.add(request.keys.length);
+      Arrays.fill(request.results, null);
+      if (request.observer != null) {
+        request.observer.recordRestart();
+      }
     }
     KeyLookup[] lookups = new KeyLookup[request.keys.length];
     for (int index = 0; index < lookups.length; index++) {
@@ -284,7 +341,7 @@ public final class Dispatcher implements Router {
     boolean isOverloaded = lookup.isRefusedAsOverloaded();
     if (!isOverloaded && lookup.highestServerRevision > routing.getRevision()) {
       lookup.request.cancelLookups();
-      requestsAwaitingRouting.add(lookup.request);
+      awaitRouting(lookup.request);
     } else if (lookup.isServerBehind) {
       if (lookup.successorVersion == 0 || !tryStartSuccessor(lookup, table, nowNanos)) {
         lookupsAwaitingServers.startTimer(lookup, nowNanos);

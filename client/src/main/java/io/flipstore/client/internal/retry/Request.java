@@ -1,6 +1,7 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.LookupResult;
+import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.client.internal.balancing.TimerQueue;
 import io.flipstore.protocol.wire.Lane;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One call of the client API: keys that must all be answered from one version. */
 public final class Request<T> extends TimerQueue.Entry {
   private static final KeyLookup[] NO_LOOKUPS = {};
+  private static final byte[] NO_KEY = {};
   private static final int MAX_SMALL_BATCH_KEYS = 16;
 
   public final String table;
@@ -22,6 +24,11 @@ public final class Request<T> extends TimerQueue.Entry {
   public final CompletableFuture<T> future = new CompletableFuture<>();
   public final LookupResult[] results;
   private final Function<LookupResult[], T> resultMapper;
+
+  public @Nullable RequestObserver observer;
+
+  /** The keys that count toward {@code max_pending_lookups}. */
+  int pendingKeyCount;
 
   /** The lookups of the version now requested; a version change replaces them all. */
   KeyLookup[] lookups = NO_LOOKUPS;
@@ -57,6 +64,7 @@ public final class Request<T> extends TimerQueue.Entry {
     this.timeoutNanos = timeoutNanos;
     this.resultMapper = resultMapper;
     results = new LookupResult[keys.length];
+    pendingKeyCount = keys.length;
   }
 
   Lane getLane() {
@@ -98,5 +106,13 @@ public final class Request<T> extends TimerQueue.Entry {
 
   public void completeFuture() {
     future.complete(resultMapper.apply(results));
+  }
+
+  /** Frees an ended request's data, which a frame to a stalled server would keep for minutes. */
+  void discardData() {
+    Arrays.fill(results, null);
+    Arrays.fill(keys, NO_KEY);
+    lookups = NO_LOOKUPS;
+    observer = null;
   }
 }

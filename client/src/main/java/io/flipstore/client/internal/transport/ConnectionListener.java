@@ -13,6 +13,9 @@ public interface ConnectionListener {
   /** Reports that the value must be requested in the lane for large values. */
   void onLargeValue(LookupFrame frame, long nowNanos);
 
+  /** Reports an answer that the transfer budget had no room for. */
+  void onDroppedValue(LookupFrame frame, int valueBytes, long nowNanos);
+
   void onError(Endpoint endpoint, LookupFrame frame, ErrorReply error, long nowNanos);
 
   void onRouting(Endpoint endpoint, RoutingPush push, long nowNanos);

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.transport;
 
+import io.flipstore.client.embedding.TransferBudget;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.netty.buffer.ByteBuf;
@@ -15,16 +16,42 @@ import org.jspecify.annotations.Nullable;
 final class LargeValueDecoder extends ByteToMessageDecoder {
   static final class Value {
     final int requestId;
-    final byte[] bytes;
+    final int length;
+
+    /** Null if the budget refused the value. */
+    final byte @Nullable [] bytes;
+
+    private final TransferBudget budget;
     private int receivedCount;
 
-    Value(int requestId, int length) {
+    Value(int requestId, int length, TransferBudget budget) {
       this.requestId = requestId;
-      bytes = new byte[length];
+      this.length = length;
+      this.budget = budget;
+      bytes = budget.tryReserveBytes(length) ? new byte[length] : null;
+    }
+
+    void releaseBudget() {
+      if (bytes != null) {
+        budget.releaseBytes(length);
+      }
     }
   }
 
+  private final TransferBudget budget;
   private @Nullable Value current;
+
+  LargeValueDecoder(TransferBudget budget) {
+    this.budget = budget;
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (current != null) {
+      current.releaseBudget();
+      current = null;
+    }
+  }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
@@ -40,13 +67,19 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
       }
       current =
           new Value(
-              Frames.getRequestId(in, frameIndex), in.getInt(frameIndex) - Frames.HEADER_BYTES);
+              Frames.getRequestId(in, frameIndex),
+              in.getInt(frameIndex) - Frames.HEADER_BYTES,
+              budget);
       in.skipBytes(Frames.HEADER_BYTES);
     }
-    int byteCount = Math.min(in.readableBytes(), current.bytes.length - current.receivedCount);
-    in.readBytes(current.bytes, current.receivedCount, byteCount);
+    int byteCount = Math.min(in.readableBytes(), current.length - current.receivedCount);
+    if (current.bytes == null) {
+      in.skipBytes(byteCount);
+    } else {
+      in.readBytes(current.bytes, current.receivedCount, byteCount);
+    }
     current.receivedCount += byteCount;
-    if (current.receivedCount == current.bytes.length) {
+    if (current.receivedCount == current.length) {
       out.add(current);
       current = null;
     }

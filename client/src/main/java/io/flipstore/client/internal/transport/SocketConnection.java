@@ -225,8 +225,17 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     if (!(message instanceof LargeValueDecoder.Value value)) {
       super.channelRead(context, message);
-    } else if (!isClosed) {
-      pool.listener.onAnswer(inFlight.removeFrame(value.requestId), value.bytes, System.nanoTime());
+      return;
+    }
+    value.releaseBudget();
+    if (isClosed) {
+      return;
+    }
+    LookupFrame frame = inFlight.removeFrame(value.requestId);
+    if (value.bytes == null) {
+      pool.listener.onDroppedValue(frame, value.length, System.nanoTime());
+    } else {
+      pool.listener.onAnswer(frame, value.bytes, System.nanoTime());
     }
   }
 
@@ -394,7 +403,10 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
         }
         if (endpoint.isForLargeValues) {
           pool.state.addLargeValueChannel(channelEnd);
-          created.pipeline().addFirst(new PrefaceSender()).addLast(new LargeValueDecoder());
+          created
+              .pipeline()
+              .addFirst(new PrefaceSender())
+              .addLast(new LargeValueDecoder(pool.state.transferBudget));
         }
         created.pipeline().addLast(pool.eventLoop, SocketConnection.this);
       }

@@ -1,6 +1,7 @@
 package io.flipstore.client.internal.transport;
 
 import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.TransferBudget;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class TransportState {
   public final Credentials credentials;
   public final LongAdder pingCount = new LongAdder();
+  public volatile TransferBudget transferBudget = TransferBudget.UNLIMITED;
   final ClientSettings settings;
 
   private final RoutingLog routingLog;

@@ -1,0 +1,26 @@
+package io.flipstore.client.embedding;
+
+/**
+ * Follows one call, so that an embedding program can bound its memory. All methods run on the event
+ * loop of the call. A call that its observer ends fails with {@link
+ * java.util.concurrent.CancellationException}, and counts as no error.
+ */
+public interface RequestObserver {
+  /** Reports the answer to one key, and returns false to end the call instead of keeping it. */
+  boolean tryKeepAnswer(int valueBytes);
+
+  /** Reports that the {@link TransferBudget} refused a value, which ends the call. */
+  void recordDroppedValue(int valueBytes);
+
+  /** Reports that the answers so far were discarded, and that all keys are requested again. */
+  void recordRestart();
+
+  /**
+   * Reports that the call waits for newer routing. It then uses no server, and no longer counts
+   * toward {@code max_pending_lookups}.
+   */
+  void recordRoutingWait();
+
+  /** Returns true to end a call that waits for routing. It is polled twice a second. */
+  boolean isAbandoned();
+}

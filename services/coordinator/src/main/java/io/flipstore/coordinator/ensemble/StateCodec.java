@@ -2,6 +2,7 @@ package io.flipstore.coordinator.ensemble;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ControlRecord;
@@ -12,11 +13,13 @@ import io.flipstore.runtime.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +41,18 @@ public final class StateCodec {
   private static final String COPY_PREFIX = "copy-";
 
   /** Also holds {@code control}, because release 0.3.0 refuses a document that it does not know. */
+  private static final int BUFFER_BYTES = 8192;
+
   private record EventsDocument(List<ClusterEvent> events, @Nullable ControlRecord control) {}
 
   private StateCodec() {}
 
   public static String getPath(String documentName) {
     return ROOT_PATH + "/" + documentName;
+  }
+
+  public static boolean isTableName(String documentName) {
+    return documentName.startsWith(TABLE_PREFIX);
   }
 
   public static Map<String, Object> splitState(ClusterState state) {
@@ -69,8 +78,8 @@ public final class StateCodec {
       return GroupCopyCodec.encodeCopy(copy);
     }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
-      output.write(Json.toBytes(document));
+    try (GZIPOutputStream output = new FastGzipOutputStream(bytes)) {
+      Json.MAPPER.writeValue(output, document);
     }
     return bytes.toByteArray();
   }
@@ -80,7 +89,7 @@ public final class StateCodec {
       return decodeServers(bytes);
     } else if (name.equals(EVENTS_NAME)) {
       return decodeJson(bytes, EventsDocument.class);
-    } else if (name.startsWith(TABLE_PREFIX)) {
+    } else if (isTableName(name)) {
       return decodeJson(bytes, TableRecord.class);
     } else if (name.startsWith(PLACEMENT_PREFIX)) {
       return decodeJson(bytes, PlacementRecord.class);
@@ -128,8 +137,22 @@ public final class StateCodec {
   }
 
   private static <T> T decodeJson(byte[] bytes, Class<T> type) throws IOException {
-    try (GZIPInputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      return Json.parse(input.readAllBytes(), type);
+    try (GZIPInputStream input =
+        new GZIPInputStream(new ByteArrayInputStream(bytes), BUFFER_BYTES)) {
+      // Release 0.3.0 may have stored hundreds of megabytes, which VersionRecord shrinks one by
+      // one.
+      return Json.MAPPER
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS) // Reaches the gzip checksum.
+          .readValue(input);
+    }
+  }
+
+  /** Compression runs on the leader's only thread. */
+  private static final class FastGzipOutputStream extends GZIPOutputStream {
+    FastGzipOutputStream(OutputStream output) throws IOException {
+      super(output, BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -121,8 +122,14 @@ final class ZooKeeperStateStore implements StateStore {
       throws IOException, InterruptedException, KeeperException {
     Map<String, Object> documents = new HashMap<>();
     List<String> allNames = session.getChildren(StateCodec.ROOT_PATH, false);
-    for (List<String> names :
-        allNames.stream().gather(Gatherers.windowFixed(DOCUMENTS_PER_READ)).toList()) {
+    // Together, the documents of several wide tables can exceed the limit on one response.
+    Stream<List<String>> tableBatches =
+        allNames.stream().filter(StateCodec::isTableName).map(List::of);
+    Stream<List<String>> otherBatches =
+        allNames.stream()
+            .filter(name -> !StateCodec.isTableName(name))
+            .gather(Gatherers.windowFixed(DOCUMENTS_PER_READ));
+    for (List<String> names : Stream.concat(tableBatches, otherBatches).toList()) {
       List<OpResult> results =
           session.multi(names.stream().map(name -> Op.getData(StateCodec.getPath(name))).toList());
       for (int index = 0; index < names.size(); index++) {

@@ -2,10 +2,13 @@ package io.flipstore.reconciler.rollout;
 
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.BuildSummary;
+import io.flipstore.reconciler.state.ColumnNames;
 import io.flipstore.reconciler.state.ColumnSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the differences in size and columns that suggest a broken export. */
@@ -17,6 +20,9 @@ final class BuildComparison {
 
   /** A rarer form of key is not compared. About 10% of fixed-width numbers start with a zero. */
   private static final double MIN_KEY_FORM_FRACTION = 0.05;
+
+  private static final int MAX_EXAMPLE_COUNT = 5;
+  private static final int MAX_NAME_CHARS = 200;
 
   private BuildComparison() {}
 
@@ -32,13 +38,17 @@ final class BuildComparison {
       return "the record count fell from %d in version %d to %d, below the minimum of %d"
           .formatted(previous.recordCount(), reference.number, build.recordCount(), minRecordCount);
     }
-    if (!previous.keyColumn().equalsIgnoreCase(build.keyColumn())) {
+    if (!ColumnNames.areEquivalent(List.of(previous.keyColumn()), List.of(build.keyColumn()))) {
       return "the key column changed from '%s' in version %d to '%s'"
-          .formatted(previous.keyColumn(), reference.number, build.keyColumn());
+          .formatted(
+              shortenName(previous.keyColumn()), reference.number, shortenName(build.keyColumn()));
     }
-    if (!normalizeColumns(previous.valueColumns()).equals(normalizeColumns(build.valueColumns()))) {
+    if (!ColumnNames.areEquivalent(previous.valueColumns(), build.valueColumns())) {
       return "the value columns changed from %s in version %d to %s"
-          .formatted(previous.valueColumns(), reference.number, build.valueColumns());
+          .formatted(
+              describeColumns(previous.valueColumns(), build.valueColumns()),
+              reference.number,
+              describeColumns(build.valueColumns(), previous.valueColumns()));
     }
     List<ColumnSummary> before = sortColumns(previous.valueStatistics());
     List<ColumnSummary> after = sortColumns(build.valueStatistics());
@@ -67,7 +77,9 @@ final class BuildComparison {
     }
     return "%d of %d keys are whole numbers in floating-point notation, such as 1001.0 or 1.2E+15, so a lookup of their digits finds nothing; export column '%s' as an integer or as text"
         .formatted(
-            keys.getCount(FormCounts.INTEGER_AS_FLOAT), keys.getRowCount(), build.keyColumn());
+            keys.getCount(FormCounts.INTEGER_AS_FLOAT),
+            keys.getRowCount(),
+            shortenName(build.keyColumn()));
   }
 
   /** Compares the keys' text, not their declared type, because readers look up the text. */
@@ -103,7 +115,7 @@ final class BuildComparison {
     long valueCountBefore = countValues(before, hasForms);
     double fractionBefore = (double) valueCountBefore / Math.max(1, before.rowCount());
     double fractionAfter = (double) countValues(after, hasForms) / Math.max(1, after.rowCount());
-    String column = "column '" + after.name() + "'";
+    String column = "column '" + shortenName(after.name()) + "'";
     if ((valueCountBefore >= MIN_VALUE_COUNT || fractionBefore >= MIN_NON_NULL_FRACTION)
         && fractionAfter < fractionBefore * reference.table.getPolicy().minRecordCountRatio()) {
       return String.format(
@@ -146,7 +158,23 @@ final class BuildComparison {
         .toList();
   }
 
-  private static List<String> normalizeColumns(List<String> columns) {
-    return columns.stream().map(column -> column.toLowerCase(Locale.ROOT)).sorted().toList();
+  /** The state keeps each rejection, so a long list is reduced to a few names that differ. */
+  private static String describeColumns(List<String> columns, List<String> otherColumns) {
+    if (!ColumnNames.isLong(columns)) {
+      return columns.toString();
+    }
+    Set<String> others = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    others.addAll(otherColumns);
+    List<String> examples =
+        columns.stream()
+            .filter(column -> !others.contains(column))
+            .limit(MAX_EXAMPLE_COUNT)
+            .map(BuildComparison::shortenName)
+            .toList();
+    return columns.size() + " columns" + (examples.isEmpty() ? "" : " including " + examples);
+  }
+
+  private static String shortenName(String name) {
+    return name.length() > MAX_NAME_CHARS ? name.substring(0, MAX_NAME_CHARS) + "..." : name;
   }
 }

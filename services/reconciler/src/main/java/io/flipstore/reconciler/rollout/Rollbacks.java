@@ -96,12 +96,16 @@ public final class Rollbacks {
       }
       capacity.applyPlan(plan);
     }
-    return republishBuilds(
-        target.getTableVersions(),
-        VersionKind.ROLLBACK,
-        request.idempotencyKey(),
-        "an operator requested a rollback",
-        null);
+    DatasetVersion rollback =
+        republishBuilds(
+            target.getTableVersions(),
+            VersionKind.ROLLBACK,
+            request.idempotencyKey(),
+            "an operator requested a rollback",
+            null);
+    missingBuilds.forEach(
+        (table, build) -> rollback.getTableVersionOrFirst(table).restoreColumns(build));
+    return rollback;
   }
 
   /**

@@ -4,7 +4,9 @@ import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.EnumSet;
@@ -19,9 +21,11 @@ public final class Version {
 
   public final Table table;
   public final DatasetVersion datasetVersion;
-  public final Publication publication;
   public final long number;
   public final BuildId buildId;
+
+  /** Only the details of its columns change: a removed version has none. */
+  public Publication publication;
 
   /** When the version was first seen active in a zone with enough traffic to judge it. */
   @Nullable Long soakStartMillis;
@@ -119,7 +123,26 @@ public final class Version {
   }
 
   public VersionRecord toRecord() {
-    return datasetVersion.toRecord(publication, flags, latency, aliasKeys);
+    VersionRecord record = datasetVersion.toRecord(publication, flags, latency, aliasKeys);
+    publication = record.publication(); // Releases the columns of a removed version.
+    return record;
+  }
+
+  /** Returns the publication, with its columns if the table still holds the same build. */
+  Publication getPublicationWithColumns() {
+    return Stream.concat(
+            table.getPlacedVersions().stream().map(placed -> placed.publication.build()),
+            Stream.ofNullable(table.findStagedBuild()).map(StagedBuildRecord::build))
+        .filter(build -> build.buildId().equals(buildId))
+        .findFirst()
+        .map(publication::withColumnsOf)
+        .orElse(publication);
+  }
+
+  /** Adds the columns that the version which a rollback copied had dropped. */
+  void restoreColumns(BuildDescription build) {
+    publication = publication.withColumnsOf(build.toSummary());
+    table.markChanged();
   }
 
   @Override

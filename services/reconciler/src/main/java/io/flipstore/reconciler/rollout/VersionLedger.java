@@ -39,8 +39,10 @@ public final class VersionLedger {
         dataset.reserveVersion(
             sources.stream()
                 .map(source ->
-                    source.publication.copyToVersion(
-                        dataset.findExplicitName(), number, kind, idempotencyKey, epochMillis))
+                    source
+                        .getPublicationWithColumns()
+                        .copyToVersion(
+                            dataset.findExplicitName(), number, kind, idempotencyKey, epochMillis))
                 .toList());
     if (retried != null) {
       // It is reserved before the commit below would delete the placements of its builds.

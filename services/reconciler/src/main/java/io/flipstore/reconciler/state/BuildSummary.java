@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param contentDigest equal for builds with equal records; null if the manifest has none
  * @param keyFormCounts as {@link ColumnSummary#formCounts}, for the key
- * @param valueStatistics empty if the manifest has none
+ * @param valueColumns in a removed version, as {@link ColumnNames#abbreviateNames} returns them
+ * @param valueStatistics empty if the manifest has none, and in a removed version
  * @param savedBytes what patches save of the download of one copy
  */
 public record BuildSummary(
@@ -32,5 +33,36 @@ public record BuildSummary(
     keyFormCounts = Objects.requireNonNullElse(keyFormCounts, Map.of()); // Release 0.2.0 omits it.
     valueStatistics =
         Objects.requireNonNullElse(valueStatistics, List.of()); // Absent in state format 1.
+  }
+
+  /** Returns a summary whose size does not depend on the columns. */
+  BuildSummary abbreviateColumns() {
+    return withColumns(
+        ColumnNames.abbreviateNames(List.of(keyColumn)).getFirst(),
+        ColumnNames.abbreviateNames(valueColumns),
+        List.of());
+  }
+
+  /** Reverses {@link #abbreviateColumns}, given a complete summary of the same build. */
+  BuildSummary withColumnsOf(BuildSummary complete) {
+    return withColumns(complete.keyColumn, complete.valueColumns, complete.valueStatistics);
+  }
+
+  private BuildSummary withColumns(
+      String key, List<String> values, List<ColumnSummary> statistics) {
+    return new BuildSummary(
+        buildId,
+        hashSeed,
+        formatVersion,
+        recordCount,
+        sizeBytes,
+        partitionCount,
+        builtAtMillis,
+        key,
+        values,
+        contentDigest,
+        keyFormCounts,
+        statistics,
+        savedBytes);
   }
 }

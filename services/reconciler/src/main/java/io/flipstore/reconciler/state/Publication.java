@@ -30,6 +30,28 @@ public record Publication(
     @Nullable Long stagedAtMillis,
     @Nullable Long earlierDataTimeMillis,
     boolean isUrgent) {
+  /** Returns these facts with the columns of {@code complete}, which describes the same build. */
+  public Publication withColumnsOf(BuildSummary complete) {
+    return withBuild(build.withColumnsOf(complete));
+  }
+
+  Publication withBuild(BuildSummary newBuild) {
+    return new Publication(
+        table,
+        version,
+        newBuild,
+        kind,
+        idempotencyKey,
+        isForced,
+        dataTimeMillis,
+        requestedAtMillis,
+        dataset,
+        isCarried,
+        stagedAtMillis,
+        earlierDataTimeMillis,
+        isUrgent);
+  }
+
   /** Returns the facts of a later version with the same build and data time. */
   public Publication copyToVersion(
       @Nullable String newDataset,

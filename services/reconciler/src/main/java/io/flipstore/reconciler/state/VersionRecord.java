@@ -29,6 +29,9 @@ public record VersionRecord(
     List<String> aliasKeys) {
   public VersionRecord {
     aliasKeys = requireNonNullElse(aliasKeys, List.of()); // Release 0.3.0 omits it.
+    if (stage == VersionState.REMOVED) { // The history must not grow with old versions' columns.
+      publication = publication.withBuild(publication.build().abbreviateColumns());
+    }
   }
 
   /** Creates a record without {@code aliasKeys}. */

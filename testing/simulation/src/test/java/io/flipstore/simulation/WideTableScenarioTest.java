@@ -1,0 +1,81 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.state.ColumnSummary;
+import io.flipstore.runtime.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WideTableScenarioTest extends ScenarioFixture {
+  private static final int COLUMN_COUNT = 16_384;
+
+  @Test
+  void stateDoesNotGrowWithOldColumnsOrWithRejections() {
+    for (int count = 0; count < 3; count++) {
+      swapToWideBuild();
+    }
+    int initialBytes = Json.toBytes(getReconciler().getState()).length;
+
+    for (int count = 0; count < 4; count++) {
+      swapToWideBuild();
+      rollBack(null);
+      assertThat(requestPublish(TABLE, createWideBuild(COLUMN_COUNT - 1, "string")).reason())
+          .contains("from 16384 columns including [feature_16383] in version", "to 16383 columns");
+    }
+    swapToWideBuild();
+
+    assertThat(Json.toBytes(getReconciler().getState()).length).isLessThan(initialBytes + 50_000);
+  }
+
+  /** Version 1 is removed either way, and servers may hold its build as another version. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackToRemovedVersionRestoresItsColumnChecks(boolean isBuildPlaced) {
+    for (int count = 0; count < 3; count++) {
+      swapToWideBuild();
+    }
+    if (isBuildPlaced) {
+      rollBack(1L);
+      swapToWideBuild();
+    }
+    cluster.electLeader();
+    cluster.scheduler.runFor(5_000);
+
+    rollBack(1L);
+
+    assertThat(requestPublish(TABLE, createWideBuild(COLUMN_COUNT, "integer")).reason())
+        .contains("changed from string");
+    swapToWideBuild();
+  }
+
+  private void swapToWideBuild() {
+    swapTo(createWideBuild(COLUMN_COUNT, "string"));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+  }
+
+  private BuildDescription createWideBuild(int columnCount, String type) {
+    List<String> names =
+        IntStream.range(0, columnCount).mapToObj(index -> "feature_" + index).toList();
+    return cluster.blobStore.addBuild(
+        new BuildDescription(
+            new BuildId(cluster.random.nextLong()),
+            0,
+            1,
+            1_000,
+            0,
+            "key",
+            names,
+            List.of(100L, 100L),
+            null,
+            Map.of(),
+            names.stream().map(name -> new ColumnSummary(name, type, 0, 1_000, Map.of())).toList(),
+            0));
+  }
+}

@@ -29,6 +29,7 @@ import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.NodeContext;
+import io.flipstore.runtime.Shutdown;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -139,7 +140,10 @@ final class RoleRunner implements RoleSource {
         long intervalSeconds = FILE_CLEANUP_INTERVAL.toSeconds();
         var _ =
             timer.scheduleWithFixedDelay(
-                this::deleteOldFiles, intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
+                Shutdown.reportFailures(this::deleteOldFiles),
+                intervalSeconds,
+                intervalSeconds,
+                TimeUnit.SECONDS);
         runUntilExcluded(running);
       } finally {
         member = null;
@@ -157,6 +161,9 @@ final class RoleRunner implements RoleSource {
     long lastCheckNanos = System.nanoTime();
     Optional<CoordinatorAddress> loggedLeader = Optional.empty();
     while (!gate.isDiskDamaged()) {
+      if (!running.isRunning()) {
+        throw new IOException("A thread of the ZooKeeper member has ended");
+      }
       Optional<CoordinatorAddress> leader = running.findLeader();
       if (!leader.equals(loggedLeader)) {
         LOG.info(leader.map(found -> "The leader is " + found.id()).orElse("Lost the quorum"));
@@ -168,6 +175,7 @@ final class RoleRunner implements RoleSource {
       if (leader.isPresent()) {
         lastCheckNanos = System.nanoTime();
       } else if (System.nanoTime() - lastCheckNanos > EXCLUSION_CHECK_INTERVAL.toNanos()) {
+        running.resetElectionConnections();
         if (gate.hasLeaderBelow(running.getAcceptedEpoch())) {
           LOG.warn("The leader's epoch is below this member's; passing the start gate again");
           return;

@@ -23,6 +23,15 @@ public interface ConsensusEngine {
 
     boolean isLeader();
 
+    /** Returns false once a thread that the member needs has ended. */
+    boolean isRunning();
+
+    /**
+     * Makes a member that is looking for a leader reconnect to its peers. After an outage, TCP
+     * delays the votes on an old connection by up to two minutes.
+     */
+    void resetElectionConnections();
+
     long getAcceptedEpoch() throws IOException;
 
     /** Starts a leadership term, and so ends every earlier one. */

@@ -25,7 +25,6 @@ import org.apache.zookeeper.common.X509Util;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -68,9 +67,9 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
     }
     clientAddress = ensemble.getClientAddress();
     ProviderRegistry.initialize();
-    peer = new QuorumPeer();
+    peer = new GuardedQuorumPeer();
     peer.setTxnFactory(disk.openFiles());
-    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
+    peer.setZKDatabase(new BoundedDatabase(peer.getTxnFactory()));
     peer.setMyid(ensemble.getZooKeeperId(ensemble.self()));
     peer.setElectionType(3); // FastLeaderElection, the only implementation.
     peer.setTickTime(TICK_MILLIS);
@@ -104,6 +103,19 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
   @Override
   public boolean isLeader() {
     return findLeader().filter(ensemble.self()::equals).isPresent();
+  }
+
+  @Override
+  public boolean isRunning() {
+    return peer.isAlive() && peer.getQuorumCnxManager().listener.isAlive();
+  }
+
+  @Override
+  public void resetElectionConnections() {
+    if (peer.getPeerState() == QuorumPeer.ServerState.LOOKING) {
+      // Closing a TLS socket waits for a blocked write.
+      Thread.ofVirtual().name("election-reset").start(peer.getQuorumCnxManager()::softHalt);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.flipstore.runtime;
 
 import io.flipstore.protocol.net.TlsFiles;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
@@ -11,12 +12,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The certificate that a process presents on all its ports. New connections get a renewed one
- * within a second of a change to its files. Files that cannot complete a handshake are ignored.
+ * within a second of a change to its files. Files that its peers would refuse are ignored.
  * Thread-safe.
  */
 public final class HostCertificate implements AutoCloseable {
@@ -24,8 +27,12 @@ public final class HostCertificate implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(HostCertificate.class);
 
+  /** A handshake that peers make. A null {@code host} is not compared with the certificate. */
+  private record PeerCheck(@Nullable String host, boolean isMutual, String failure) {}
+
   private final TlsSettings settings;
   private final List<Runnable> reloadListeners = new CopyOnWriteArrayList<>();
+  private final List<PeerCheck> peerChecks = new CopyOnWriteArrayList<>();
   private final Future<?> polling;
   private volatile SSLContext context;
   private volatile Instant expiry;
@@ -64,6 +71,16 @@ public final class HostCertificate implements AutoCloseable {
     return TlsFiles.createServerContext(createJdkContext());
   }
 
+  /** Ignores a replacement that lacks {@code host}, to which peers connect. */
+  public void requireHostName(String host) {
+    peerChecks.add(new PeerCheck(host, false, "does not name the host " + host));
+  }
+
+  /** Ignores a replacement with which this process cannot connect to a peer's mutual TLS port. */
+  public void requireClientAuthentication() {
+    peerChecks.add(new PeerCheck(null, true, "does not allow client authentication"));
+  }
+
   /** Runs {@code listener} after each reload. If it throws, the reload is repeated. */
   public void addReloadListener(Runnable listener) {
     reloadListeners.add(listener);
@@ -76,19 +93,46 @@ public final class HostCertificate implements AutoCloseable {
 
   private void reloadFiles() {
     SSLContext reloaded = settings.createSslContext();
-    checkHandshake(reloaded);
+    Instant reloadedExpiry = settings.readEarliestExpiry();
+    checkHandshake(reloaded, null, false);
+    if (reloadedExpiry.isBefore(Instant.now())) {
+      throw new ConfigurationException(
+          "The CA of " + settings.certificateFile() + " expired at " + reloadedExpiry);
+    }
+    for (PeerCheck check : peerChecks) {
+      // A check that the loaded certificate fails too must not prevent a renewal.
+      if (!isPassing(reloaded, check) && isPassing(context, check)) {
+        throw new ConfigurationException(settings.certificateFile() + " " + check.failure());
+      }
+    }
     context = reloaded;
-    expiry = settings.readEarliestExpiry();
+    expiry = reloadedExpiry;
     reloadListeners.forEach(Runnable::run);
     LOG.info("Reloaded {}: valid until {}", settings.certificateFile(), expiry);
+  }
+
+  private static boolean isPassing(SSLContext context, PeerCheck check) {
+    try {
+      checkHandshake(context, check.host(), check.isMutual());
+      return true;
+    } catch (DecoderException e) {
+      return false;
+    }
   }
 
   /**
    * Throws if the key does not match the certificate, or the certificate is not valid under the CA.
    */
-  private static void checkHandshake(SSLContext context) {
-    EmbeddedChannel client = createEndpoint(context, true);
-    EmbeddedChannel server = createEndpoint(context, false);
+  private static void checkHandshake(SSLContext context, @Nullable String host, boolean isMutual) {
+    // Without a port, no session is cached or resumed.
+    SSLEngine clientEngine = context.createSSLEngine(host, -1);
+    SSLParameters parameters = clientEngine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm(host == null ? null : "HTTPS");
+    clientEngine.setSSLParameters(parameters);
+    SSLEngine serverEngine = context.createSSLEngine();
+    serverEngine.setNeedClientAuth(isMutual);
+    EmbeddedChannel client = createEndpoint(clientEngine, true);
+    EmbeddedChannel server = createEndpoint(serverEngine, false);
     try {
       while (!client.outboundMessages().isEmpty()) {
         server.writeInbound(client.outboundMessages().remove());
@@ -102,8 +146,7 @@ public final class HostCertificate implements AutoCloseable {
     }
   }
 
-  private static EmbeddedChannel createEndpoint(SSLContext context, boolean isClient) {
-    SSLEngine engine = context.createSSLEngine();
+  private static EmbeddedChannel createEndpoint(SSLEngine engine, boolean isClient) {
     engine.setUseClientMode(isClient);
     return new EmbeddedChannel(new SslHandler(engine));
   }

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -41,13 +44,19 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
     }
   }
 
-  /** Returns the time at which the first of the certificates, the CA's included, expires. */
+  /**
+   * Returns when the first certificate expires on the longest-lived path from the host's
+   * certificate to a CA. Other certificates in the files do not count. Without a host's
+   * certificate, it returns when the last CA expires.
+   */
   public Instant readEarliestExpiry() {
-    return Stream.concat(Stream.of(caFile), Stream.ofNullable(certificateFile))
-        .flatMap(file -> readCertificates(file).stream())
-        .map(certificate -> certificate.getNotAfter().toInstant())
-        .min(Instant::compareTo)
-        .orElseThrow(() -> new ConfigurationException(caFile + " contains no certificate"));
+    List<X509Certificate> authorities = readRequiredCertificates(caFile);
+    if (certificateFile == null) {
+      return authorities.stream().map(TlsSettings::getExpiry).max(Instant::compareTo).orElseThrow();
+    }
+    List<X509Certificate> chain = readRequiredCertificates(certificateFile);
+    return findPathExpiry(chain.getFirst(), chain.subList(1, chain.size()), authorities)
+        .orElse(getExpiry(chain.getFirst()));
   }
 
   public static List<X509Certificate> readCertificates(Path file) {
@@ -59,6 +68,53 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
       throw new ConfigurationException(
           "Cannot read certificates from " + file + ": " + Errors.describe(e), e);
     }
+  }
+
+  /** Returns empty if no path through {@code intermediates} leads to one of {@code authorities}. */
+  private static Optional<Instant> findPathExpiry(
+      X509Certificate certificate,
+      List<X509Certificate> intermediates,
+      List<X509Certificate> authorities) {
+    Stream<Instant> direct =
+        authorities.stream()
+            .filter(issuer -> isIssuedBy(certificate, issuer))
+            .map(TlsSettings::getExpiry);
+    Stream<Instant> indirect =
+        intermediates.stream()
+            .filter(issuer -> isIssuedBy(certificate, issuer))
+            .flatMap(issuer ->
+                findPathExpiry(
+                    issuer,
+                    intermediates.stream().filter(other -> !other.equals(issuer)).toList(),
+                    authorities)
+                    .stream());
+    return Stream.concat(direct, indirect)
+        .max(Instant::compareTo)
+        .map(issuerExpiry -> Collections.min(List.of(issuerExpiry, getExpiry(certificate))));
+  }
+
+  private static boolean isIssuedBy(X509Certificate certificate, X509Certificate issuer) {
+    if (!certificate.getIssuerX500Principal().equals(issuer.getSubjectX500Principal())) {
+      return false;
+    }
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false; // Successive CAs often have the same name.
+    }
+  }
+
+  private static Instant getExpiry(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
+  }
+
+  private static List<X509Certificate> readRequiredCertificates(Path file) {
+    List<X509Certificate> certificates = readCertificates(file);
+    if (certificates.isEmpty()) {
+      throw new ConfigurationException(file + " contains no certificate");
+    }
+    return certificates;
   }
 
   private static Path requireFile(@Nullable Path file, String setting) {

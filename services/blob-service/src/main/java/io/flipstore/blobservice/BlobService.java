@@ -43,6 +43,13 @@ final class BlobService implements Closeable {
       throw new ConfigurationException(
           "The blob service requires blob_store.access_key and blob_store.secret_key");
     }
+    if (settings.endpoints().size() == 1) { // With several, this process does not know its own.
+      Optional.ofNullable(URI.create(settings.endpoints().getFirst()).getHost())
+          .ifPresent(host ->
+              context
+                  .findCertificate()
+                  .ifPresent(certificate -> certificate.requireHostName(host)));
+    }
     Path rootDirectory =
         prepareDirectories(context.getDataDirectory().toRealPath(), settings.bucket(), syncer);
     new CallbackMetrics(context.getMetricsRegistry(), "flipstore_blob_")

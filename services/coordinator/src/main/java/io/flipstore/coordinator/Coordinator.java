@@ -45,6 +45,13 @@ public final class Coordinator implements AutoCloseable {
     InetSocketAddress address =
         listenHost == null ? advertised : new InetSocketAddress(listenHost, advertised.getPort());
     context.checkListenAddress(address);
+    context
+        .findCertificate()
+        .ifPresent(certificate -> {
+          certificate.requireHostName(
+              Addresses.parseAddress(ensemble.self().address()).getHostString());
+          certificate.requireClientAuthentication();
+        });
     boolean listensOnAllAddresses = address.getAddress().isAnyLocalAddress();
     if (!listensOnAllAddresses) {
       context.checkListenAddress(advertised); // ZooKeeper binds this one.

@@ -68,6 +68,8 @@ public final class Server implements AutoCloseable {
     BlobStore blobStore =
         BlobStore.open(
             configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
+    node.findCertificate()
+        .ifPresent(certificate -> certificate.requireHostName(addresses.advertisedHost()));
     Server server = new Server(node, zone, addresses, blobStore, coordinators::sendHeartbeat);
     ReportForwarder forwarder =
         new ReportForwarder(

@@ -3,12 +3,14 @@ package io.flipstore.simulation;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.SwapSettings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
@@ -26,16 +28,24 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
   /** Seeds from this one up to the patch seeds also split the fleet. */
   static final long FIRST_SPLIT_SEED = 4_000_000;
 
+  /**
+   * Seeds from this one up to the split seeds add bad builds and delayed commands, and half of them
+   * a dataset.
+   */
+  static final long FIRST_COMMAND_SEED = 3_000_000;
+
   /** Returns the first violation of an {@link Invariant} under {@code seed}, if there is one. */
   @Override
   public Optional<String> apply(long seed) {
     SimulatedCluster cluster = createCluster(seed);
     try {
+      boolean hasCommands = seed >= FIRST_COMMAND_SEED && seed < FIRST_SPLIT_SEED;
       runScenario(
           cluster,
-          seed >= FIRST_DATASET_SEED,
+          seed >= FIRST_DATASET_SEED || (hasCommands && seed % 4 < 2),
           seed >= FIRST_PATCH_SEED,
-          seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED);
+          seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED,
+          hasCommands);
       return Optional.empty();
     } catch (AssertionError violation) {
       return Optional.of(
@@ -64,7 +74,11 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
   }
 
   static void runScenario(
-      SimulatedCluster cluster, boolean hasDataset, boolean hasPatches, boolean hasFleetSplits) {
+      SimulatedCluster cluster,
+      boolean hasDataset,
+      boolean hasPatches,
+      boolean hasFleetSplits,
+      boolean hasCommands) {
     InvariantChecker checker = new InvariantChecker(cluster);
     List<String> zones =
         List.of("a", "b", "c").subList(0, Math.min(3, cluster.random.nextInt(1, 6)));
@@ -94,6 +108,23 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
       new DatasetOperator(cluster, operator).addOperations(hasFaults);
     } else if (hasPatches) {
       new PatchOperator(cluster, operator, tables).addOperations();
+    }
+    Set<BuildId> badBuilds = Set.of();
+    if (hasCommands) {
+      SimulatedTraffic traffic =
+          new SimulatedTraffic(
+              cluster,
+              tables.getFirst(),
+              cluster.random.nextBoolean() ? zones : List.of(cluster.chooseRandomly(zones)));
+      badBuilds = traffic.badBuilds;
+      operator.addOperations(
+          new CommandOperator(cluster, tables.getFirst())
+              .createOperations(traffic, hasFaults ? tables.getLast() : null, FAULT_PERIOD_MILLIS));
+    }
+    RollbackInvariantChecker rollbacks =
+        new RollbackInvariantChecker(cluster, tables.getFirst(), badBuilds);
+    if (hasCommands) {
+      cluster.scheduler.scheduleRepeatedly(() -> 500, rollbacks::checkCanaryResults);
     }
     tables.stream().limit(2).forEach(table -> cluster.startSwap(table, operator.createBuild()));
     operator.startOperations();

@@ -32,6 +32,11 @@ class FaultSimulationTest {
     assertNoViolation(FaultSimulation.FIRST_SPLIT_SEED, 500);
   }
 
+  @Test
+  void keepsEveryInvariantUnderBadBuildsAndDelayedCommands() {
+    assertNoViolation(FaultSimulation.FIRST_COMMAND_SEED, 1_000);
+  }
+
   private static void assertNoViolation(long firstSeed, long seedCount) {
 
     List<String> violations =
@@ -84,7 +89,7 @@ class FaultSimulationTest {
     SimulatedCluster cluster = FaultSimulation.createCluster(seed);
     List<Routing> routings = new ArrayList<>();
     cluster.commitListeners.add(routings::add);
-    FaultSimulation.runScenario(cluster, seed % 2 == 0, seed % 3 == 0, false);
+    FaultSimulation.runScenario(cluster, seed % 2 == 0, seed % 3 == 0, false, seed % 5 == 0);
     return routings;
   }
 }

@@ -12,6 +12,16 @@ enum Invariant {
   P4_ZONE_COVERAGE,
   /** The tables of a dataset flip together, and equal version numbers name matching builds. */
   DATASET_CONSISTENCY,
+  /** A command takes effect at most once, and not after it has returned. */
+  NO_LATE_EFFECT,
+  /** An idempotency key names one version for publishes, and another for rollbacks. */
+  KEY_IDENTITY,
+  /** An automatic rollback skips only rolled-back versions, and no zone flips to one of those. */
+  ROLLBACK_TARGET,
+  /** A pending version whose failing canary results have reached the leader is rolled back. */
+  CANARY_JUDGED,
+  /** A saved version is rolled back only if it is bad or out of time, or else is retried. */
+  SAVED_VERSION_KEPT,
   /** At most one process holds a server identity. */
   UNIQUE_IDENTITY,
   /** Once faults stop, pending swaps finish, replicas are restored and new publishes go live. */

@@ -118,7 +118,43 @@ class SafetyRuleRemovalTest {
             Body.RETURN_FALSE,
             Invariant.DATASET_CONSISTENCY,
             FaultSimulation.FIRST_DATASET_SEED),
+        new Removal(
+            "reconciler.RequestTickets",
+            "isExpired",
+            Body.RETURN_FALSE,
+            Invariant.NO_LATE_EFFECT,
+            FaultSimulation.FIRST_COMMAND_SEED),
+        new Removal(
+            "reconciler.rollout.Version",
+            "addAliasKey",
+            Body.DO_NOTHING,
+            Invariant.KEY_IDENTITY,
+            FaultSimulation.FIRST_COMMAND_SEED),
+        new Removal(
+            "reconciler.rollout.DatasetVersion",
+            "isCancelled",
+            Body.RETURN_FALSE,
+            Invariant.ROLLBACK_TARGET,
+            FaultSimulation.FIRST_COMMAND_SEED),
+        new Removal(
+            "reconciler.rollout.Rollout",
+            "checkCanary",
+            Body.DO_NOTHING,
+            Invariant.CANARY_JUDGED,
+            FaultSimulation.FIRST_COMMAND_SEED),
+        new Removal(
+            "reconciler.rollout.DownloadPhase",
+            "isDeadlineUnknown",
+            Body.RETURN_FALSE,
+            Invariant.SAVED_VERSION_KEPT,
+            FaultSimulation.FIRST_COMMAND_SEED),
         // These rules live in code that does I/O, so they are removed from the simulation's models.
+        new Removal(
+            "simulation.SimulatedCommand",
+            "redeemTicket",
+            Body.RETURN_TRUE,
+            Invariant.NO_LATE_EFFECT,
+            FaultSimulation.FIRST_COMMAND_SEED),
         new Removal(
             "simulation.SimulatedServer",
             "holdsPartition",

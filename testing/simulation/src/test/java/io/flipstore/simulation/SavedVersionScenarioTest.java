@@ -69,6 +69,14 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void serverWithAnExpiredCertificateIsReplaced() {
+    swapTo(createSmallBuild());
+    long version = cluster.startSwap(TABLE, createEvenBuild(80, PARTITION_BYTES / 10));
+    chooseServerOfEachGroup().forEach(server -> server.isCertificateExpired = true);
+    assertOutcome(version, SwapOutcome.LIVE);
+  }
+
+  @Test
   void retainedFilesYieldToADrain() {
     fillDisksWithARetainedVersion();
     swapTo(createEvenBuild(80, PARTITION_BYTES / 100));

@@ -57,6 +57,7 @@ final class SimulatedCluster {
   ClusterState committedState = ClusterState.EMPTY;
   Routing committedRouting = Routing.EMPTY;
   long epoch;
+  long restoreCount;
   SimulatedLeader leader;
 
   /** The last epoch before a restore that found no server's routing, which needs --force, or 0. */
@@ -126,6 +127,7 @@ final class SimulatedCluster {
 
   /** Discards the quorum's state and rebuilds it from the bucket and the reachable servers. */
   void restoreFromWitnesses() {
+    restoreCount++;
     Routing routing =
         servers.stream()
             .filter(SimulatedServer::canReachCoordinators)

@@ -5,6 +5,7 @@ import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.ReconcilerClock;
+import io.flipstore.reconciler.RequestTickets;
 import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.ClusterState;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ final class SimulatedLeader implements ReconcilerClock {
   private record Request(Heartbeat heartbeat, Consumer<Reply> replyHandler) {}
 
   final Reconciler reconciler;
+  final RequestTickets tickets = new RequestTickets(this);
   boolean isStopped;
   long pauseEndMillis;
 

@@ -43,9 +43,13 @@ final class SimulatedServer {
 
   final Map<Long, CanaryReport> canaryReports = new HashMap<>();
 
+  /** The one table to which that traffic belongs, or null for all. */
+  String trafficTable;
+
   String address;
   boolean isUp;
   boolean isStopping;
+  boolean isCertificateExpired;
   long stopMillis;
   long pauseEndMillis;
   long cacheWarmUpEndMillis;
@@ -241,6 +245,7 @@ final class SimulatedServer {
         long remainingMillis =
             leases.getLeaseRemainingMillis(table.name(), version.version(), nowNanos);
         if (remainingMillis > 0) {
+          boolean hasTraffic = trafficTable == null || trafficTable.equals(table.name());
 
           versions.add(
               new VersionReport(
@@ -248,9 +253,9 @@ final class SimulatedServer {
                   version.version(),
                   remainingMillis,
                   leases.getDeadlineRemainingMillis(table.name(), version.version(), nowNanos),
-                  lookupRates.getOrDefault(version.version(), 0.0),
+                  hasTraffic ? lookupRates.getOrDefault(version.version(), 0.0) : 0,
                   cluster.getNowMillis() < cacheWarmUpEndMillis,
-                  canaryReports.get(version.version())));
+                  hasTraffic ? canaryReports.get(version.version()) : null));
         }
       }
     }
@@ -268,7 +273,7 @@ final class SimulatedServer {
     return new Heartbeat(
         identity,
         sequence,
-        isStopping,
+        isStopping || isCertificateExpired,
         routing.revision(),
         null,
         highestRevision,
@@ -277,7 +282,7 @@ final class SimulatedServer {
         versions,
         false,
         hasUnscannedDisk,
-        ProcessStatus.UNKNOWN);
+        new ProcessStatus("unknown", isCertificateExpired, null));
   }
 
   private void applyReply(Reply reply, long sentNanos, long sentMillis) {

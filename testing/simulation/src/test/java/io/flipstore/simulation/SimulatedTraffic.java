@@ -29,6 +29,7 @@ final class SimulatedTraffic {
   }
 
   private void sampleKeys(SimulatedServer server) {
+    server.trafficTable = table;
     server.lookupRates.clear();
     TableRouting routing = server.routing.tables().get(table);
     Long number = routing == null ? null : routing.activeVersions().get(server.zone);

@@ -11,6 +11,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Durations;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.runtime.Logging;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParseResult;
 
 /** The {@code flipstore} command. Exit codes: 0 success, 1 failure, 2 wrong usage. */
 public final class Main {
@@ -56,8 +58,19 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(32)
+        .setExecutionStrategy(Main::runAndCheckOutput)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
+  }
+
+  private static int runAndCheckOutput(ParseResult result) {
+    int exitCode = new CommandLine.RunLast().execute(result);
+    CommandLine command = result.asCommandLineList().getLast();
+    if (OutputOptions.hasWriteFailed(command)) {
+      throw new CommandLine.ExecutionException(
+          command, OutputOptions.WRITE_FAILURE, new IOException(OutputOptions.WRITE_FAILURE));
+    }
+    return exitCode;
   }
 
   private static String getCommandName(String[] arguments) {

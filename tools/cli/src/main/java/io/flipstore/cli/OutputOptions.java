@@ -4,12 +4,15 @@ import io.flipstore.protocol.PrintableText;
 import io.flipstore.runtime.Json;
 import java.io.PrintWriter;
 import java.util.function.Supplier;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code --json} option. Results go to standard output, progress to standard error. */
 public final class OutputOptions {
+  public static final String WRITE_FAILURE = "Cannot write the result to standard output";
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -30,5 +33,14 @@ public final class OutputOptions {
 
   public void printProgress(String message) {
     command.commandLine().getErr().println(message);
+  }
+
+  public boolean hasWriteFailed() {
+    return hasWriteFailed(command.commandLine());
+  }
+
+  /** Both the writer and the stream below it suppress an {@code IOException}. */
+  static boolean hasWriteFailed(CommandLine commandLine) {
+    return commandLine.getOut().checkError() || System.out.checkError();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +78,29 @@ class MainTest {
     assertThat(runCommand("local start --dir DIR --set " + override)).isEqualTo(1);
     assertThat(stderr.toString()).contains("unknown name");
     assertThat(directory).isDirectoryNotContaining("glob:**.{json,yaml}");
+  }
+
+  @Test
+  void resultThatCannotBeWrittenIsAFailureAndCreatesNoToken() {
+    assertThat(
+            runCommand(
+                "init --dir DIR --insecure --coordinators localhost --servers localhost --bucket data"))
+        .isZero();
+    for (String line :
+        List.of("plan --keys 1B --rate 1k", "token create job --rights read --dir " + directory)) {
+      String[] arguments = line.split(" ", -1);
+      PrintWriter closedOutput = new PrintWriter(new StringWriter());
+      closedOutput.close();
+      assertThat(
+              Main.createCommandLine(arguments)
+                  .setOut(closedOutput)
+                  .setErr(new PrintWriter(stderr))
+                  .execute(arguments))
+          .isEqualTo(1);
+    }
+    assertThat(stderr.toString()).contains("error: Cannot write the result to standard output");
+    assertThat(runCommand("token list --dir DIR")).isZero();
+    assertThat(stdout.toString()).doesNotContainPattern("(?m)^job ");
   }
 
   private static Stream<CommandLine> listSubcommands(CommandLine parent) {

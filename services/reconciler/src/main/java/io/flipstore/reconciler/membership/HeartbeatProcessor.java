@@ -84,7 +84,10 @@ public final class HeartbeatProcessor {
       return;
     } else if (heartbeat.routingRevision() >= server.expectedRevision) {
       server.fencedIncarnation = server.previousIncarnation;
-      failures.recordAcknowledgement(server);
+      // No client can connect to such a server, so it times out like one that has stopped.
+      if (!heartbeat.process().isCertificateExpired()) {
+        failures.recordAcknowledgement(server);
+      }
     }
     // Two heartbeats of a killed process can both arrive late, so arrival order does not bound
     // sentAfterMillis. The creation time of the reported routingRevision does.

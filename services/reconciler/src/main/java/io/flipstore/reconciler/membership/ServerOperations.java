@@ -71,7 +71,7 @@ public final class ServerOperations {
         && cluster.nowMillis - server.lastHeartbeatMillis <= cluster.timing.serverTimeoutMillis) {
       throw new AdminException(
           AdminException.Code.REJECTED,
-          "Server '%s' is running but receives no heartbeat responses, so it would keep its leases; stop it first"
+          "Server '%s' is running but receives no heartbeat responses or has an expired certificate, so it would keep its leases; stop it first"
               .formatted(id));
     }
     List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);

@@ -246,6 +246,9 @@ public final class SwapProgress {
     if (cluster.isAwaitingReport(server)) {
       return "it has not reported to the new leader yet";
     }
+    if (server.heartbeat != null && server.heartbeat.process().isCertificateExpired()) {
+      return "its certificate has expired";
+    }
     if (!server.isLive()) {
       return "no heartbeat for %d s%s"
           .formatted(

@@ -8,6 +8,8 @@ import io.flipstore.server.storage.Volume;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -29,6 +31,13 @@ public final class DownloadCapacity {
 
   private static final long MIN_SAMPLE_MILLIS = 2_000;
   private static final double AVERAGING_MILLIS = 60_000;
+
+  /** The time of a smaller download shows the latency of its source more than a rate. */
+  private static final long MIN_MEASURED_BYTES = 64 << 20;
+
+  /** A low rate refuses the publishes that would measure it again, so it expires. */
+  static final Duration LOW_RATE_LIFETIME = Duration.ofHours(1);
+
   private static final RepeatedErrorLog ERRORS =
       new RepeatedErrorLog(LoggerFactory.getLogger(DownloadCapacity.class));
 
@@ -39,6 +48,7 @@ public final class DownloadCapacity {
   private final Path file;
   private final long maxBytesPerSecond;
   private Measurement measurement = new Measurement(0, 0);
+  private Instant measurementTime = Instant.EPOCH;
   private long sampledBytes;
   private long sampledMillis;
   private long previousMillis;
@@ -51,6 +61,7 @@ public final class DownloadCapacity {
     try {
       if (Files.exists(file)) {
         measurement = Json.parse(Files.readAllBytes(file), Measurement.class);
+        measurementTime = Files.getLastModifiedTime(file).toInstant();
       }
     } catch (IOException e) {
       ERRORS.warn("Ignoring " + file, e);
@@ -59,14 +70,24 @@ public final class DownloadCapacity {
 
   /** Before the first measurement, a configured limit is taken as attainable. */
   public synchronized long getBytesPerSecond() {
-    if (measurement.downloadMillis() == 0 && maxBytesPerSecond != RateLimiter.UNLIMITED) {
+    if (!hasMeasurement() && maxBytesPerSecond != RateLimiter.UNLIMITED) {
       return maxBytesPerSecond;
     }
     return Math.min(maxBytesPerSecond, Math.max(getMeasuredBytesPerSecond(), MIN_BYTES_PER_SECOND));
   }
 
+  private boolean hasMeasurement() {
+    return measurement.stagedBytes() >= MIN_MEASURED_BYTES && !isExpired();
+  }
+
+  private boolean isExpired() {
+    return measurement.stagedBytes() * 1000
+            < ASSUMED_BYTES_PER_SECOND * measurement.downloadMillis()
+        && Duration.between(measurementTime, Instant.now()).abs().compareTo(LOW_RATE_LIFETIME) > 0;
+  }
+
   private long getMeasuredBytesPerSecond() {
-    return measurement.downloadMillis() == 0
+    return !hasMeasurement()
         ? ASSUMED_BYTES_PER_SECOND
         : (long) (measurement.stagedBytes() * 1000 / measurement.downloadMillis());
   }
@@ -92,7 +113,8 @@ public final class DownloadCapacity {
     sampleLimit = RateLimiter.UNLIMITED;
     // Without any bytes, the sample is an outage of the sources.
     if (byteCount > 0 && (isSaturated || (long) bytesPerSecond > getMeasuredBytesPerSecond())) {
-      double weight = Math.exp(-millis / AVERAGING_MILLIS);
+      double weight = isExpired() ? 0 : Math.exp(-millis / AVERAGING_MILLIS);
+      measurementTime = Instant.now();
       measurement =
           new Measurement(
               measurement.stagedBytes() * weight + byteCount,

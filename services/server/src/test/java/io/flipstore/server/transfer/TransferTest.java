@@ -9,8 +9,11 @@ import io.flipstore.server.storage.DataDirectory;
 import io.flipstore.server.storage.Volume;
 import io.flipstore.server.storage.Volumes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -74,6 +77,26 @@ class TransferTest {
       capacity.recordTotals(903_000_000_000L, 1_300_000, 780_000_000);
       assertThat(capacity.getBytesPerSecond()).isBetween(779_000_000L, 780_000_000L);
       Volume.awaitOperation(volumes.getPrimary().submitChange(() -> {}));
+    }
+  }
+
+  @Test
+  void slowDownloadDoesNotLowerTheCapacityPermanently(@TempDir Path root) throws IOException {
+    try (Volumes volumes =
+        new Volumes(new DataDirectory(root, "cluster", "server"), ServerSettings.DEFAULTS)) {
+      Volume volume = volumes.getPrimary();
+      DownloadCapacity capacity = new DownloadCapacity(volume, RateLimiter.UNLIMITED);
+      capacity.recordTotals(1 << 20, 2_100, RateLimiter.UNLIMITED);
+      assertThat(capacity.getBytesPerSecond()).isEqualTo(DownloadCapacity.ASSUMED_BYTES_PER_SECOND);
+      capacity.recordTotals(1 << 30, 100_000, RateLimiter.UNLIMITED);
+      Volume.awaitOperation(volume.submitChange(() -> {}));
+      assertThat(new DownloadCapacity(volume, RateLimiter.UNLIMITED).getBytesPerSecond())
+          .isEqualTo(DownloadCapacity.MIN_BYTES_PER_SECOND);
+      Files.setLastModifiedTime(
+          volume.getDirectory().getDownloadCapacityFile(),
+          FileTime.from(Instant.now().minus(DownloadCapacity.LOW_RATE_LIFETIME.multipliedBy(2))));
+      assertThat(new DownloadCapacity(volume, RateLimiter.UNLIMITED).getBytesPerSecond())
+          .isEqualTo(DownloadCapacity.ASSUMED_BYTES_PER_SECOND);
     }
   }
 }

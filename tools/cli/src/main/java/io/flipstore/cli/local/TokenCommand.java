@@ -67,6 +67,11 @@ final class TokenCommand {
     List<String> scope = Objects.requireNonNullElse(tables, List.of(Principal.ALL_TABLES));
     options.updateTokens(tokens -> tokens.withToken(name, token, rights, scope));
     options.output.printResult(Map.of("name", name, "token", token), () -> token);
+    if (options.output.hasWriteFailed()) {
+      options.updateTokens(tokens -> tokens.withoutToken(name));
+      throw new IOException(
+          OutputOptions.WRITE_FAILURE + ", so token " + name + " was not created");
+    }
   }
 
   @Command(name = "revoke", description = "Remove a token.")

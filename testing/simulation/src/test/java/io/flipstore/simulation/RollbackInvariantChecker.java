@@ -1,0 +1,237 @@
+package io.flipstore.simulation;
+
+import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.VersionRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks why versions are rolled back, and to what, from the sequence of committed states. */
+final class RollbackInvariantChecker {
+  /** A new leader makes no decision until it has listened for two server timeouts. */
+  private static final long LISTENING_MILLIS = 12_000;
+
+  private final SimulatedCluster cluster;
+  private final String trafficTable;
+  private final Set<BuildId> badBuilds;
+  private final Map<String, Long> publishMillisByVersion = new HashMap<>();
+  private final Map<CanaryResult, Long> failureMillis = new HashMap<>();
+  private Map<String, TableRecord> previousTables = Map.of();
+  private long restoreCount;
+
+  private record CanaryResult(SimulatedServer server, long version) {}
+
+  RollbackInvariantChecker(SimulatedCluster cluster, String trafficTable, Set<BuildId> badBuilds) {
+    this.trafficTable = trafficTable;
+    this.cluster = cluster;
+    this.badBuilds = badBuilds;
+    cluster.commitListeners.add(_ -> checkCommit());
+  }
+
+  private void checkCommit() {
+    for (TableRecord table : cluster.committedState.tables()) {
+      TableRecord previous = previousTables.get(table.name());
+      if (!table.equals(previous)) {
+        table.versions().stream()
+            .filter(version -> version.publishedAtMillis() != null)
+            .forEach(version ->
+                publishMillisByVersion.putIfAbsent(getName(version), cluster.getNowMillis()));
+        for (VersionRecord version : table.versions()) {
+          if (previous != null
+              && restoreCount == cluster.restoreCount
+              && getNumber(version) > table.droppedVersion()) {
+            checkVersion(table, version, findVersion(previous, getNumber(version)));
+          }
+        }
+      }
+    }
+    restoreCount = cluster.restoreCount;
+    previousTables =
+        cluster.committedState.tables().stream()
+            .collect(Collectors.toMap(TableRecord::name, table -> table));
+  }
+
+  private void checkVersion(TableRecord table, VersionRecord version, VersionRecord before) {
+    if (before == null) {
+      if (version.publication().kind() == VersionKind.AUTOMATIC_ROLLBACK) {
+        checkRollbackTarget(table, version);
+      }
+    } else if (isCancelled(before)) {
+      if (!version.activatedAtMillis().equals(before.activatedAtMillis())
+          && hasActivePredecessor(table, version)) {
+        throw Invariant.ROLLBACK_TARGET.createViolation(
+            "a zone flipped to cancelled " + getName(version));
+      }
+    } else if (before.outcome() == SwapOutcome.PENDING
+        && version.outcome() == SwapOutcome.ROLLED_BACK
+        && !version.reason().contains("an operator")) {
+      checkRollbackCause(table, version);
+    }
+  }
+
+  private void checkRollbackTarget(TableRecord table, VersionRecord rollback) {
+    for (VersionRecord older : getActivatedVersionsBefore(table, rollback)) {
+      if (getBuildId(older).equals(getBuildId(rollback))) {
+        if (!isCancelled(older) || !hasActivePredecessor(table, older)) {
+          return;
+        }
+      } else if (older.outcome() != SwapOutcome.ROLLED_BACK) {
+        throw Invariant.ROLLBACK_TARGET.createViolation(
+            getName(rollback) + " does not restore " + getName(older));
+      }
+    }
+  }
+
+  private void checkRollbackCause(TableRecord table, VersionRecord version) {
+    List<VersionRecord> activated = getActivatedVersionsBefore(table, version);
+    boolean isJustified;
+    if (activated.isEmpty() || version.publishedAtMillis() == null) {
+      isJustified = true; // It shares the outcome of another table, or was never saved.
+    } else if (!version.activatedAtMillis().isEmpty()) {
+      isJustified =
+          !table.name().equals(trafficTable)
+              || (badBuilds.contains(getBuildId(version))
+                  && !badBuilds.contains(getBuildId(activated.getFirst())));
+    } else {
+      isJustified =
+          isRetried(table, version)
+              || isOutOfTime(table, activated)
+              || sharesBuild(version, activated.getFirst());
+    }
+
+    if (!isJustified) {
+      throw Invariant.SAVED_VERSION_KEPT.createViolation(
+          getName(version) + " was rolled back: " + version.reason());
+    }
+  }
+
+  /**
+   * Returns whether any table has one build in {@code version} and in {@code failed}, which is
+   * cancelled.
+   */
+  private boolean sharesBuild(VersionRecord version, VersionRecord failed) {
+    return isCancelled(failed)
+        && cluster.committedState.tables().stream()
+            .anyMatch(table -> {
+              VersionRecord first = findVersion(table, getNumber(failed));
+              VersionRecord second = findVersion(table, getNumber(version));
+              return first != null
+                  && second != null
+                  && getBuildId(first).equals(getBuildId(second));
+            });
+  }
+
+  private static boolean isRetried(TableRecord table, VersionRecord version) {
+    VersionRecord newest = table.versions().getLast();
+    return newest.stage() == VersionState.RESERVED
+        && getBuildId(newest).equals(getBuildId(version));
+  }
+
+  /** The deadline runs from the first publish after the version that zones still serve. */
+  private boolean isOutOfTime(TableRecord table, List<VersionRecord> activated) {
+    long servedNumber =
+        activated.stream()
+            .filter(older -> !isCancelled(older))
+            .mapToLong(RollbackInvariantChecker::getNumber)
+            .findFirst()
+            .orElse(0);
+    return table.versions().stream()
+        .filter(later -> getNumber(later) > servedNumber && later.publishedAtMillis() != null)
+        .anyMatch(later ->
+            cluster.getNowMillis() - publishMillisByVersion.get(getName(later))
+                > cluster.settings.deadline().toMillis() / 2);
+  }
+
+  /**
+   * Fails if the leader has had a failing canary result of a version that is still being judged.
+   */
+  void checkCanaryResults() {
+    TableRecord table = previousTables.get(trafficTable);
+    VersionRecord judged = table == null ? null : findJudgedVersion(table);
+    Map<CanaryResult, Long> earlierMillis = Map.copyOf(failureMillis);
+    failureMillis.clear();
+    for (SimulatedServer server : judged == null ? List.<SimulatedServer>of() : cluster.servers) {
+      CanaryReport report = server.canaryReports.get(getNumber(judged));
+      if (report != null
+          && report.hitCount() < report.baselineHitCount() / 2
+          && report.baselineVersion()
+              == getNumber(getActivatedVersionsBefore(table, judged).getFirst())
+          && server.findServedVersion(trafficTable, getNumber(judged)) != null) {
+        CanaryResult result = new CanaryResult(server, getNumber(judged));
+        failureMillis.put(result, earlierMillis.getOrDefault(result, cluster.getNowMillis()));
+        if (cluster.leader.equals(server.acceptingLeader)
+            && server.acceptedMillis
+                > Math.max(
+                    failureMillis.get(result), server.acceptedSinceMillis + LISTENING_MILLIS)) {
+          throw Invariant.CANARY_JUDGED.createViolation(getName(judged) + " is still pending");
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the newest active version, if it is a pending publish that no rollback is replacing.
+   */
+  private static VersionRecord findJudgedVersion(TableRecord table) {
+    return table.versions().reversed().stream()
+        .filter(version -> getNumber(version) > table.droppedVersion())
+        .filter(version ->
+            version.stage() == VersionState.ACTIVE
+                || (version.stage() == VersionState.STAGING
+                    && version.publication().kind() != VersionKind.PUBLISH))
+        .findFirst()
+        .filter(version ->
+            version.publication().kind() == VersionKind.PUBLISH
+                && version.outcome() == SwapOutcome.PENDING
+                && hasActivePredecessor(table, version))
+        .orElse(null);
+  }
+
+  private static boolean isCancelled(VersionRecord version) {
+    return version.outcome() == SwapOutcome.ROLLED_BACK
+        && !version.activatedAtMillis().isEmpty()
+        && version.publication().kind() == VersionKind.PUBLISH;
+  }
+
+  private static boolean hasActivePredecessor(TableRecord table, VersionRecord version) {
+    return getActivatedVersionsBefore(table, version).stream()
+        .limit(1)
+        .anyMatch(older -> older.stage() == VersionState.ACTIVE);
+  }
+
+  /** Returns them newest first. */
+  private static List<VersionRecord> getActivatedVersionsBefore(
+      TableRecord table, VersionRecord version) {
+    return table.versions().reversed().stream()
+        .filter(older ->
+            getNumber(older) < getNumber(version) && getNumber(older) > table.droppedVersion())
+        .filter(older -> !older.activatedAtMillis().isEmpty())
+        .toList();
+  }
+
+  private static VersionRecord findVersion(TableRecord table, long number) {
+    return table.versions().stream()
+        .filter(version -> getNumber(version) == number)
+        .findAny()
+        .orElse(null);
+  }
+
+  private static long getNumber(VersionRecord version) {
+    return version.publication().version();
+  }
+
+  private static BuildId getBuildId(VersionRecord version) {
+    return version.publication().build().buildId();
+  }
+
+  private static String getName(VersionRecord version) {
+    return "version " + getNumber(version) + " of table " + version.publication().table();
+  }
+}

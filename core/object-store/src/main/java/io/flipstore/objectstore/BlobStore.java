@@ -55,7 +55,12 @@ public interface BlobStore extends AutoCloseable {
    */
   boolean putIfAbsent(String key, byte[] content) throws IOException;
 
-  /** Combines {@link #putIfAbsent} and {@code putFile}, for a file of at most 5 GB. */
+  /** Combines {@link #putIfAbsent} and {@link #putWithLongRetries}. */
+  default boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
+    return putIfAbsent(key, content);
+  }
+
+  /** Combines {@link #putIfAbsent} and {@code putFile}. */
   boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException;
 
   /** Starts a streaming upload of unknown size. */

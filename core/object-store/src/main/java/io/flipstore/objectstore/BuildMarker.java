@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -31,12 +32,13 @@ public final class BuildMarker implements AutoCloseable {
           .getBytes(UTF_8);
   private final Future<?> refreshTask;
   private boolean isClosed;
+  private boolean isLost;
 
   BuildMarker(BlobStore store, String key, Duration refreshInterval) throws IOException {
     this.store = store;
     this.key = key;
     if (!ExclusiveObjects.claimObject(store, key, content)) {
-      throw new IOException("Another builder is using the same build id: it has written " + key);
+      throw new IOException(BuildRepository.describeForeignObject(key));
     }
     long intervalMillis = refreshInterval.toMillis();
     refreshTask =
@@ -46,21 +48,48 @@ public final class BuildMarker implements AutoCloseable {
 
   private synchronized void refreshMarker() {
     try {
-      if (!isClosed) {
-        store.put(key, content);
+      if (isClosed) {
+        return;
       }
-    } catch (IOException e) {
+      if (isStored()) {
+        store.put(key, content);
+      } else {
+        isLost = true;
+        // A purge must see that this builder is still uploading.
+        store.putIfAbsent(key, content);
+      }
+    } catch (IOException | RuntimeException e) { // An exception would cancel all later refreshes.
       LOG.warn("Cannot refresh the build marker: {}", e.getMessage());
     }
   }
 
-  /** Deletes the marker. A failure is only logged, because the marker expires. */
+  private boolean isStored() throws IOException {
+    return Arrays.equals(store.get(key).orElse(null), content);
+  }
+
+  /**
+   * Fails if the marker was deleted or replaced, because the build's files may then be missing or
+   * belong to another builder. If the store is unavailable, the last refresh decides.
+   */
+  synchronized void checkOwned() throws IOException {
+    refreshMarker();
+    if (isLost) {
+      throw new IOException(
+          "The build marker "
+              + key
+              + " was deleted or replaced while this builder was paused or disconnected, so the build was abandoned; run it again");
+    }
+  }
+
+  /** Deletes the marker, unless it is another builder's. A failure is only logged: it expires. */
   @Override
   public synchronized void close() {
     isClosed = true;
     refreshTask.cancel(false);
     try {
-      store.delete(key);
+      if (isStored()) {
+        store.delete(key);
+      }
     } catch (IOException e) {
       LOG.warn("Cannot delete the build marker: {}", e.getMessage());
     }

@@ -12,13 +12,17 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Digests;
 import io.flipstore.protocol.Limits;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -48,18 +52,37 @@ public final class BuildRepository {
   }
 
   /**
-   * Runs {@code task} under a marker and writes its manifest. If the task fails, the build is
-   * deleted.
+   * Runs {@code task} under a marker and writes its manifest. The task must upload with {@link
+   * #createFile}.
+   *
+   * @param isIdRandom whether this builder generated {@code buildId}. Only then does a failed task
+   *     delete the build. Any other id can pass to a retry while this builder is paused, even
+   *     between a check and a delete request, so the coordinators delete those objects.
    */
-  public Manifest runBuild(String table, BuildId buildId, BuildTask task) throws IOException {
-    checkUnused(table, buildId);
-    BuildMarker marker =
-        new BuildMarker(
-            store, BucketLayout.getMarkerKey(table, buildId), BuildMarker.REFRESH_INTERVAL);
-    try (marker) {
-      Manifest manifest = runTask(table, buildId, task);
+  public Manifest runBuild(String table, BuildId buildId, boolean isIdRandom, BuildTask task)
+      throws IOException {
+    String markerKey = BucketLayout.getMarkerKey(table, buildId);
+    checkUnused(table, buildId, key -> true);
+    try (BuildMarker marker = new BuildMarker(store, markerKey, BuildMarker.REFRESH_INTERVAL)) {
+      // A finished build has no marker, so one may have finished between the check and the claim.
+      checkUnused(table, buildId, key -> !key.equals(markerKey));
+      Manifest manifest = isIdRandom ? runTask(table, buildId, task) : task.uploadPartitions();
+      marker.checkOwned();
       writeManifest(manifest);
       return manifest;
+    }
+  }
+
+  /**
+   * Uploads a partition file or a patch unless the object exists, and returns whether the object
+   * now has the digest {@code sha256}.
+   */
+  public boolean createFile(String key, Path file, Sha256 sha256) throws IOException {
+    if (store.putFileIfAbsent(key, file, sha256)) {
+      return true;
+    }
+    try (InputStream content = new BlobReader(store, key).openStream()) {
+      return Sha256.hashStream(content).equals(sha256);
     }
   }
 
@@ -99,9 +122,17 @@ public final class BuildRepository {
   }
 
   /** Only lists, because a builder may have no right to read outside its table's builds. */
-  private void checkUnused(String table, BuildId buildId) throws IOException {
-    if (!store.list(BucketLayout.getBuildPrefix(table, buildId)).isEmpty()) {
-      throw new IOException("Table " + table + " already has a build with id " + buildId);
+  private void checkUnused(String table, BuildId buildId, Predicate<String> isForeignKey)
+      throws IOException {
+    if (store.list(BucketLayout.getBuildPrefix(table, buildId)).stream()
+        .map(BlobInfo::key)
+        .anyMatch(isForeignKey)) {
+      throw new IOException(
+          "Table "
+              + table
+              + " already has a build with id "
+              + buildId
+              + ", which may be unfinished; use a new id, or omit --build-id");
     }
     if (isBound(buildId)) {
       throw new IOException(describeReusedId(buildId));
@@ -128,6 +159,23 @@ public final class BuildRepository {
    * @return false if the id is bound to another build, of any table
    */
   public boolean bindBuildId(Manifest manifest) throws IOException {
+    return ExclusiveObjects.claimObject(
+        store, BucketLayout.getBuildIdKey(manifest.buildId()), encodeBinding(manifest));
+  }
+
+  /**
+   * Returns false if the build id is bound to another manifest. An id is unbound until its build is
+   * submitted for publishing.
+   */
+  public boolean matchesBinding(Manifest manifest) throws IOException {
+    return !isBound(manifest.buildId())
+        || store
+            .get(BucketLayout.getBuildIdKey(manifest.buildId()))
+            .map(binding -> Arrays.equals(binding, encodeBinding(manifest)))
+            .orElse(true);
+  }
+
+  private static byte[] encodeBinding(Manifest manifest) {
     // Only fields that every later release reads the same way may enter the digest.
     MessageDigest digest = Digests.createSha256();
     digest.update((manifest.table() + " " + manifest.createdAt()).getBytes(UTF_8));
@@ -138,8 +186,7 @@ public final class BuildRepository {
     }
     // Release 0.2.0 compares these bytes, which also detects any damage to them.
     String json = "{\"format_version\": 1, \"digest\": \"" + Sha256.fromDigest(digest) + "\"}\n";
-    return ExclusiveObjects.claimObject(
-        store, BucketLayout.getBuildIdKey(manifest.buildId()), json.getBytes(UTF_8));
+    return json.getBytes(UTF_8);
   }
 
   public static String describeReusedId(BuildId buildId) {
@@ -150,12 +197,19 @@ public final class BuildRepository {
         + " is corrupt; use a new id, or omit --build-id";
   }
 
-  /** Completes a build. All its partition files must have been uploaded. */
+  /** Completes a build, unless it has another manifest. All its files must have been uploaded. */
   public void writeManifest(Manifest manifest) throws IOException {
     String key = BucketLayout.getManifestKey(manifest.table(), manifest.buildId());
     byte[] content = ManifestCodec.encode(manifest);
     UnreadableRecordException.checkSize(key, content, ManifestCodec.MAX_BYTES);
-    store.putWithLongRetries(key, content);
+    if (!store.putIfAbsentWithLongRetries(key, content)
+        && !Arrays.equals(store.get(key, ManifestCodec.MAX_BYTES).orElse(null), content)) {
+      throw new IOException(describeForeignObject(key));
+    }
+  }
+
+  public static String describeForeignObject(String key) {
+    return "Another builder is using the same build id: it has written " + key;
   }
 
   /** Returns empty if the build does not exist or is incomplete. */

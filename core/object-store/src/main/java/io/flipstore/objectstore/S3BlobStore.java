@@ -61,20 +61,19 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void putFile(String key, Path file, Sha256 sha256) throws IOException {
-    if (Files.size(file) <= MAX_SINGLE_PUT_BYTES) {
-      putVerifiedFile(key, file, sha256, Set.of(PutOption.LONG_RETRIES));
-      return;
-    }
-    try (BlobUpload upload = startUpload(key)) {
-      Files.copy(file, upload);
-      upload.complete();
-    }
-    verifyContent(key, file, sha256); // No store computes the SHA-256 of a multipart upload.
+    putVerifiedFile(key, file, sha256, Set.of(PutOption.LONG_RETRIES));
   }
 
   private void putVerifiedFile(String key, Path file, Sha256 sha256, Set<PutOption> options)
       throws IOException {
-    if (!bucket.locateObject(key).putObject(RequestBody.fromFile(file), sha256, options)) {
+    S3Location location = bucket.locateObject(key);
+    if (Files.size(file) > MAX_SINGLE_PUT_BYTES) {
+      try (S3Upload upload = new S3Upload(location, S3Upload.PART_BYTES, S3Upload.MAX_PART_COUNT)) {
+        Files.copy(file, upload);
+        upload.complete(options);
+      }
+      verifyContent(key, file, sha256); // No store computes the SHA-256 of a multipart upload.
+    } else if (!location.putObject(RequestBody.fromFile(file), sha256, options)) {
       verifyContent(key, file, sha256);
     }
   }
@@ -92,13 +91,20 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
+    return createObject(key, content, Set.of(PutOption.IF_ABSENT));
+  }
+
+  @Override
+  public boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
+    return createObject(key, content, Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
+  }
+
+  private boolean createObject(String key, byte[] content, Set<PutOption> options)
+      throws IOException {
     try {
       bucket
           .locateObject(key)
-          .putObject(
-              RequestBody.fromBytes(content),
-              Sha256.hashBytes(content),
-              Set.of(PutOption.IF_ABSENT));
+          .putObject(RequestBody.fromBytes(content), Sha256.hashBytes(content), options);
       return true;
     } catch (S3Errors.ObjectExistsException e) {
       return false;
@@ -107,15 +113,11 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
-    if (Files.size(file) > MAX_SINGLE_PUT_BYTES) {
-      throw new IOException(
-          "Object "
-              + key
-              + " has "
-              + Files.size(file)
-              + " bytes; the limit is "
-              + MAX_SINGLE_PUT_BYTES);
+    // Some stores apply the condition only to a single PUT.
+    if (Files.size(file) > MAX_SINGLE_PUT_BYTES && head(key).isPresent()) {
+      return false;
     }
+
     try {
       putVerifiedFile(key, file, sha256, Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
       return true;

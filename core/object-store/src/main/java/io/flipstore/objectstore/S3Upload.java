@@ -64,9 +64,13 @@ final class S3Upload extends BlobUpload {
 
   @Override
   public void complete() throws IOException {
+    complete(Set.of(S3Location.PutOption.LONG_RETRIES));
+  }
+
+  void complete(Set<S3Location.PutOption> options) throws IOException {
     checkOpen();
     if (uploadId == null) {
-      location.putObject(createBody(), hashBuffer(), Set.of(S3Location.PutOption.LONG_RETRIES));
+      location.putObject(createBody(), hashBuffer(), options);
     } else {
       uploadPart();
       CompleteMultipartUploadRequest request =
@@ -75,6 +79,7 @@ final class S3Upload extends BlobUpload {
               .key(location.key())
               .uploadId(uploadId)
               .multipartUpload(upload -> upload.parts(parts))
+              .ifNoneMatch(options.contains(S3Location.PutOption.IF_ABSENT) ? "*" : null)
               .overrideConfiguration(
                   location.createOverrides(
                       (long) parts.size() * partBytes, /* hasLongRetries= */ true))

@@ -52,6 +52,7 @@ class BuildRepositoryTest {
     repository.runBuild(
         "table",
         BUILD_ID,
+        true,
         () -> {
           StoredBuild build = repository.listBuilds("table").get(0);
           assertThat(build.isInProgress(Instant.now())).isTrue();
@@ -60,7 +61,7 @@ class BuildRepositoryTest {
           return MANIFEST;
         });
     assertThat(repository.listBuilds("table").get(0).isInProgress(Instant.now())).isFalse();
-    assertThatThrownBy(() -> repository.runBuild("table", BUILD_ID, () -> MANIFEST))
+    assertThatThrownBy(() -> repository.runBuild("table", BUILD_ID, true, () -> MANIFEST))
         .hasMessageContaining("already has a build");
     assertThat(repository.readManifest("table", BUILD_ID)).contains(MANIFEST);
   }
@@ -73,6 +74,7 @@ class BuildRepositoryTest {
             repository.runBuild(
                 "table",
                 failedId,
+                true,
                 () -> {
                   store.put(BucketLayout.getPartitionKey("table", failedId, 0), new byte[1]);
                   throw new IOException("Disk full");
@@ -88,7 +90,7 @@ class BuildRepositoryTest {
     BlobStore failingStore =
         new InMemoryBlobStore() {
           @Override
-          public void putWithLongRetries(String key, byte[] content) throws IOException {
+          public boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
             throw new IOException("Status 503");
           }
         };
@@ -99,6 +101,7 @@ class BuildRepositoryTest {
                 .runBuild(
                     "table",
                     BUILD_ID,
+                    true,
                     () -> {
                       failingStore.put(key, new byte[1]);
                       return MANIFEST;
@@ -110,12 +113,12 @@ class BuildRepositoryTest {
 
   @Test
   void boundBuildIdIsRefusedForEveryTableAfterItsBuildIsDeleted() throws IOException {
-    repository.runBuild("table", BUILD_ID, () -> MANIFEST);
+    repository.runBuild("table", BUILD_ID, true, () -> MANIFEST);
     assertThat(repository.bindBuildId(MANIFEST)).isTrue();
     repository.deleteBuild("table", BUILD_ID);
 
     for (String table : List.of("table", "other")) {
-      assertThatThrownBy(() -> repository.runBuild(table, BUILD_ID, () -> MANIFEST))
+      assertThatThrownBy(() -> repository.runBuild(table, BUILD_ID, true, () -> MANIFEST))
           .hasMessageContaining("already used");
     }
   }

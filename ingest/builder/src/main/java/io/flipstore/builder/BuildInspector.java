@@ -12,6 +12,7 @@ import io.flipstore.objectstore.BlobNotFoundException;
 import io.flipstore.objectstore.BlobReader;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
@@ -58,6 +59,15 @@ public final class BuildInspector {
   public BuildInspector(BlobStore store, Manifest manifest) {
     this.store = store;
     this.manifest = manifest;
+  }
+
+  /** Returns a message if the build id was submitted for publishing with another manifest. */
+  public Optional<String> verifyManifest() throws IOException {
+    return new BuildRepository(store).matchesBinding(manifest)
+        ? Optional.empty()
+        : Optional.of(
+            BucketLayout.getManifestKey(manifest.table(), manifest.buildId())
+                + " is not the manifest that was published under this build id, or the id's record in build-ids/ is corrupt; build the table again");
   }
 
   /**

@@ -2,6 +2,7 @@ package io.flipstore.builder;
 
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,9 @@ final class PartitionUploader implements AutoCloseable {
     uploadCount++;
     var _ =
         completions.submit(() -> {
-          store.putFile(key, file, sha256);
+          if (!new BuildRepository(store).createFile(key, file, sha256)) {
+            throw new IOException(BuildRepository.describeForeignObject(key));
+          }
           Files.delete(file);
           return file;
         });

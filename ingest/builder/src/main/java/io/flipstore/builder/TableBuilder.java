@@ -33,7 +33,7 @@ public final class TableBuilder {
 
   /**
    * Uploads every partition file, and then the manifest that makes the build publishable. A failed
-   * build deletes its objects.
+   * build with a random id deletes its objects.
    *
    * @throws InputException if rows are malformed or a key has different values
    */
@@ -45,7 +45,11 @@ public final class TableBuilder {
     try (TemporaryDirectory directory = new TemporaryDirectory(settings.temporaryDirectory())) {
       BuildContext context = new BuildContext(table, buildId, base, settings, directory, progress);
       return new BuildRepository(store)
-          .runBuild(table, buildId, () -> base.addToManifest(runBuild(context, source)));
+          .runBuild(
+              table,
+              buildId,
+              /* isIdRandom= */ settings.buildId() == null,
+              () -> base.addToManifest(runBuild(context, source)));
     }
   }
 

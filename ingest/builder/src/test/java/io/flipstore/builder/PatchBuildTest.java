@@ -57,6 +57,7 @@ class PatchBuildTest {
                 new PartitionInfo(
                     info.sizeBytes(), info.recordCount(), info.rawBytes(), info.crc32c()))
             .toList();
+    store.delete(BucketLayout.getManifestKey(TABLE, live.buildId()));
     repository.writeManifest(
         new Manifest(
             1,

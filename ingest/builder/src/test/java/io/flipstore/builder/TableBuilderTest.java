@@ -160,11 +160,11 @@ class TableBuilderTest {
     store =
         new InMemoryBlobStore() {
           @Override
-          public void putFile(String key, Path file, Sha256 sha256) throws IOException {
+          public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
             if (key.endsWith("00020.partition")) {
               throw new IOException("upload refused");
             }
-            super.putFile(key, file, sha256);
+            return super.putFileIfAbsent(key, file, sha256);
           }
         };
 
@@ -177,10 +177,11 @@ class TableBuilderTest {
     store =
         new InMemoryBlobStore() {
           @Override
-          public void putFile(String key, Path file, Sha256 sha256) throws IOException {
-            super.putFile(key, file, sha256);
+          public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
+            boolean isCreated = super.putFileIfAbsent(key, file, sha256);
             assertThat(head(BucketLayout.getManifestKey(TABLE, new BuildId(5)))).isEmpty();
             assertThat(head(BucketLayout.getMarkerKey(TABLE, new BuildId(5)))).isPresent();
+            return isCreated;
           }
         };
 

@@ -12,13 +12,12 @@ import io.flipstore.format.RecordSample;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BaseFiles;
 import io.flipstore.objectstore.BasePartition;
-import io.flipstore.objectstore.BlobReader;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,26 +90,22 @@ record PartitionTask(BuildTarget target, int partitionCount, BaseFiles baseFiles
       index = reader.getIndex();
     }
     String objectKey = BucketLayout.getPartitionKey(target.table(), buildId, partition);
-    boolean isStored =
-        store.putFileIfAbsent(objectKey, file, requireNonNull(info.sha256()))
-            || matchesStoredFile(store, objectKey, info);
+    BuildRepository repository = new BuildRepository(store);
+    boolean isStored = repository.createFile(objectKey, file, requireNonNull(info.sha256()));
     Optional<Path> patch =
         isStored && base.isPresent() ? base.get().createPatch(file, index) : Optional.empty();
     if (patch.isPresent()) {
       try {
-        store.putFile(BucketLayout.getPatchKey(target.table(), buildId, partition), patch.get());
+        isStored =
+            repository.createFile(
+                BucketLayout.getPatchKey(target.table(), buildId, partition),
+                patch.get(),
+                Sha256.hashFile(patch.get()));
         info = info.withPatchBytes(Files.size(patch.get()));
       } finally {
         Files.delete(patch.get());
       }
     }
     return new Result(info, totals, duplicates, !isStored);
-  }
-
-  private static boolean matchesStoredFile(BlobStore store, String objectKey, PartitionInfo info)
-      throws IOException {
-    try (InputStream content = new BlobReader(store, objectKey).openStream()) {
-      return Sha256.hashStream(content).equals(info.sha256());
-    }
   }
 }

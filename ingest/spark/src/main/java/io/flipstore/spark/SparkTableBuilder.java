@@ -82,7 +82,8 @@ public final class SparkTableBuilder {
   }
 
   /**
-   * Uploads every partition file and then the manifest. A failed build deletes its objects.
+   * Uploads every partition file and then the manifest. A failed build with a random id deletes its
+   * objects.
    *
    * @param rows evaluated twice; it must have the same keys each time
    * @return the build id for {@code flipstore publish}
@@ -102,6 +103,7 @@ public final class SparkTableBuilder {
       repository.runBuild(
           table,
           id,
+          /* isIdRandom= */ buildId == null,
           () -> base.addToManifest(uploadPartitions(encodedRows, selection, target, base)));
     }
     return id.toString();

@@ -92,6 +92,7 @@ class PatchDownloadTest extends ServerFixture {
             List.of(info),
             InputStatistics.NONE,
             base.buildId());
+    blobStore.delete(BucketLayout.getManifestKey(full.table(), full.buildId()));
     repository.writeManifest(patched);
     return patched;
   }

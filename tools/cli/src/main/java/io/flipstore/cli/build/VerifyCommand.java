@@ -4,10 +4,12 @@ import io.flipstore.builder.BuildInspector;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BlobAccessDeniedException;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,7 +27,12 @@ final class VerifyCommand implements Callable<Integer> {
   @Mixin private OutputOptions output;
 
   record Result(
-      String table, BuildId buildId, int partitionCount, boolean isValid, List<String> problems) {
+      String table,
+      BuildId buildId,
+      int partitionCount,
+      int verifiedPartitionCount,
+      boolean isValid,
+      List<String> problems) {
     String formatText() {
       String summary =
           "Build %s of %s is %s: %d of %d partition files verified"
@@ -33,7 +40,7 @@ final class VerifyCommand implements Callable<Integer> {
                   buildId,
                   table,
                   isValid ? "intact" : "damaged",
-                  partitionCount - problems.size(),
+                  verifiedPartitionCount,
                   partitionCount);
       return isValid ? summary : String.join("\n", problems) + "\n" + summary;
     }
@@ -50,13 +57,33 @@ final class VerifyCommand implements Callable<Integer> {
     try (BlobStore store = BlobStore.open(config.loadStoreSettings());
         ProgressPrinter progress = ProgressPrinter.create(command)) {
       Manifest manifest = selection.readManifest(store);
-      List<String> problems = new BuildInspector(store, manifest).verifyPartitions(progress);
+      BuildInspector inspector = new BuildInspector(store, manifest);
+      List<String> problems = verifyManifest(inspector).map(List::of).orElse(List.of());
+      boolean isManifestValid = problems.isEmpty();
+      if (isManifestValid) {
+        problems = inspector.verifyPartitions(progress);
+      }
       return new Result(
           manifest.table(),
           manifest.buildId(),
           manifest.getPartitionCount(),
+          isManifestValid ? manifest.getPartitionCount() - problems.size() : 0,
           problems.isEmpty(),
           problems);
+    }
+  }
+
+  private Optional<String> verifyManifest(BuildInspector inspector) throws IOException {
+    try {
+      return inspector.verifyManifest();
+    } catch (BlobAccessDeniedException e) {
+      // A builder's credentials may not read the build id records.
+      command
+          .commandLine()
+          .getErr()
+          .println(
+              "warning: the manifest was not compared with the published one: " + e.getMessage());
+      return Optional.empty();
     }
   }
 }

@@ -17,7 +17,10 @@ public final class ColumnNames {
 
   private ColumnNames() {}
 
-  /** Ignores order and case. Either list may be a result of {@link #abbreviateNames}. */
+  /**
+   * Ignores order, and the case of a single name. Several names are the members of a JSON value, so
+   * their case matters. Either list may be a result of {@link #abbreviateNames}.
+   */
   public static boolean areEquivalent(List<String> first, List<String> second) {
     return normalizeNames(abbreviateNames(first)).equals(normalizeNames(abbreviateNames(second)));
   }
@@ -51,6 +54,8 @@ public final class ColumnNames {
   }
 
   private static List<String> normalizeNames(List<String> names) {
-    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).sorted().toList();
+    return names.size() == 1
+        ? List.of(names.getFirst().toLowerCase(Locale.ROOT))
+        : names.stream().sorted().toList();
   }
 }

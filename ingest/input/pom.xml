@@ -11,7 +11,7 @@
   <artifactId>flipstore-input</artifactId>
   <description>Input file readers</description>
   <properties>
-    <!-- The Spark jar includes the package io.flipstore.input.row. -->
+    <!-- The Spark jar includes the text readers. -->
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
   <dependencies>
@@ -23,7 +23,7 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.0.1.Final</version>
+      <version>1.1.0.Final</version>
     </dependency>
     <dependency>
       <groupId>org.apache.avro</groupId>

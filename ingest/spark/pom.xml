@@ -76,8 +76,12 @@
                 <includes>
                   <include>com.dynatrace.hash4j:*</include>
                   <include>com.fasterxml.jackson.core:*</include>
+                  <include>commons-codec:*</include>
+                  <include>commons-io:*</include>
                   <include>info.picocli:*</include>
                   <include>io.flipstore:*</include>
+                  <include>org.apache.commons:commons-compress</include>
+                  <include>org.apache.commons:commons-lang3</include>
                   <include>org.apache.httpcomponents.*:*</include>
                   <include>org.reactivestreams:*</include>
                   <include>org.yaml:*</include>
@@ -92,6 +96,10 @@
                 <relocation>
                   <pattern>com.fasterxml.jackson</pattern>
                   <shadedPattern>io.flipstore.shaded.com.fasterxml.jackson</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.apache.commons</pattern>
+                  <shadedPattern>io.flipstore.shaded.org.apache.commons</shadedPattern>
                 </relocation>
                 <relocation>
                   <pattern>org.apache.hc</pattern>
@@ -117,15 +125,11 @@
               <filters>
                 <filter>
                   <artifact>io.flipstore:flipstore-input</artifact>
-                  <includes>
-                    <include>io/flipstore/input/CsvEscape.class</include>
-                    <include>io/flipstore/input/CsvSettings.class</include>
-                    <include>io/flipstore/input/InputException.class</include>
-                    <include>io/flipstore/input/InputFormat.class</include>
-                    <include>io/flipstore/input/RecordSink.class</include>
-                    <include>io/flipstore/input/directory/**</include>
-                    <include>io/flipstore/input/row/**</include>
-                  </includes>
+                  <excludes>
+                    <!-- Spark reads these formats, and the jar lacks their libraries. -->
+                    <exclude>io/flipstore/input/Avro*</exclude>
+                    <exclude>io/flipstore/input/Parquet*</exclude>
+                  </excludes>
                 </filter>
                 <filter>
                   <artifact>software.amazon.awssdk:third-party-jackson-core</artifact>

@@ -93,7 +93,7 @@ final class CsvDecoder extends TextDecoder {
         hasTrailingDelimiter = tokenizer.getFieldCount() > 2 && tokenizer.removeEmptyLastField();
         List<String> names = tokenizer.getFieldStrings();
         CsvHeaderChecks.checkDialect(new Header(getFileName(), names, ""), settings.csv(), syntax);
-        repeatedHeader = new RepeatedHeader(tokenizer);
+        repeatedHeader = settings.csv().allowsHeaderRows() ? null : new RepeatedHeader(tokenizer);
         pushBackSplit(tokenizer.getRemainder());
         return new Header(
             getFileName(), names.stream().map(String::strip).toList(), CsvHeaderChecks.HINT);

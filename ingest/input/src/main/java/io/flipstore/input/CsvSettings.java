@@ -1,5 +1,6 @@
 package io.flipstore.input;
 
+import java.io.Serializable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     differently
  * @param nullTexts the unquoted fields that mean null. If the list is null none does, and {@code
  *     \N} is refused as ambiguous
+ * @param allowsHeaderRows whether a row that repeats the header's names is data
  */
 public record CsvSettings(
     @Nullable Character delimiter,
@@ -21,7 +23,10 @@ public record CsvSettings(
     boolean isTrimming,
     List<String> columnNames,
     @Nullable CsvEscape escape,
-    @Nullable List<String> nullTexts) {
+    @Nullable List<String> nullTexts,
+    boolean allowsHeaderRows)
+    implements Serializable {
+
   public static final CsvSettings DEFAULTS = new CsvSettings(null, true, false, List.of());
 
   /** A dialect whose escapes and nulls are not specified. */
@@ -31,6 +36,17 @@ public record CsvSettings(
       boolean isTrimming,
       List<String> columnNames) {
     this(delimiter, hasQuoting, isTrimming, columnNames, null, null);
+  }
+
+  /** A dialect in which a repeated header is malformed. */
+  public CsvSettings(
+      @Nullable Character delimiter,
+      boolean hasQuoting,
+      boolean isTrimming,
+      List<String> columnNames,
+      @Nullable CsvEscape escape,
+      @Nullable List<String> nullTexts) {
+    this(delimiter, hasQuoting, isTrimming, columnNames, escape, nullTexts, false);
   }
 
   public CsvSettings {

@@ -12,6 +12,7 @@ record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming, @Nullab
     implements RecordScanner {
   static final byte QUOTE = '"';
   static final byte BACKSLASH = '\\';
+  private static final byte[] BYTE_ORDER_MARK = TextStream.createByteOrderMark();
 
   CsvSyntax(CsvSettings settings, char defaultDelimiter) {
     this(
@@ -111,6 +112,21 @@ record CsvSyntax(byte delimiter, boolean hasQuoting, boolean isTrimming, @Nullab
 
   private boolean isFieldStart(byte[] text, int recordStart, int index) {
     int fieldStart = skipTrailingSpaces(text, recordStart, index);
-    return fieldStart == recordStart || text[fieldStart - 1] == delimiter;
+    return fieldStart == recordStart
+        || text[fieldStart - 1] == delimiter
+        || (text[fieldStart - 1] == BYTE_ORDER_MARK[2]
+            && fieldStart == skipByteOrderMarks(text, recordStart, fieldStart));
+  }
+
+  /** Skips the marks that concatenated files have at the start of a record. */
+  static int skipByteOrderMarks(byte[] text, int recordStart, int end) {
+    int index = recordStart;
+    while (end - index >= BYTE_ORDER_MARK.length
+        && text[index] == BYTE_ORDER_MARK[0]
+        && text[index + 1] == BYTE_ORDER_MARK[1]
+        && text[index + 2] == BYTE_ORDER_MARK[2]) {
+      index += BYTE_ORDER_MARK.length;
+    }
+    return index;
   }
 }

@@ -49,6 +49,7 @@ final class CsvTokenizer {
   /** Moves to the next record that has more than spaces and delimiters, or returns false. */
   boolean readRecord() {
     while (position < end) {
+      position = CsvSyntax.skipByteOrderMarks(text, position, end);
       line = nextLine++;
       fieldCount = 0;
       isBlank = true;

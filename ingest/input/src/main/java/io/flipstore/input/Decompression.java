@@ -15,6 +15,7 @@ final class Decompression {
   private static final Pattern COMPRESSED_NAME =
       Pattern.compile(
           "(?i)(" + EXTENSIONS + "|\\.bz2|\\.xz|\\.zip|\\.lz4|\\.lzo|\\.snappy|\\.deflate)$");
+  private static final Pattern SUPPORTED_NAME = Pattern.compile("(?i)(" + EXTENSIONS + ")$");
   private static final int SIGNATURE_BYTES = 16;
   private static final int BUFFER_BYTES = 64 * 1024;
 
@@ -45,6 +46,10 @@ final class Decompression {
 
   static boolean hasCompressedName(String fileName) {
     return COMPRESSED_NAME.matcher(fileName).find();
+  }
+
+  static boolean hasSupportedName(String fileName) {
+    return SUPPORTED_NAME.matcher(fileName).find();
   }
 
   static byte[] peekSignature(BufferedInputStream input) throws IOException {

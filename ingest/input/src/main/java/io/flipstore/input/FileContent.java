@@ -23,7 +23,7 @@ final class FileContent implements Closeable {
       stored.close();
       throw e;
     }
-    isCompressed = !stream.equals(stored);
+    isCompressed = file.isDecompressed() || !stream.equals(stored);
   }
 
   InputFile getFile() {

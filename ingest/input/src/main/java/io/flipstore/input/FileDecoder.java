@@ -29,6 +29,11 @@ interface FileDecoder extends Closeable {
   /** Passes the rows of the next split to {@code output}, and returns false if none was left. */
   boolean readNextSplit(RowOutput output) throws IOException;
 
+  /** Returns the heap that the open decoder needs, other than that of the threads' splits. */
+  default long getHeapBytes() {
+    return 0;
+  }
+
   /** Returns how many bytes of the stored file the splits so far correspond to. */
   long getConsumedBytes();
 }

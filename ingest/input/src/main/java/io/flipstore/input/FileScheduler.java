@@ -54,14 +54,16 @@ final class FileScheduler implements Closeable {
     }
   }
 
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
   private final Queue<InputFile> unopenedFiles;
   private final List<OpenFile> openFiles = new ArrayList<>();
-  private final int maxOpenFileCount;
+
   private final long totalBytes;
   private long finishedBytes;
+  private long maxFileHeapBytes = -1;
 
-  FileScheduler(List<InputFile> files, int maxOpenFileCount) {
-    this.maxOpenFileCount = maxOpenFileCount;
+  FileScheduler(List<InputFile> files) {
     // Largest first, so that the pass does not end with one thread decompressing a large file.
     unopenedFiles =
         new ArrayDeque<>(
@@ -81,7 +83,7 @@ final class FileScheduler implements Closeable {
             .orElse(null);
     if (!unopenedFiles.isEmpty()
         && (selected == null
-            || (selected.threadCount > 0 && candidates.size() < maxOpenFileCount))) {
+            || (selected.threadCount > 0 && hasMemoryForAnotherFile(candidates)))) {
       selected = new OpenFile(unopenedFiles.remove());
       openFiles.add(selected);
     }
@@ -91,9 +93,27 @@ final class FileScheduler implements Closeable {
     return selected;
   }
 
+  /**
+   * Assumes that a file needs as much heap as the largest so far. Files open in descending size, so
+   * that is rarely too little. Only the first file opens before any need is known.
+   */
+  private boolean hasMemoryForAnotherFile(List<OpenFile> candidates) {
+    candidates.forEach(this::recordHeapBytes);
+
+    return maxFileHeapBytes >= 0 && maxFileHeapBytes <= MAX_HEAP_BYTES / (candidates.size() + 1);
+  }
+
+  private void recordHeapBytes(OpenFile openFile) {
+    FileDecoder decoder = openFile.decoder;
+    if (decoder != null) {
+      maxFileHeapBytes = Math.max(maxFileHeapBytes, decoder.getHeapBytes());
+    }
+  }
+
   /** Returns whether the file is finished: exhausted, and released by its last thread. */
   boolean releaseFile(OpenFile openFile, boolean isExhausted) throws IOException {
     synchronized (this) {
+      recordHeapBytes(openFile);
       openFile.isExhausted |= isExhausted;
       if (--openFile.threadCount > 0 || !openFile.isExhausted) {
         return false;

@@ -12,7 +12,7 @@ import java.util.Map;
 /** The records of files, directories and s3:// prefixes. */
 public final class FileSource implements RecordSource {
   // Small enough to stay in a core's L2 cache between the passes over a split.
-  private static final int SPLIT_BYTES = 480 * 1024;
+  static final int SPLIT_BYTES = 480 * 1024;
 
   private final InputLister lister;
   private final InputSettings settings;
@@ -20,7 +20,6 @@ public final class FileSource implements RecordSource {
   private final List<InputFile> files;
   private final PartitionColumns partitionColumns;
   private final ColumnSelection selection;
-  private int maxOpenFileCount = Integer.MAX_VALUE;
 
   FileSource(
       InputLister lister, InputSettings settings, LiveManifestLookup liveManifest, int splitBytes)
@@ -30,8 +29,8 @@ public final class FileSource implements RecordSource {
     this.splitBytes = splitBytes;
     Map<InputFile, String> relativePaths = lister.listFiles();
     files = List.copyOf(relativePaths.keySet());
-    partitionColumns = new PartitionColumns(relativePaths, settings);
-    selection = selectColumns(liveManifest);
+    partitionColumns = new PartitionColumns(relativePaths, settings, settings.csv().nullTexts());
+    selection = selectColumns(files, settings, splitBytes, partitionColumns, liveManifest);
     partitionColumns.resolveTypes(selection, liveManifest);
   }
 
@@ -76,7 +75,7 @@ public final class FileSource implements RecordSource {
   @Override
   public SplitReader openReader() {
     return new FileSplitReader(
-        new FileScheduler(files, maxOpenFileCount),
+        new FileScheduler(files),
         new DecoderFactory(settings, splitBytes),
         selection,
         partitionColumns,
@@ -89,7 +88,13 @@ public final class FileSource implements RecordSource {
   }
 
   /** Selects by the first header, and reads further headers until each value column is found. */
-  private ColumnSelection selectColumns(LiveManifestLookup liveManifest) throws IOException {
+  static ColumnSelection selectColumns(
+      List<InputFile> files,
+      InputSettings settings,
+      int splitBytes,
+      PartitionColumns partitionColumns,
+      LiveManifestLookup liveManifest)
+      throws IOException {
     ColumnSelection selected = null;
     Header allColumns = null;
     try (DecoderFactory decoders = new DecoderFactory(settings, splitBytes)) {
@@ -97,9 +102,7 @@ public final class FileSource implements RecordSource {
         Header header;
         boolean isHeaderComplete;
         try (FileDecoder decoder = decoders.openDecoder(file)) {
-          if (decoder instanceof ParquetDecoder parquet) {
-            maxOpenFileCount = parquet.getMaxOpenFileCount();
-          }
+
           if (decoder.getHeader().getColumnNames().isEmpty()) {
             continue;
           }

@@ -142,6 +142,14 @@ final class FileSplitReader implements SplitReader {
     statistics.checkColumnsPresent();
   }
 
+  MalformedRows getMalformedRows() {
+    return malformedRows;
+  }
+
+  StatisticsCollector getCollector() {
+    return statistics;
+  }
+
   @Override
   public InputStatistics getStatistics() {
     return statistics.getStatistics();

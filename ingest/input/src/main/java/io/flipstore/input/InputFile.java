@@ -11,6 +11,16 @@ interface InputFile {
 
   long sizeBytes();
 
+  /** Returns false if the file must be read as one stream from its start. */
+  default boolean hasRandomAccess() {
+    return true;
+  }
+
+  /** Returns whether {@link #openRange} has already removed the file's compression. */
+  default boolean isDecompressed() {
+    return false;
+  }
+
   /** Opens an unbuffered stream of at most {@code length} bytes from {@code offset}. */
   InputStream openRange(long offset, long length) throws IOException;
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.ExportMetadata;
+import io.flipstore.input.directory.PartPrefix;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.PrintableText;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
@@ -26,14 +26,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Expands files, directories and s3:// prefixes to the data files in them. */
 final class InputLister implements AutoCloseable {
   private static final Pattern S3_URL = Pattern.compile("s3a?://([^/]+)/?(.*)");
-  // The prefix ends before or inside a part number.
-  private static final Pattern PART_SUFFIX =
-      Pattern.compile("[-_]?((part|data)[-_]?)?\\d|[-_.]?manifest$|(?<=\\d)[-_]|(?<=\\d[-_])");
 
   /** Opens the root of a bucket. */
   @FunctionalInterface
@@ -45,8 +41,7 @@ final class InputLister implements AutoCloseable {
   private final BucketOpener bucketOpener;
   private final Map<String, BlobStore> storesByBucket = new HashMap<>();
   private final Map<String, AncestorChecks> ancestorChecksByBucket = new HashMap<>();
-  private final AncestorChecks localAncestorChecks =
-      new AncestorChecks("", (directory, includesFiles) -> listLocalNames(directory));
+  private final AncestorChecks localAncestorChecks = new AncestorChecks("", new LocalNameLister());
 
   InputLister(List<String> inputs, BucketOpener bucketOpener) {
     this.inputs = List.copyOf(inputs);
@@ -107,24 +102,34 @@ final class InputLister implements AutoCloseable {
     BlobStore store = getStore(bucket);
     AncestorChecks ancestorChecks =
         ancestorChecksByBucket.computeIfAbsent(
-            bucket, unused -> createAncestorChecks(store, bucket));
-    ancestorChecks.checkAncestors(input, "/" + key);
+            bucket, unused -> new AncestorChecks("s3://" + bucket, new BucketNameLister(store)));
     boolean isDirectory = key.isEmpty() || key.endsWith("/");
     Optional<BlobInfo> exactMatch = isDirectory ? Optional.empty() : store.head(key);
     if (exactMatch.isPresent() && exactMatch.get().sizeBytes() > 0) {
+      ancestorChecks.checkAncestors(input, "/" + key, exactMatch.get().lastModified());
       return Map.of("", createRemoteFile(store, bucket, exactMatch.get()));
     }
     String prefix = isDirectory ? key : key + "/";
     List<BlobInfo> objects = store.list(prefix);
-    if (objects.isEmpty() && !isDirectory && exactMatch.isEmpty()) {
+    boolean isPartPrefix = objects.isEmpty() && !isDirectory && exactMatch.isEmpty();
+    if (isPartPrefix) {
       prefix = key.substring(0, key.lastIndexOf('/') + 1);
       objects = listPartFiles(input, store, key);
       for (BlobInfo object : objects) {
-        ancestorChecks.checkAncestors(input, "/" + object.key());
+        ancestorChecks.checkAncestors(input, "/" + object.key(), object.lastModified());
       }
     }
     Map<String, InputFile> files = new TreeMap<>();
-    DirectoryChecks checks = new DirectoryChecks(input);
+    DirectoryChecks checks =
+        new DirectoryChecks(isPartPrefix ? "s3://" + bucket + "/" + prefix : input);
+    if (isPartPrefix) {
+      // The marker is beside the parts, but does not start with their prefix.
+      store
+          .list(prefix + DirectoryChecks.SUCCESS_MARKER)
+          .forEach(marker ->
+              checks.addEntry(
+                  marker.key().substring(key.lastIndexOf('/') + 1), marker.lastModified()));
+    }
     for (BlobInfo object : objects) {
       String relativePath = object.key().substring(prefix.length()).replace("_$folder$", "/");
       if (checks.addEntry(relativePath, object.lastModified())
@@ -133,6 +138,7 @@ final class InputLister implements AutoCloseable {
         files.put(relativePath, createRemoteFile(store, bucket, object));
       }
     }
+    ancestorChecks.checkAncestors(input, "/" + key, checks.getDataTime());
     checks.checkEntries();
     return files;
   }
@@ -148,20 +154,8 @@ final class InputLister implements AutoCloseable {
         store.list(keyPrefix).stream()
             .filter(object -> object.key().indexOf('/', keyPrefix.length()) < 0)
             .toList();
-    for (BlobInfo object : objects) {
-      Matcher suffix =
-          PART_SUFFIX
-              .matcher(object.key())
-              .useTransparentBounds(true)
-              .region(keyPrefix.length(), object.key().length());
-      if (!suffix.lookingAt()) {
-        throw new InputException(
-            input
-                + ": no object or directory has this name, and as a prefix it matches "
-                + object.key()
-                + ". Give the whole name, or the prefix up to the part number");
-      }
-    }
+    PartPrefix.checkKeys(input, keyPrefix, objects.stream().map(BlobInfo::key).toList());
+
     return objects;
   }
 
@@ -172,19 +166,6 @@ final class InputLister implements AutoCloseable {
       storesByBucket.put(bucket, store);
     }
     return store;
-  }
-
-  private static AncestorChecks createAncestorChecks(BlobStore store, String bucket) {
-    return new AncestorChecks(
-        "s3://" + bucket,
-        (directory, includesFiles) -> {
-          String prefix = directory.substring(1);
-          return includesFiles
-              ? store.list(prefix).stream()
-                  .map(object -> object.key().substring(prefix.length()))
-                  .toList()
-              : store.listDirectories(prefix);
-        });
   }
 
   private static InputFile createRemoteFile(BlobStore store, String bucket, BlobInfo object) {
@@ -206,14 +187,15 @@ final class InputLister implements AutoCloseable {
       Path root = Path.of(input);
       addLocalFiles(root, root, checks, files);
       checks.checkEntries();
-      localAncestorChecks.checkAncestors(input, root.toRealPath().toString());
+      localAncestorChecks.checkAncestors(input, root.toRealPath().toString(), checks.getDataTime());
     } catch (NoSuchFileException e) {
       throw new InputException(e.getFile() + ": no such file or directory", e);
     }
     return files;
   }
 
-  private void addLocalFiles(
+  /** Returns the modification time of the newest data file at or below {@code path}. */
+  private Instant addLocalFiles(
       Path root, Path path, DirectoryChecks checks, Map<String, InputFile> files)
       throws IOException {
     BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
@@ -224,13 +206,14 @@ final class InputLister implements AutoCloseable {
           relativePath,
           new LocalFile(
               path, attributes.size(), attributes.lastModifiedTime(), attributes.fileKey()));
-      return;
+      return attributes.lastModifiedTime().toInstant();
     }
     if (!attributes.isDirectory()) {
       throw new InputException(
           path
               + ": not a regular file. A build reads its input more than once, so write it to a file first");
     }
+    Instant dataTime = Instant.MIN;
     try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
       for (Path child : children) {
         if (DirectoryChecks.isHidden(child.getFileName().toString())) {
@@ -239,20 +222,15 @@ final class InputLister implements AutoCloseable {
               root.relativize(child).toString(),
               Instant.ofEpochMilli(child.toFile().lastModified()));
         } else {
-          addLocalFiles(root, child, checks, files);
+          Instant childTime = addLocalFiles(root, child, checks, files);
+          dataTime = childTime.isAfter(dataTime) ? childTime : dataTime;
           if (Files.isSymbolicLink(child)) {
-            localAncestorChecks.checkAncestors(child.toString(), child.toRealPath().toString());
+            localAncestorChecks.checkAncestors(
+                child.toString(), child.toRealPath().toString(), childTime);
           }
         }
       }
     }
-  }
-
-  private static List<String> listLocalNames(String directory) throws IOException {
-    try (Stream<Path> children = Files.list(Path.of(directory))) {
-      return children.map(child -> child.getFileName().toString()).toList();
-    } catch (NotDirectoryException | NoSuchFileException e) {
-      return List.of();
-    }
+    return dataTime;
   }
 }

@@ -3,14 +3,15 @@ package io.flipstore.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.hardwood.Validity;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.Validity;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import io.flipstore.input.row.Header;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class ParquetBatchReader implements AutoCloseable {
     }
   }
 
-  @Nullable Batch readBatch() {
+  @Nullable Batch readBatch() throws IOException {
     if (!readers.nextBatch()) {
       return null;
     }
@@ -52,7 +53,7 @@ final class ParquetBatchReader implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     readers.close();
   }
 

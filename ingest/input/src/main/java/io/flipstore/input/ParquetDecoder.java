@@ -17,8 +17,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -36,22 +34,14 @@ final class ParquetDecoder implements FileDecoder {
   private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
   private static final int COLUMNS_PER_SPLIT = 128;
   private static final int MAX_BATCH_SIZE_FACTOR = 16;
-  private static final int MIN_CONCURRENT_BATCH_COUNT = 8;
-
-  /**
-   * The limit for the batches that threads process at once, if all rows have the longest values.
-   */
-  private static final long MAX_EXPANDED_BYTES =
-      Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
-
   private final InputFile file;
   private final ParquetFileReader reader;
   private final FileMetaData metadata;
   private final List<SchemaNode> columnSchemas;
   private final Header header;
   private final int splitBytes;
-  private final ParquetDictionaries dictionaries;
-  private final Semaphore batchPermits = new Semaphore(1);
+  private final long heapBytes;
+
   private final AtomicLong readRowCount = new AtomicLong();
   private @Nullable ParquetBatchReader batchReader;
 
@@ -62,11 +52,13 @@ final class ParquetDecoder implements FileDecoder {
     }
     this.splitBytes = splitBytes;
     file = content.getFile();
-    dev.hardwood.InputFile input = ParquetInput.adaptFile(file);
-    reader = ParquetFileReader.open(input, context);
-    dictionaries = new ParquetDictionaries(input, reader.getFileSchema(), context);
+    reader = ParquetFileReader.open(new ParquetInput(file), context);
+
     metadata = reader.getFileMetaData();
     checkCodecs(metadata);
+    heapBytes =
+        DECODER_HEAP_BYTES
+            + 2 * metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).max().orElse(0);
     columnSchemas = reader.getFileSchema().getRootNode().children();
     header = new Header(file.name(), columnSchemas.stream().map(SchemaNode::name).toList(), "");
   }
@@ -88,16 +80,10 @@ final class ParquetDecoder implements FileDecoder {
     return HardwoodContext.create();
   }
 
-  /** Returns how many files like this one fit in a quarter of the heap. */
-  int getMaxOpenFileCount() {
-    // A remote file has its current and next row group in the heap; a local one is mapped.
-    long rowGroupBytes =
-        file instanceof RemoteFile
-            ? metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).max().orElse(0)
-            : 0;
-    return (int)
-        Math.max(
-            1, Runtime.getRuntime().maxMemory() / 4 / (DECODER_HEAP_BYTES + 2 * rowGroupBytes));
+  /** A page can be as large as its column chunk, and the next row group is read ahead. */
+  @Override
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
   @Override
@@ -106,7 +92,7 @@ final class ParquetDecoder implements FileDecoder {
   }
 
   @Override
-  public synchronized void selectColumns(ColumnMapping mapping) {
+  public synchronized void selectColumns(ColumnMapping mapping) throws IOException {
     List<SchemaNode> selected =
         mapping.getSelectedIndexes(header).stream().map(columnSchemas::get).toList();
     if (metadata.numRows() > 0) {
@@ -114,18 +100,12 @@ final class ParquetDecoder implements FileDecoder {
       List<String> names =
           (selected.isEmpty() ? columnSchemas.subList(0, 1) : selected)
               .stream().map(SchemaNode::name).toList();
-      ColumnProjection projection = createProjection(names);
-      long maxRowBytes =
-          dictionaries.measureMaxRowBytes(
-              metadata.rowGroups(),
-              projection.projectsAll() ? name -> true : Set.copyOf(names)::contains);
-      long maxRowCount = MAX_EXPANDED_BYTES / (1 + maxRowBytes);
-      int batchRowCount =
-          (int) Math.min(chooseBatchRowCount(), 1 + maxRowCount / MIN_CONCURRENT_BATCH_COUNT);
-      batchPermits.release((int) (maxRowCount / batchRowCount));
       batchReader =
           new ParquetBatchReader(
-              reader.buildColumnReaders(projection).batchSize(batchRowCount).build(),
+              reader
+                  .buildColumnReaders(createProjection(names))
+                  .batchSize(chooseBatchRowCount())
+                  .build(),
               selected,
               FileCalendar.fromMetadata(this::findMetadata));
     }
@@ -147,15 +127,11 @@ final class ParquetDecoder implements FileDecoder {
             : ParquetTypes.getType(columnSchemas.get(column)));
   }
 
-  /**
-   * Hardwood matches a plain name with the first primitive of that name at any depth, such as a
-   * map's "key". A trailing dot makes the name a path from the root. No path can express a name
-   * that is empty or has a dot of its own.
-   */
+  /** No path of Hardwood can express a name that is empty or has a dot of its own. */
   private static ColumnProjection createProjection(List<String> names) {
     return names.stream().anyMatch(name -> name.isEmpty() || name.contains("."))
         ? ColumnProjection.all()
-        : ColumnProjection.columns(names.stream().map(name -> name + ".").toArray(String[]::new));
+        : ColumnProjection.columns(names.toArray(String[]::new));
   }
 
   /** Each column of a batch costs a handoff between threads, so wide files get larger batches. */
@@ -172,15 +148,6 @@ final class ParquetDecoder implements FileDecoder {
 
   @Override
   public boolean readNextSplit(RowOutput output) throws IOException {
-    batchPermits.acquireUninterruptibly();
-    try {
-      return readNextBatch(output);
-    } finally {
-      batchPermits.release();
-    }
-  }
-
-  private boolean readNextBatch(RowOutput output) throws IOException {
     ParquetBatchReader.Batch batch;
     long firstRow;
     synchronized (this) {

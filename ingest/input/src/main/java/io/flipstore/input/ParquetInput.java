@@ -3,14 +3,11 @@ package io.flipstore.input;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** Gives Hardwood random access to a remote file. */
+/**
+ * Gives Hardwood random access to a file. A local file is not mapped, because native decompressors
+ * would crash the JVM with SIGBUS if another process truncated it.
+ */
 record ParquetInput(InputFile file) implements dev.hardwood.InputFile {
-  static dev.hardwood.InputFile adaptFile(InputFile file) {
-    return file instanceof LocalFile local
-        ? dev.hardwood.InputFile.of(local.path())
-        : new ParquetInput(file);
-  }
-
   @Override
   public void open() {}
 

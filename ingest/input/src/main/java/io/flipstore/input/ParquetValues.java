@@ -3,11 +3,12 @@ package io.flipstore.input;
 import dev.hardwood.internal.conversion.LogicalTypeConverter;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads Parquet's primitive values. Strings, bytes and integers need no allocation per value. */
 final class ParquetValues {
@@ -45,21 +46,20 @@ final class ParquetValues {
             : convertValues(schema, index -> values[index]);
       }
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
-          captureBytes(reader.getBinaryValues(), reader.getBinaryOffsets(), schema);
+          captureBytes(reader.getBinaryValues(), schema);
     };
   }
 
-  private ParquetColumn captureBytes(byte[] bytes, int[] offsets, PrimitiveNode schema) {
+  private ParquetColumn captureBytes(BinaryValues values, PrimitiveNode schema) {
     if (isText(schema)) {
       return (index, target) ->
-          target.setText(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+          target.setText(values.buffer(index), values.start(index), values.length(index));
     }
     if (schema.logicalType() == null && schema.type() != PhysicalType.INT96) {
       return (index, target) ->
-          target.setBinary(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+          target.setBinary(values.buffer(index), values.start(index), values.length(index));
     }
-    return convertValues(
-        schema, index -> Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]));
+    return convertValues(schema, values::getBinary);
   }
 
   private ParquetColumn convertValues(PrimitiveNode schema, IntFunction<Object> physicalValues) {
@@ -89,7 +89,38 @@ final class ParquetValues {
           ? (Object) Integer.toUnsignedLong(bits)
           : new BigInteger(Long.toUnsignedString((Long) value));
     }
-    return calendar.convertValue(
-        LogicalTypeConverter.convert(value, schema.type(), schema.logicalType()));
+    return calendar.convertValue(convertLogicalValue(value, schema.logicalType()));
+  }
+
+  private static Object convertLogicalValue(Object value, @Nullable LogicalType type) {
+    if (type instanceof LogicalType.DecimalType decimal) {
+      return value instanceof byte[] bytes
+          ? LogicalTypeConverter.bytesToDecimal(bytes, decimal.scale())
+          : LogicalTypeConverter.longToDecimal(((Number) value).longValue(), decimal.scale());
+    }
+    if (type instanceof LogicalType.DateType) {
+      return LogicalTypeConverter.intToDate((Integer) value);
+    }
+    if (type instanceof LogicalType.TimeType time) {
+      return LogicalTypeConverter.longToTime(((Number) value).longValue(), time.unit());
+    }
+    if (type instanceof LogicalType.TimestampType timestamp) {
+      if (!(value instanceof Long count)) {
+        throw new IllegalArgumentException("a timestamp of 12 bytes is not supported");
+      }
+      return timestamp.isAdjustedToUTC()
+          ? LogicalTypeConverter.longToTimestamp(count, timestamp.unit())
+          : LogicalTypeConverter.longToLocalTimestamp(count, timestamp.unit());
+    }
+    if (type instanceof LogicalType.UuidType) {
+      return LogicalTypeConverter.bytesToUuid((byte[]) value);
+    }
+    if (type instanceof LogicalType.Float16Type) {
+      return LogicalTypeConverter.bytesToFloat16((byte[]) value);
+    }
+    if (type instanceof LogicalType.IntervalType || type instanceof LogicalType.NullType) {
+      throw new IllegalArgumentException("a value of type " + type + " is not supported");
+    }
+    return value;
   }
 }

@@ -10,6 +10,7 @@ import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
+import java.io.Serializable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * directories below an input. One in the input's own path is a column only if the user names it.
  * Thread-safe after {@link #resolveTypes}.
  */
-final class PartitionColumns {
+final class PartitionColumns implements Serializable {
+  private static final long serialVersionUID = 1L;
+
   /** One column's value in all rows of a file: a string, a long or null. */
   record Constant(String name, ColumnType type, @Nullable Object value) {}
 
@@ -29,8 +32,11 @@ final class PartitionColumns {
   private final @Nullable List<String> nullTexts;
   private Set<String> stringColumns = Set.of();
 
-  PartitionColumns(Map<InputFile, String> relativePaths, InputSettings settings) {
-    nullTexts = settings.csv().nullTexts();
+  PartitionColumns(
+      Map<? extends InputFile, String> relativePaths,
+      InputSettings settings,
+      @Nullable List<String> nullTexts) {
+    this.nullTexts = nullTexts;
     relativePaths.forEach((file, relativePath) -> {
       Map<String, String> texts = PartitionPath.parsePath(file.name());
       texts
@@ -44,6 +50,13 @@ final class PartitionColumns {
       }
       textsByFile.put(file, texts);
     });
+  }
+
+  /** Copies the columns of only {@code files}. */
+  PartitionColumns(PartitionColumns source, List<InputFile> files) {
+    nullTexts = source.nullTexts;
+    stringColumns = source.stringColumns;
+    files.forEach(file -> textsByFile.put(file, source.textsByFile.getOrDefault(file, Map.of())));
   }
 
   void resolveTypes(ColumnSelection selection, LiveManifestLookup liveManifest) throws IOException {

@@ -3,38 +3,30 @@ package io.flipstore.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Recognizes the header of a second file that was appended to the first. Immutable. */
 final class RepeatedHeader {
   static final String PROBLEM =
       "the row repeats the header's names, as in concatenated files; pass the files separately or, if the row is data, replace the header with --skip-lines and --columns";
 
-  /** Each name, and then that name after a byte-order mark. */
   private final byte[][] spellings;
-
-  private final CsvTokenizer.FieldForm lastFieldForm;
 
   /** {@code header} is positioned on the header row. */
   RepeatedHeader(CsvTokenizer header) {
     spellings =
         header.getFieldStrings().stream()
             .filter(name -> !name.isEmpty())
-            .flatMap(name -> Stream.of(name, "\ufeff" + name))
             .map(name -> name.getBytes(UTF_8))
             .toArray(byte[][]::new);
-    lastFieldForm = header.getFieldForm(header.getFieldCount() - 1);
   }
 
   /**
    * Returns whether the key and most fields of {@code row} are distinct names of the header, in any
-   * order, and quoted like the header. A single field proves nothing.
+   * order. A single field proves nothing.
    */
   boolean matchesRow(CsvTokenizer row, int keyIndex) {
     int fieldCount = row.getFieldCount();
-    if (fieldCount <= Math.max(1, keyIndex)
-        || findName(row, keyIndex) < 0
-        || row.getFieldForm(fieldCount - 1) != lastFieldForm) {
+    if (fieldCount <= Math.max(1, keyIndex) || findName(row, keyIndex) < 0) {
       return false;
     }
     return 2
@@ -50,7 +42,7 @@ final class RepeatedHeader {
   private int findName(CsvTokenizer row, int field) {
     for (int index = 0; index < spellings.length; index++) {
       if (row.isName(field, spellings[index])) {
-        return index / 2;
+        return index;
       }
     }
     return -1;

@@ -5,6 +5,7 @@ import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.RowStatistics;
+import java.io.Serializable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,15 +13,24 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the column types and statistics of all files of one pass. Thread-safe. */
-final class StatisticsCollector {
+final class StatisticsCollector implements Serializable {
+  private static final long serialVersionUID = 1L;
+
   /** One selected column, with the first file in which it has each of its types. */
-  private static final class Column {
+  private static final class Column implements Serializable {
+    private static final long serialVersionUID = 1L;
     final String name;
     final Map<ColumnType, String> fileNamesByType = new LinkedHashMap<>();
     ColumnType mergedType = ColumnType.UNKNOWN;
 
     Column(String name) {
       this.name = name;
+    }
+
+    void addTypes(Column other) throws InputException {
+      for (Map.Entry<ColumnType, String> entry : other.fileNamesByType.entrySet()) {
+        addType(entry.getKey(), entry.getValue());
+      }
     }
 
     void addType(ColumnType type, String fileName) throws InputException {
@@ -78,6 +88,16 @@ final class StatisticsCollector {
       if (type.isPresent()) {
         values.get(index).addType(statistics.getEffectiveType(index, type.get()), fileName);
       }
+    }
+  }
+
+  /** Adds the files of {@code other}, which no thread may be changing. */
+  synchronized void addFiles(StatisticsCollector other) throws InputException {
+    lastFileName = other.lastFileName != null ? other.lastFileName : lastFileName;
+    totals.addStatistics(other.totals);
+    key.addTypes(other.key);
+    for (int index = 0; index < values.size(); index++) {
+      values.get(index).addTypes(other.values.get(index));
     }
   }
 

@@ -68,7 +68,9 @@ final class TextSplitter {
     nextOffset = new AtomicLong(text.fileOffset());
     lastHandoff =
         CompletableFuture.completedFuture(new IncompleteRecord(settings.skippedLineCount() + 1L));
-    if (text.fileOffset() >= 0 && file.sizeBytes() > buffers.getSplitBytes()) {
+    if (text.fileOffset() >= 0
+        && file.hasRandomAccess()
+        && file.sizeBytes() > buffers.getSplitBytes()) {
       sequentialStream = null;
       content.close();
     } else {

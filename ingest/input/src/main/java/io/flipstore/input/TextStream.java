@@ -16,7 +16,9 @@ import org.apache.commons.io.input.ReaderInputStream;
  *     are not those of the stored file
  */
 record TextStream(InputStream stream, long fileOffset) {
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+  static byte[] createByteOrderMark() {
+    return "\ufeff".getBytes(UTF_8);
+  }
 
   static TextStream open(FileContent content, InputSettings settings) throws IOException {
     String fileName = content.getFile().name();
@@ -34,7 +36,7 @@ record TextStream(InputStream stream, long fileOffset) {
               ReaderInputStream.builder().setReader(reader).setCharset(UTF_8).get());
     }
     long offset =
-        skipPrefix(stream, BYTE_ORDER_MARK) + skipLines(stream, settings.skippedLineCount());
+        skipPrefix(stream, createByteOrderMark()) + skipLines(stream, settings.skippedLineCount());
     return new TextStream(stream, isTranscoded || content.isCompressed() ? -1 : offset);
   }
 

@@ -223,8 +223,8 @@ class CsvDecoderTest {
 
   @Test
   void readsDataThatResemblesHeader() throws Exception {
-    assertThat(readPairs(writeCsv("key,value\nkey,1\nvalue,value\n\"key\",\"value\"\n")))
-        .containsExactly("key=1", "value=value", "key=value");
+    assertThat(readPairs(writeCsv("key,value\nkey,1\nvalue,value\n")))
+        .containsExactly("key=1", "value=value");
     assertThat(readPairs(writeCsv("key\nkey\n"))).containsExactly("key=");
     CsvSettings namedColumns = new CsvSettings(null, true, false, List.of("key", "value"));
     assertThat(

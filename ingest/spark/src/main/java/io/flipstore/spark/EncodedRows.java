@@ -1,13 +1,14 @@
 package io.flipstore.spark;
 
-import io.flipstore.format.InputStatistics;
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.input.InputException;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.MalformedRows;
 import io.flipstore.input.row.RowStatistics;
-import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.functions;
@@ -28,9 +30,8 @@ record EncodedRows(
     JavaRDD<InternalRow> rows,
     RowConverter converter,
     List<ColumnType> valueTypes,
-    long jsonFileCount) {
-  /** What the first evaluation has learned of the rows. */
-  record Summary(RecordTotals totals, InputStatistics statistics) {}
+    long jsonFileCount)
+    implements SparkRecords {
 
   private record Validation(
       RecordTotals totals, MalformedRows malformedRows, RowStatistics statistics)
@@ -67,8 +68,20 @@ record EncodedRows(
         Arrays.stream(dataset.inputFiles()).filter(InputFormat.JSONL::matchesFileName).count());
   }
 
-  /** Evaluates all rows, and fails if any is malformed. */
-  Summary validateRows(long hashSeed) throws IOException {
+  @Override
+  public JavaRDD<Row> mapRecords(HashShuffle.RecordMapper mapper) {
+    RowConverter rowConverter = converter;
+    return rows.map(row -> {
+      String problem = rowConverter.emitRow(row, mapper);
+      if (problem != null) {
+        throw new InputException("The DataFrame changed during the build: " + problem);
+      }
+      return requireNonNull(mapper.pollRow());
+    });
+  }
+
+  @Override
+  public Summary validateRows(long hashSeed) throws IOException {
     RowConverter rowConverter = converter;
     JavaRDD<Validation> results =
         rows.mapPartitions(
@@ -87,12 +100,8 @@ record EncodedRows(
   private static Validation validatePartition(
       Iterator<InternalRow> partition, RowConverter converter, long hashSeed) throws IOException {
     Validation validation = new Validation(converter.getEncoder().getStatistics());
-    KeyHasher hasher = new KeyHasher(hashSeed);
-    RecordSink sink =
-        (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
-            validation
-                .totals()
-                .addRecord(hasher.hashKey(key, keyOffset, keyLength), keyLength + valueLength);
+    RecordSink sink = validation.totals().createSink(hashSeed);
+
     for (long row = 1; partition.hasNext(); row++) {
       String problem = converter.emitRow(partition.next(), sink);
       if (problem != null) {

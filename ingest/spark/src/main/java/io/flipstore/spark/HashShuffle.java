@@ -1,14 +1,11 @@
 package io.flipstore.spark;
 
-import static java.util.Objects.requireNonNull;
-
-import io.flipstore.input.InputException;
 import io.flipstore.input.RecordSink;
 import io.flipstore.protocol.KeyHasher;
-import java.io.IOException;
+import java.io.Serializable;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.apache.spark.api.java.JavaRDD;
-import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -26,11 +23,9 @@ final class HashShuffle {
 
   private HashShuffle() {}
 
-  static JavaRDD<InternalRow> sortRecords(EncodedRows input, long hashSeed, int partitionCount) {
+  static JavaRDD<InternalRow> sortRecords(SparkRecords input, long hashSeed, int partitionCount) {
     JavaRDD<Row> records =
-        input
-            .rows()
-            .map(new RecordMapper(input.converter(), hashSeed, findShuffleKeys(partitionCount)));
+        input.mapRecords(new RecordMapper(hashSeed, findShuffleKeys(partitionCount)));
     JavaRDD<InternalRow> sorted =
         input
             .session()
@@ -64,28 +59,26 @@ final class HashShuffle {
     return shuffleKeys;
   }
 
-  private static final class RecordMapper implements Function<InternalRow, Row>, RecordSink {
+  /** Queues the row of each record. Each task deserializes its own instance. */
+  static final class RecordMapper implements RecordSink, Serializable {
     private static final long serialVersionUID = 1L;
 
-    private final RowConverter converter;
     private final long hashSeed;
     private final int[] shuffleKeys;
     private transient @Nullable KeyHasher hasher;
-    private transient @Nullable Row record;
+    private final ArrayDeque<Row> rows = new ArrayDeque<>();
 
-    RecordMapper(RowConverter converter, long hashSeed, int[] shuffleKeys) {
-      this.converter = converter;
+    private RecordMapper(long hashSeed, int[] shuffleKeys) {
       this.hashSeed = hashSeed;
       this.shuffleKeys = shuffleKeys;
     }
 
-    @Override
-    public Row call(InternalRow row) throws IOException {
-      String problem = converter.emitRow(row, this);
-      if (problem != null) {
-        throw new InputException("The DataFrame changed during the build: " + problem);
-      }
-      return requireNonNull(record);
+    boolean hasRows() {
+      return !rows.isEmpty();
+    }
+
+    @Nullable Row pollRow() {
+      return rows.poll();
     }
 
     @Override
@@ -101,13 +94,13 @@ final class HashShuffle {
         hasher = new KeyHasher(hashSeed);
       }
       long hash = hasher.hashKey(key, keyOffset, keyLength);
-      record =
+      rows.add(
           RowFactory.create(
               shuffleKeys[KeyHasher.getPartition(hash, shuffleKeys.length)],
               // Spark sorts signed numbers, and files are in unsigned order.
               hash ^ Long.MIN_VALUE,
               Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength),
-              Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength));
+              Arrays.copyOfRange(value, valueOffset, valueOffset + valueLength)));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.flipstore.spark;
 
+import io.flipstore.input.RecordSink;
+import io.flipstore.protocol.KeyHasher;
 import java.io.Serializable;
 
 /** The size of a set of records and an order-independent digest of its keys. Not thread-safe. */
@@ -14,6 +16,13 @@ final class RecordTotals implements Serializable {
     recordCount++;
     rawBytes += recordBytes;
     keyHashSum += keyHash;
+  }
+
+  /** Returns a sink that adds its records to these totals. */
+  RecordSink createSink(long hashSeed) {
+    KeyHasher hasher = new KeyHasher(hashSeed);
+    return (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
+        addRecord(hasher.hashKey(key, keyOffset, keyLength), keyLength + valueLength);
   }
 
   void addTotals(RecordTotals other) {

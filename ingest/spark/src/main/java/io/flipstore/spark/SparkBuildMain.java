@@ -11,8 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.spark.SparkThrowable;
-import org.apache.spark.sql.Dataset;
-import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -103,14 +101,13 @@ public final class SparkBuildMain implements Callable<Integer> {
     base.ifPresent(builder::base);
     try (SparkSession session =
         SparkSession.builder().appName("flipstore build " + table).getOrCreate()) {
-      Dataset<Row> rows =
-          SparkInput.loadRows(
-              session, format, readerOptions, () -> builder.findLiveManifest(table), inputs);
       System.out.println(
           new ObjectMapper()
               .createObjectNode()
               .put("table", table)
-              .put("build_id", builder.build(table, rows)));
+              .put(
+                  "build_id",
+                  builder.buildFromPaths(table, session, format, readerOptions, inputs)));
     }
     return CommandLine.ExitCode.OK;
   }

@@ -1,32 +1,25 @@
 package io.flipstore.spark;
 
 import static java.util.Map.entry;
+import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.InputException;
-import io.flipstore.input.directory.AncestorChecks;
-import io.flipstore.input.directory.DirectoryChecks;
-import io.flipstore.input.directory.ExportMetadata;
+import io.flipstore.input.StreamedInput;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.directory.PartitionTypes;
+import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.security.AccessControlException;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.DataFrameReader;
 import org.apache.spark.sql.Dataset;
@@ -39,7 +32,7 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the input paths of {@link SparkBuildMain}, with the checks of {@code flipstore build}. */
+/** Loads the input files of {@link SparkBuildMain}, with the checks of {@code flipstore build}. */
 final class SparkInput {
   // Spark's defaults would store the header, misread doubled quotes, turn bad rows into nulls and
   // take the columns from an arbitrary file.
@@ -55,7 +48,7 @@ final class SparkInput {
           "json",
           Map.of("mode", "FAILFAST"),
           "parquet",
-          Map.of("mergeSchema", "true"),
+          Map.of("mergeSchema", "true", "parquet.page.verify-checksum.enabled", "true"),
           "orc",
           Map.of("mergeSchema", "true"),
           "avro",
@@ -64,64 +57,148 @@ final class SparkInput {
           Map.of(),
           "xml",
           Map.of("mode", "FAILFAST"));
-  private static final Set<DataType> INTEGER_TYPES =
-      Set.of(DataTypes.IntegerType, DataTypes.LongType);
-  private static final String STREAMING_LOG = "_spark_metadata";
-  private static final Pattern GLOB_CHARACTER = Pattern.compile("[{}\\[\\]*?\\\\]");
 
-  private final DataFrameReader reader;
-  private final boolean isSingleInput;
-  private final Set<Map<String, String>> directoryTexts = new HashSet<>();
-  private final Set<String> nullDirectoryColumns = new HashSet<>();
+  private static final Set<String> SCHEMA_FORMATS = Set.of("parquet", "orc", "avro");
 
-  private SparkInput(DataFrameReader reader, boolean isSingleInput) {
-    this.reader = reader;
-    this.isSingleInput = isSingleInput;
-  }
+  /** The records of the input, and the columns that they come from. */
+  record Selected(ColumnSelection selection, SparkRecords records) {}
 
-  static Dataset<Row> loadRows(
+  private final SparkSession session;
+  private final String format;
+  private final Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final LiveManifestLookup liveManifest;
+  private final SparkListing listing;
+  private final Map<List<String>, HadoopFile> filesByColumnNames;
+
+  /** Lists {@code inputs}, whose format must be a {@link #isFileFormat file format}. */
+  SparkInput(
       SparkSession session,
       String format,
       Map<String, String> userOptions,
       LiveManifestLookup liveManifest,
       String... inputs)
       throws IOException {
-    Map<String, String> defaultOptions = FILE_FORMAT_OPTIONS.get(format.toLowerCase(Locale.ROOT));
-    DataFrameReader reader = session.read().format(format);
-    if (defaultOptions == null) {
-      return reader.options(userOptions).load(inputs);
-    }
-    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    this.session = session;
+    this.format = format.toLowerCase(Locale.ROOT);
+    this.liveManifest = liveManifest;
     options.putAll(userOptions);
-    Configuration configuration = new Configuration(session.sparkContext().hadoopConfiguration());
-    options.forEach(configuration::set);
-    SparkInput listing = new SparkInput(reader, inputs.length == 1);
-    List<String> paths = new ArrayList<>();
-    for (String input : inputs) {
-      paths.addAll(listing.checkInput(configuration, input));
-    }
-    reader.options(defaultOptions).options(options);
-    Dataset<Row> rows = listing.loadFiles(paths);
-    if (options.containsKey("basePath")) {
-      // The directories between the base path and an input are columns too.
-      Stream.of(rows.inputFiles())
-          .map(PartitionPath::parsePath)
-          .forEach(listing.directoryTexts::add);
-    }
-    StructType schema = listing.correctDirectoryTypes(rows.schema(), liveManifest);
-    if (!schema.equals(rows.schema())) {
-      reader.schema(schema);
-      rows = listing.loadFiles(paths);
-    }
-    if (format.equalsIgnoreCase("csv")) {
-      SparkCsvChecks.checkRows(rows, options);
-    }
-    return listing.convertNullDirectories(rows, options.get("nullValue"));
+    listing = SparkListing.listInputs(session, options, List.of(inputs));
+    filesByColumnNames =
+        SCHEMA_FORMATS.contains(this.format)
+            ? SparkFileChecks.readColumnNames(session, listing, this.format)
+            : Map.of();
   }
 
-  private Dataset<Row> loadFiles(List<String> paths) throws InputException {
+  /** Returns false for a source that decides itself which files it reads, such as Delta Lake. */
+  static boolean isFileFormat(String format) {
+    return FILE_FORMAT_OPTIONS.containsKey(format.toLowerCase(Locale.ROOT));
+  }
+
+  /** Reads text with Flipstore's readers, unless an option needs Spark's parser. */
+  Selected selectRecords(@Nullable String keyColumn, List<String> valueColumns) throws IOException {
+    if (!format.equals("csv") && !format.equals("json")) {
+      return selectRows(keyColumn, valueColumns);
+    }
+    TextOptions text = new TextOptions(format.equals("csv"), options);
+    if (!text.hasSupportedSyntax()) {
+      SparkFileChecks.checkText(session, listing, format.equals("json"), text);
+      return selectRows(keyColumn, valueColumns);
+    }
+    StreamedInput input =
+        new StreamedInput(
+            listing.createStreamedFiles(),
+            text.createSettings(
+                keyColumn,
+                valueColumns,
+                text.hasPositionalColumns() ? readPositionalNames() : List.of()),
+            text.getDirectoryNullTexts(),
+            liveManifest);
+    TextRecords records = TextRecords.distributeFiles(session, input);
+    if (text.findSparkOptions().isEmpty()) {
+      return new Selected(input.getSelection(), records);
+    }
+    RecordTotals expected = records.validateRows(0).totals();
+    Selected converted = selectRows(keyColumn, valueColumns);
+    if (!converted.records().validateRows(0).totals().hasSameKeys(expected)) {
+      throw new InputException(
+          "With the options "
+              + text.findSparkOptions()
+              + ", Spark's parser changes keys of the input, such as 02134 to 2134. Omit these options, or build from a DataFrame with a schema");
+    }
+    return converted;
+  }
+
+  /** Fails if a file was added, removed or modified since the listing. */
+  void checkUnchanged() throws IOException {
+    listing.checkUnchanged();
+  }
+
+  /** Loads the files with Spark's reader. */
+  Dataset<Row> loadRows() throws IOException {
+    DataFrameReader reader = createReader(options);
+    Dataset<Row> rows = loadFiles(reader);
+    StructType schema = correctDirectoryTypes(rows.schema());
+    if (!schema.equals(rows.schema())) {
+      rows = loadFiles(reader.schema(schema));
+    }
+    if (format.equals("csv")) {
+      SparkCsvChecks.checkRows(rows, options);
+    }
+    return convertNullDirectories(rows, options.get("nullValue"));
+  }
+
+  private Selected selectRows(@Nullable String keyColumn, List<String> valueColumns)
+      throws IOException {
+    Dataset<Row> rows = loadRows();
+    Header header = new Header("DataFrame", List.of(rows.columns()), "");
+    ColumnSelection selection =
+        ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest);
+    List<String> addedColumns = new ArrayList<>(listing.findDirectoryColumns());
+    if (selection.valueRule() == ColumnSelection.ValueRule.REQUESTED) {
+      addedColumns.addAll(selection.valueColumns());
+    }
+    // Spark would read a column that a file lacks as null.
+    for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
+      selection.mapColumns(
+          new Header(file.getValue().getName(), file.getKey(), "")
+              .withColumns(addedColumns.stream().distinct().toList()));
+    }
+    return new Selected(selection, EncodedRows.selectRows(rows, selection.mapColumns(header)));
+  }
+
+  private DataFrameReader createReader(Map<String, String> userOptions) {
+    // With pruning, Spark does not count the fields of a row.
+    session.conf().set("spark.sql.csv.parser.columnPruning.enabled", false);
+    // A cluster's defaults must not drop files.
+    return session
+        .read()
+        .format(format)
+        .option("ignoreCorruptFiles", false)
+        .option("ignoreMissingFiles", false)
+        .options(requireNonNull(FILE_FORMAT_OPTIONS.get(format)))
+        .options(userOptions);
+  }
+
+  /** Returns the columns of one file, without those of its directories. */
+  private StructType readSchema(HadoopFile file) {
+    Map<String, String> fileOptions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    fileOptions.putAll(options);
+    fileOptions.remove("basePath");
+    return createReader(fileOptions).load(SparkListing.escapeGlob(file)).schema();
+  }
+
+  private List<String> readPositionalNames() {
+    return listing.getRelativePaths().keySet().stream()
+        .filter(file -> file.sizeBytes() > 0)
+        .map(file -> List.of(readSchema(file).fieldNames()))
+        .filter(names -> !names.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private Dataset<Row> loadFiles(DataFrameReader reader) throws InputException {
     try {
-      return reader.load(paths.toArray(String[]::new));
+      return listing.loadFiles(reader);
     } catch (Exception e) { // Spark does not declare its checked exceptions.
       if (String.valueOf(e.getMessage()).contains("CANNOT_MERGE_SCHEMAS")) {
         throw new InputException(
@@ -132,21 +209,54 @@ final class SparkInput {
     }
   }
 
-  /** Spark infers an integer from any digits, which would turn the key 02134 into 2134. */
-  private StructType correctDirectoryTypes(StructType schema, LiveManifestLookup liveManifest)
-      throws IOException {
-    Set<String> stringColumns = PartitionTypes.findStringColumns(directoryTexts, "", liveManifest);
+  /** Spark infers numbers and timestamps, which would turn 02134 into 2134 and 1.10 into 1.1. */
+  private StructType correctDirectoryTypes(StructType schema) throws IOException {
+    Set<String> stringColumns =
+        PartitionTypes.findStringColumns(
+            listing.getRelativePaths().values().stream()
+                .map(PartitionPath::parsePath)
+                .collect(Collectors.toSet()),
+            "",
+            liveManifest);
+    Map<String, DataType> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : listing.findDirectoryColumns()) {
+      DataType inferred =
+          schema
+              .fields()[
+              new Header("DataFrame", List.of(schema.fieldNames()), "").getColumnIndex(name)]
+              .dataType();
+      // A date keeps its text.
+      if ((stringColumns.contains(name) && !inferred.equals(DataTypes.DateType))
+          || inferred.equals(DataTypes.NullType)) {
+        types.put(name, DataTypes.StringType);
+      }
+      // A column that the files also have keeps their type.
+      for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
+        if (file.getKey().contains(name)) {
+          types.put(name, readSchema(file.getValue()).apply(name).dataType());
+        }
+      }
+    }
     return new StructType(
         Stream.of(schema.fields())
             .map(field ->
-                stringColumns.contains(field.name()) && INTEGER_TYPES.contains(field.dataType())
-                    ? DataTypes.createStructField(field.name(), DataTypes.StringType, true)
+                types.containsKey(field.name())
+                    ? DataTypes.createStructField(field.name(), types.get(field.name()), true)
                     : field)
             .toArray(StructField[]::new));
   }
 
   private Dataset<Row> convertNullDirectories(Dataset<Row> rows, @Nullable String nullText)
       throws InputException {
+    Set<String> nullDirectoryColumns = new HashSet<>();
+    for (Map.Entry<HadoopFile, String> file : listing.getRelativePaths().entrySet()) {
+      PartitionPath.parsePath(file.getValue())
+          .forEach((name, text) -> {
+            if (PartitionPath.isAmbiguousNull(file.getKey().getName(), text)) {
+              nullDirectoryColumns.add(name);
+            }
+          });
+    }
     Dataset<Row> converted = rows;
     for (String name : rows.columns()) {
       if (!nullDirectoryColumns.contains(name)) {
@@ -166,100 +276,5 @@ final class SparkInput {
       }
     }
     return converted;
-  }
-
-  /** Checks the directories of {@code input}, and returns the paths that Spark should load. */
-  private List<String> checkInput(Configuration configuration, String input) throws IOException {
-    Path pattern = new Path(input);
-    FileSystem fileSystem = pattern.getFileSystem(configuration);
-    AncestorChecks ancestorChecks =
-        new AncestorChecks("", (directory, includesFiles) -> listNames(fileSystem, directory));
-    // Spark reports any other path that does not exist.
-    FileStatus[] matches = findMatches(fileSystem, input);
-    if (matches.length == 0 && findMatches(fileSystem, input + "*").length > 0) {
-      throw new InputException(
-          input
-              + ": no file or directory has this name. To read the names that start with it, append *");
-    }
-    for (FileStatus match : matches) {
-      Path path = match.getPath();
-      ancestorChecks.checkAncestors(input, path.toUri().getPath());
-      // Spark follows the log of a streaming query only if its directory is the whole input.
-      if (!match.isDirectory()
-          || (isSingleInput && fileSystem.exists(new Path(pattern, STREAMING_LOG)))) {
-        continue;
-      }
-      DirectoryChecks checks = new DirectoryChecks(path.toString());
-      Map<String, Path> files = new TreeMap<>();
-      addEntries(fileSystem, path, "", checks, files);
-      checks.checkEntries();
-      files.keySet().forEach(this::addDirectoryColumns);
-      boolean hasMetadata =
-          files
-              .keySet()
-              .retainAll(
-                  ExportMetadata.selectDataFiles(
-                      input, files.keySet(), file -> fileSystem.open(files.get(file))));
-      if (hasMetadata) {
-        if (!isSingleInput || matches.length > 1) {
-          throw new InputException(
-              path
-                  + ": Spark would read this export's manifest or metadata file as data. Make the directory the only input, or select its data files with a glob");
-        }
-        // Spark cannot exclude a file. The base path keeps the columns of name=value directories.
-        reader.option("basePath", path.toString());
-        return files.values().stream()
-            .map(file -> GLOB_CHARACTER.matcher(file.toString()).replaceAll("\\\\$0"))
-            .toList();
-      }
-    }
-    return List.of(input);
-  }
-
-  private static FileStatus[] findMatches(FileSystem fileSystem, String glob) throws IOException {
-    return Objects.requireNonNullElse(fileSystem.globStatus(new Path(glob)), new FileStatus[0]);
-  }
-
-  private void addDirectoryColumns(String relativePath) {
-    Map<String, String> texts = PartitionPath.parsePath(relativePath);
-    directoryTexts.add(texts);
-    texts.forEach((name, text) -> {
-      if (PartitionPath.isAmbiguousNull(relativePath, text)) {
-        nullDirectoryColumns.add(name);
-      }
-    });
-  }
-
-  private static void addEntries(
-      FileSystem fileSystem,
-      Path directory,
-      String prefix,
-      DirectoryChecks checks,
-      Map<String, Path> files)
-      throws IOException {
-    for (FileStatus child : fileSystem.listStatus(directory)) {
-      String name = child.getPath().getName();
-      if (child.isDirectory() && !DirectoryChecks.isHidden(name)) {
-        addEntries(fileSystem, child.getPath(), prefix + name + "/", checks, files);
-      } else if (checks.addEntry(
-          prefix + name, Instant.ofEpochMilli(child.getModificationTime()))) {
-        files.put(prefix + name, child.getPath());
-      }
-    }
-  }
-
-  private static List<String> listNames(FileSystem fileSystem, String directory)
-      throws IOException {
-    try {
-      Path path = new Path(directory);
-      // The listing of a file is that file.
-      return Stream.of(fileSystem.listStatus(path))
-          .filter(child -> child.getPath().depth() > path.depth())
-          .map(child -> child.getPath().getName())
-          .toList();
-    } catch (AccessControlException e) {
-      // HDFS reports a denied listing with its own exception.
-      return List.of();
-    }
   }
 }

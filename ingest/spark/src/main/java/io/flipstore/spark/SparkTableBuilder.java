@@ -16,9 +16,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.SparkSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +96,34 @@ public final class SparkTableBuilder {
     ColumnSelection selection =
         ColumnSelection.selectColumns(
             header, keyColumn, valueColumns, () -> findLiveManifest(table));
-    EncodedRows encodedRows = EncodedRows.selectRows(rows, selection.mapColumns(header));
+    return runBuild(
+        table, EncodedRows.selectRows(rows, selection.mapColumns(header)), selection, null);
+  }
+
+  /** Builds from the arguments of {@link SparkBuildMain}. */
+  String buildFromPaths(
+      String table,
+      SparkSession session,
+      String format,
+      Map<String, String> options,
+      String... paths)
+      throws IOException {
+    if (!SparkInput.isFileFormat(format)) {
+      return build(table, session.read().format(format).options(options).load(paths));
+    }
+    try {
+      SparkInput input =
+          new SparkInput(session, format, options, () -> findLiveManifest(table), paths);
+      SparkInput.Selected selected = input.selectRecords(keyColumn, valueColumns);
+      return runBuild(table, selected.records(), selected.selection(), input);
+    } catch (InputException e) {
+      throw TextOptions.translateOptions(e);
+    }
+  }
+
+  private String runBuild(
+      String table, SparkRecords records, ColumnSelection selection, @Nullable SparkInput input)
+      throws IOException {
     BuildId id = Objects.requireNonNullElseGet(buildId, BuildId::createRandom);
     try (BlobStore store = connector.openStore()) {
       BuildRepository repository = new BuildRepository(store);
@@ -104,22 +133,28 @@ public final class SparkTableBuilder {
           table,
           id,
           /* isIdRandom= */ buildId == null,
-          () -> base.addToManifest(uploadPartitions(encodedRows, selection, target, base)));
+          () -> {
+            Manifest manifest = uploadPartitions(records, selection, target, base);
+            if (input != null) {
+              input.checkUnchanged();
+            }
+            return base.addToManifest(manifest);
+          });
     }
     return id.toString();
   }
 
-  Optional<Manifest> findLiveManifest(String table) throws IOException {
+  private Optional<Manifest> findLiveManifest(String table) throws IOException {
     try (BlobStore store = connector.openStore()) {
       return new BuildRepository(store).readPublishedManifest(table);
     }
   }
 
   private Manifest uploadPartitions(
-      EncodedRows rows, ColumnSelection selection, BuildTarget target, BaseBuild base)
+      SparkRecords rows, ColumnSelection selection, BuildTarget target, BaseBuild base)
       throws IOException {
     Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    EncodedRows.Summary summary = rows.validateRows(target.hashSeed());
+    SparkRecords.Summary summary = rows.validateRows(target.hashSeed());
     RecordTotals expectedTotals = summary.totals();
     int count =
         Objects.requireNonNullElse(

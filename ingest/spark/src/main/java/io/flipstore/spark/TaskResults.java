@@ -1,5 +1,6 @@
 package io.flipstore.spark;
 
+import io.flipstore.input.InputException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,22 +10,47 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.SparkSession;
 
-/** Collects results with Java serialization, because a job may use Kryo, which fails on records. */
+/** Transfers values with Java serialization, because a job may use Kryo, which fails on records. */
 final class TaskResults {
   private TaskResults() {}
 
   static <T extends Serializable> List<T> collectResults(JavaRDD<T> results, Class<T> type)
       throws IOException {
     List<T> collected = new ArrayList<>();
-    for (byte[] bytes : results.map(TaskResults::serializeResult).collect()) {
-      try (ObjectInputStream input = new ObjectInputStream(new ByteArrayInputStream(bytes))) {
-        collected.add(type.cast(input.readObject()));
-      } catch (ClassNotFoundException e) {
-        throw new IOException("The driver and an executor have different Flipstore jars", e);
+    try {
+      for (byte[] bytes : results.map(TaskResults::serializeResult).collect()) {
+        collected.add(deserializeValue(bytes, type));
       }
+    } catch (Exception e) { // Spark does not declare its checked exceptions.
+      if (e.getCause() instanceof InputException invalidInput) {
+        throw invalidInput;
+      }
+      throw e;
     }
     return collected;
+  }
+
+  /** Returns one partition for each of {@code values}. */
+  static <T extends Serializable> JavaRDD<T> distributeValues(
+      SparkSession session, List<T> values, Class<T> type) throws IOException {
+    List<byte[]> serialized = new ArrayList<>();
+    for (T value : values) {
+      serialized.add(serializeResult(value));
+    }
+    return JavaSparkContext.fromSparkContext(session.sparkContext())
+        .parallelize(serialized, Math.max(1, values.size()))
+        .map(bytes -> deserializeValue(bytes, type));
+  }
+
+  private static <T> T deserializeValue(byte[] bytes, Class<T> type) throws IOException {
+    try (ObjectInputStream input = new ObjectInputStream(new ByteArrayInputStream(bytes))) {
+      return type.cast(input.readObject());
+    } catch (ClassNotFoundException e) {
+      throw new IOException("The driver and an executor have different Flipstore jars", e);
+    }
   }
 
   private static byte[] serializeResult(Serializable result) throws IOException {

@@ -21,6 +21,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.StreamingQuery;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -169,6 +170,47 @@ class SparkInputTest {
     assertThat(loadRows("csv", directory + "/venue_*").count()).isEqualTo(1);
   }
 
+  @Test
+  void reportsFileThatChangedAfterTheListing() throws IOException {
+    writeFile("a.csv", "id\na\n");
+    SparkInput input =
+        new SparkInput(SESSION, "csv", Map.of(), LiveManifestLookup.NONE, directory.toString());
+    input.checkUnchanged();
+
+    writeFile("b.csv", "id\nb\n");
+    assertThatThrownBy(input::checkUnchanged).hasMessageContaining("b.csv: the input changed");
+    writeFile("a.csv", "id\nchanged\n");
+    assertThatThrownBy(input::checkUnchanged).hasMessageContaining("a.csv: the file changed");
+  }
+
+  @Test
+  void readsOnlyCommittedFilesOfStreamingOutput() throws Exception {
+    writeFile("source/a.txt", "a\n");
+    String output = directory + "/output";
+    StreamingQuery query =
+        SESSION
+            .readStream()
+            .text(directory + "/source")
+            .writeStream()
+            .format("json")
+            .option("checkpointLocation", directory + "/checkpoint")
+            .start(output);
+    query.processAllAvailable();
+    query.stop();
+    writeFile("output/part-uncommitted.json", "{\"value\":\"bbbb\"}");
+
+    SparkInput input = new SparkInput(SESSION, "json", Map.of(), LiveManifestLookup.NONE, output);
+    assertThat(input.loadRows().count()).isEqualTo(1);
+    assertThat(
+            input
+                .selectRecords("value", List.of())
+                .records()
+                .validateRows(0)
+                .totals()
+                .getRawBytes())
+        .isEqualTo(1);
+  }
+
   private String writeFile(String name, String text) throws IOException {
     Files.createDirectories(directory.resolve(name).getParent());
     return Files.writeString(directory.resolve(name), text).toString();
@@ -180,6 +222,6 @@ class SparkInputTest {
 
   private static Dataset<Row> loadRows(String format, Map<String, String> options, String input)
       throws IOException {
-    return SparkInput.loadRows(SESSION, format, options, LiveManifestLookup.NONE, input);
+    return new SparkInput(SESSION, format, options, LiveManifestLookup.NONE, input).loadRows();
   }
 }

@@ -184,7 +184,8 @@ final class StandaloneCluster implements AutoCloseable {
     Files.createDirectory(jarDirectory);
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       if (entry.endsWith(".jar")
-          && !entry.matches(".*/(flipstore-[^/]*|(awssdk|hash4j|picocli|client5|core5)/.*)")) {
+          && !entry.matches(
+              ".*/(flipstore-[^/]*|(awssdk|hardwood|hash4j|picocli|client5|core5)/.*)")) {
         Files.createSymbolicLink(
             jarDirectory.resolve(Path.of(entry).getFileName()), Path.of(entry));
       }

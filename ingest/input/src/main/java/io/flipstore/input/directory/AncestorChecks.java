@@ -3,6 +3,7 @@ package io.flipstore.input.directory;
 import io.flipstore.objectstore.BlobAccessDeniedException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,6 @@ public final class AncestorChecks {
       Pattern.compile("part-.*|\\d+_\\d+.*|.+=.*|" + DirectoryChecks.TEMPORARY_NAME);
 
   /** Lists the directories of one file system. */
-  @FunctionalInterface
   public interface NameLister {
     /**
      * Returns the names in {@code directory}, an absolute path that ends with a slash.
@@ -23,11 +23,19 @@ public final class AncestorChecks {
      * @param includesFiles if false, the names of subdirectories are sufficient
      */
     List<String> listNames(String directory, boolean includesFiles) throws IOException;
+
+    /**
+     * Returns the modification time of the file at {@code absolutePath}, or empty if it is absent.
+     */
+    Optional<Instant> findModificationTime(String absolutePath) throws IOException;
   }
+
+  /** The temporary name of a job in a directory, and the time of that directory's marker. */
+  private record UncommittedOutput(String temporaryName, Optional<Instant> successTime) {}
 
   private final String urlPrefix;
   private final NameLister lister;
-  private final Map<String, Optional<String>> temporaryNamesByDirectory = new HashMap<>();
+  private final Map<String, Optional<UncommittedOutput>> outputsByDirectory = new HashMap<>();
 
   /** {@code urlPrefix} precedes the paths in messages. */
   public AncestorChecks(String urlPrefix, NameLister lister) {
@@ -35,39 +43,52 @@ public final class AncestorChecks {
     this.lister = lister;
   }
 
-  /** Checks each directory above {@code absolutePath} that the user may list. */
-  public void checkAncestors(String input, String absolutePath) throws IOException {
+  /**
+   * Checks each directory above {@code absolutePath} that the user may list.
+   *
+   * @param dataTime the modification time of the newest data file at or below {@code absolutePath}
+   */
+  public void checkAncestors(String input, String absolutePath, Instant dataTime)
+      throws IOException {
     boolean isJobOutput = true;
     String path = absolutePath.replaceFirst("/$", "");
     while (!path.isEmpty()) {
       String directory = path.substring(0, path.lastIndexOf('/') + 1);
       isJobOutput &= JOB_OUTPUT_NAME.matcher(path.substring(directory.length())).matches();
-      Optional<String> temporaryName = temporaryNamesByDirectory.get(directory);
-      if (temporaryName == null) {
-        temporaryName = inspectDirectory(input, directory);
-        temporaryNamesByDirectory.put(directory, temporaryName);
+      Optional<UncommittedOutput> output = outputsByDirectory.get(directory);
+      if (output == null) {
+        output = inspectDirectory(input, directory);
+        outputsByDirectory.put(directory, output);
       }
-      if (isJobOutput && temporaryName.isPresent()) {
+      if (isJobOutput
+          && output.isPresent()
+          && output
+              .get()
+              .successTime()
+              .filter(time -> DirectoryChecks.isCommittedBy(dataTime, time))
+              .isEmpty()) {
         throw DirectoryChecks.createUncommittedError(
-            input, urlPrefix + directory + temporaryName.get());
+            input, urlPrefix + directory + output.get().temporaryName());
       }
+
       path = directory.substring(0, directory.length() - 1);
     }
   }
 
-  /**
-   * Fails if {@code directory} has a table format, and returns the name of its uncommitted output.
-   */
-  private Optional<String> inspectDirectory(String input, String directory) throws IOException {
+  /** Fails if {@code directory} has a table format, and returns its uncommitted output. */
+  private Optional<UncommittedOutput> inspectDirectory(String input, String directory)
+      throws IOException {
     List<String> names = listNames(directory, false);
     TableFormat.checkNoMarker(
         input, urlPrefix + directory, names, name -> listNames(directory + name + "/", true));
     Optional<String> temporaryName =
         names.stream().filter(DirectoryChecks.TEMPORARY_NAME.asMatchPredicate()).findFirst();
     return temporaryName.isEmpty()
-            || listNames(directory, true).contains(DirectoryChecks.SUCCESS_MARKER)
         ? Optional.empty()
-        : temporaryName;
+        : Optional.of(
+            new UncommittedOutput(
+                temporaryName.get(),
+                lister.findModificationTime(directory + DirectoryChecks.SUCCESS_MARKER)));
   }
 
   private List<String> listNames(String directory, boolean includesFiles) throws IOException {

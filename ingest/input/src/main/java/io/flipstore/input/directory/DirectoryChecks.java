@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** Refuses an input directory whose data files are not exactly the rows of a table. */
 public final class DirectoryChecks {
-  static final String SUCCESS_MARKER = "_SUCCESS";
+  public static final String SUCCESS_MARKER = "_SUCCESS";
   // Uncommitted output of Hadoop's committers and shell, Spark, Hive, Beam and Flink.
   static final Pattern TEMPORARY_NAME =
       Pattern.compile(
@@ -75,7 +75,33 @@ public final class DirectoryChecks {
           name -> getEntries(directory + name + "/").keySet());
       checkCommitted(directory);
       checkTransactions(directory);
+      Map<String, Instant> files = new TreeMap<>(getEntries(directory));
+      files.keySet().removeIf(name -> entriesByDirectory.containsKey(directory + name + "/"));
+      new PartNumberChecks(input, directory, files, findSuccessTime(directory)).checkParts();
     }
+  }
+
+  /** Returns the modification time of the newest visible file, or {@link Instant#MIN}. */
+  public Instant getDataTime() {
+    return getEntries(root).entrySet().stream()
+        .filter(entry -> !isHidden(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .max(Instant::compareTo)
+        .orElse(Instant.MIN);
+  }
+
+  /** Returns whether a marker of {@code successTime} was written after data of {@code dataTime}. */
+  static boolean isCommittedBy(Instant dataTime, Instant successTime) {
+    return !dataTime.isAfter(successTime.plus(TIME_RESOLUTION));
+  }
+
+  /** Returns the time of the nearest marker in {@code directory} or above it within the input. */
+  private Optional<Instant> findSuccessTime(String directory) {
+    Instant time = getEntries(directory).get(SUCCESS_MARKER);
+    return time != null || directory.equals(root)
+        ? Optional.ofNullable(time)
+        : findSuccessTime(
+            directory.substring(0, directory.lastIndexOf('/', directory.length() - 2) + 1));
   }
 
   private Map<String, Instant> getEntries(String directory) {
@@ -95,8 +121,7 @@ public final class DirectoryChecks {
         || !isHidden(temporaryName.get())
         || entries.entrySet().stream()
             .anyMatch(entry ->
-                !isHidden(entry.getKey())
-                    && entry.getValue().isAfter(successTime.plus(TIME_RESOLUTION)))) {
+                !isHidden(entry.getKey()) && !isCommittedBy(entry.getValue(), successTime))) {
       throw createUncommittedError(input, directory + temporaryName.get());
     }
   }

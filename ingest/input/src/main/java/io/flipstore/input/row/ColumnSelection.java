@@ -3,6 +3,7 @@ package io.flipstore.input.row;
 import io.flipstore.format.Manifest;
 import io.flipstore.input.InputException;
 import java.io.IOException;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The key and value columns of a build, by name. */
-public record ColumnSelection(String keyColumn, List<String> valueColumns, ValueRule valueRule) {
+public record ColumnSelection(String keyColumn, List<String> valueColumns, ValueRule valueRule)
+    implements Serializable {
   /** How the value columns were selected. */
   public enum ValueRule {
     /** By the user. A column that a file lacks is null in that file's rows. */

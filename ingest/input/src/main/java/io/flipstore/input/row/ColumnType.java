@@ -1,6 +1,7 @@
 package io.flipstore.input.row;
 
 import io.flipstore.protocol.PrintableText;
+import java.io.Serializable;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param children the members of a struct, the element of a list, or the key and value of a map
  * @param isInferred whether the type comes from text rather than from a schema
  */
-public record ColumnType(
-    Kind kind, int scale, Map<String, ColumnType> children, boolean isInferred) {
+public record ColumnType(Kind kind, int scale, Map<String, ColumnType> children, boolean isInferred)
+    implements Serializable {
   /** A type without its parameters. */
   public enum Kind {
     /** Every value is null, or the column is CSV text that is stored alone. */

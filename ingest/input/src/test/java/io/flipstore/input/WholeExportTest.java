@@ -1,0 +1,158 @@
+package io.flipstore.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.objectstore.BlobInfo;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.InMemoryBlobStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An input must be the whole, finished export that the user named, on a disk and in a bucket. */
+class WholeExportTest {
+  private final Instant today = Instant.now();
+  private final Instant yesterday = today.minus(Duration.ofDays(1));
+  private static final String JOB = "-0a1b2c3d-0000-4000-8000-0123456789ab-c000.snappy.parquet";
+
+  @TempDir Path directory;
+  private final Map<String, Instant> timesByKey = new HashMap<>();
+  private final BlobStore store =
+      new InMemoryBlobStore() {
+        @Override
+        public List<BlobInfo> list(String keyPrefix) throws IOException {
+          return super.list(keyPrefix).stream()
+              .map(object ->
+                  new BlobInfo(
+                      object.key(),
+                      object.sizeBytes(),
+                      timesByKey.get(object.key()),
+                      object.entityTag()))
+              .toList();
+        }
+      };
+
+  @Test
+  void markerOfEarlierJobCommitsOnlyOlderPartitions() throws IOException {
+    createFiles(yesterday, "export/day=1/part-00000", "export/_SUCCESS");
+    createFiles(today, "export/day=2/part-00000", "export/_temporary/0/part-00001");
+
+    assertRefused("export/day=2", "failed or is still running");
+    assertRefused("export/day=2/part-00000", "failed or is still running");
+    assertFileCount("export/day=1", 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".csv.gz", JOB, "-of-00004"})
+  void gapInPartNumbersNeedsMarker(String suffix) throws IOException {
+    createFiles(today, "a/part-00000" + suffix, "a/part-00001" + suffix, "a/part-00003" + suffix);
+    assertRefused("a", "has no part 2");
+
+    createFiles(today, "a/_SUCCESS");
+    assertFileCount("a", 3);
+  }
+
+  @Test
+  void markerOfEarlierJobExcusesNoGap() throws IOException {
+    createFiles(
+        yesterday, "a/_SUCCESS", "b/_SUCCESS", "b/part-00000" + JOB.replace("0a1b", "ffff"));
+    createFiles(today, "a/part-00000", "a/part-00002", "b/part-00001" + JOB);
+
+    assertRefused("a", "has no part 1");
+    assertRefused("b", "has no part 0");
+  }
+
+  @Test
+  void acceptsOrdinaryGapsAndTimes() throws IOException {
+    createFiles(yesterday, "copy/_SUCCESS", "appended/data_0.csv", "years/sales_2026.csv");
+    createFiles(today, "copy/part-00000" + JOB, "copy/part-00005" + JOB, "appended/data_1.csv");
+    createFiles(today, "hive/day=1/part-00002", "hive/day=1/part-00007", "years/sales_2024.csv");
+    createFiles(today, "one/part-00001.csv", "one/part-00002.csv", "skew/data_0.csv");
+    createFiles(today.minus(Duration.ofMinutes(50)), "skew/data_1.csv");
+
+    for (String input : List.of("copy", "appended", "hive", "hive/day=1", "years", "one", "skew")) {
+      assertFileCount(input, 2);
+    }
+  }
+
+  @Test
+  void refusesHighestPartsOfEarlierExport() throws IOException {
+    createFiles(today, "a/data_0.csv", "a/data_1.csv", "a/_SUCCESS");
+    createFiles(yesterday, "a/data_2.csv", "a/data_10.csv");
+
+    assertRefused("a", "data_2.csv and all later parts are over an hour older");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cookies, cookies_2025-03-01.csv",
+    "cookies, cookies_01-03-2025.csv",
+    "cookies, cookies_0.csv cookies_20250301.csv",
+    "cookies, cookies_2025-03-01_0000_part_00",
+    "cookies, cookies_0000_part_00 cookies_0000_part_00.bak",
+    "cookies_2025, cookies_2025-03-01.csv",
+    "run1, run10.csv run11.csv",
+    "run1, run100000_part_00"
+  })
+  void similarNamesDoNotReplaceMissingInput(String prefix, String names) throws IOException {
+    createFiles(today, names.split(" ", -1));
+
+    assertThatThrownBy(() -> listFiles("s3://bucket/" + prefix))
+        .hasMessageContaining("no object or directory has this name");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "venue_, venue_0001_part_00.parquet venue_0003_part_00.parquet",
+    "day20270108, day20270108000.gz day20270108001.gz",
+    "users, users_0_0_0.csv.gz users_0_1_0.csv.gz",
+    "users-, users-000000000000.csv users-000000000001.csv",
+    "part-, part-00000" + JOB + " part-00003" + JOB + " _SUCCESS",
+    "part-0000, part-00000 part-00001"
+  })
+  void prefixSelectsPartsOfOneExport(String prefix, String names) throws IOException {
+    createFiles(today, names.split(" ", -1));
+
+    assertThat(listFiles("s3://bucket/" + prefix)).hasSize(2);
+  }
+
+  private void createFiles(Instant time, String... names) throws IOException {
+    for (String name : names) {
+      Path file = directory.resolve(name);
+      Files.createDirectories(file.getParent());
+      store.putFile(name, Files.writeString(file, "key\n"));
+      Files.setLastModifiedTime(file, FileTime.from(time));
+      timesByKey.put(name, time);
+    }
+  }
+
+  private Map<InputFile, String> listFiles(String input) throws IOException {
+    return new InputLister(List.of(input), bucket -> store).listFiles();
+  }
+
+  private void assertRefused(String input, String expectedText) {
+    for (String root : List.of(directory + "/", "s3://bucket/")) {
+      assertThatThrownBy(() -> listFiles(root + input))
+          .isInstanceOf(InputException.class)
+          .hasMessageContaining(expectedText);
+    }
+  }
+
+  private void assertFileCount(String input, int expectedCount) throws IOException {
+    for (String root : List.of(directory + "/", "s3://bucket/")) {
+      assertThat(listFiles(root + input)).as(root + input).hasSize(expectedCount);
+    }
+  }
+}

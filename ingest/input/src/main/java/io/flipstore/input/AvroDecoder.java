@@ -36,7 +36,7 @@ final class AvroDecoder implements FileDecoder {
   private final byte[] copyBuffer = new byte[DataFileConstants.DEFAULT_SYNC_INTERVAL];
   private long nextRow = 1;
 
-  private record Blocks(InputStream stream, long firstRow, long rowCount) {}
+  private record Blocks(InputStream stream, long firstRow, long rowCount, int emptyBlockCount) {}
 
   AvroDecoder(FileContent content, int splitBytes) throws IOException {
     this.content = content;
@@ -89,6 +89,12 @@ final class AvroDecoder implements FileDecoder {
         }
         output.emitRow(blocks.firstRow() + index);
       }
+      // The container compares a block's row count with its size only when it moves past the block.
+      for (int index = 0; index <= blocks.emptyBlockCount(); index++) {
+        if (container.hasNext()) {
+          throw new IOException("an Avro block has more rows than its row count");
+        }
+      }
     }
     return true;
   }
@@ -113,6 +119,7 @@ final class AvroDecoder implements FileDecoder {
     InputStream input = new TeeInputStream(content.getStream(), blocks);
     BinaryDecoder decoder = createUnbufferedDecoder(input);
     long firstRow = nextRow;
+    int emptyBlockCount = 0;
     while (blocks.size() < splitBytes
         && Decompression.peekSignature(content.getStream()).length > 0) {
       long rowCount = decoder.readLong();
@@ -122,12 +129,13 @@ final class AvroDecoder implements FileDecoder {
             "invalid Avro block: " + rowCount + " rows in " + blockBytes + " bytes");
       }
       nextRow += rowCount;
+      emptyBlockCount += rowCount == 0 ? 1 : 0;
       IOUtils.skipFully(input, blockBytes, () -> copyBuffer);
       checkSyncMarker(decoder);
     }
     return blocks.size() == 0
         ? null
-        : new Blocks(blocks.toInputStream(), firstRow, nextRow - firstRow);
+        : new Blocks(blocks.toInputStream(), firstRow, nextRow - firstRow, emptyBlockCount);
   }
 
   /** Zero bytes parse as blocks without rows, which the container would never read or check. */

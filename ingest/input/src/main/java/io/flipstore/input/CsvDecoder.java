@@ -1,8 +1,11 @@
 package io.flipstore.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
+import io.flipstore.input.row.MalformedRows;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +17,9 @@ final class CsvDecoder extends TextDecoder {
   private final CsvSyntax syntax;
   private final boolean hasHeaderRow;
   private final Header header;
+  private final InputFile file;
+  private final BufferPool buffers;
+  private volatile @Nullable TotalsRow totalsRow;
   private boolean hasTrailingDelimiter;
   private @Nullable RepeatedHeader repeatedHeader;
   private volatile ColumnType columnType = ColumnType.UNKNOWN;
@@ -23,6 +29,8 @@ final class CsvDecoder extends TextDecoder {
     super(content, settings, syntax, buffers);
     this.settings = settings;
     this.syntax = syntax;
+    this.buffers = buffers;
+    file = content.getFile();
     hasHeaderRow = settings.csv().columnNames().isEmpty();
     header =
         hasHeaderRow ? readHeader() : new Header(getFileName(), settings.csv().columnNames(), "");
@@ -37,6 +45,10 @@ final class CsvDecoder extends TextDecoder {
   public void selectColumns(ColumnMapping mapping) throws InputException {
     if (hasHeaderRow) {
       CsvHeaderChecks.checkDefaultColumns(header, mapping, settings);
+    }
+    int columnCount = header.getColumnNames().size();
+    if (repeatedHeader != null && mapping.keyIndex() < columnCount) {
+      totalsRow = new TotalsRow(columnCount, mapping.keyIndex(), syntax);
     }
     // Only a JSON value distinguishes a string from a number with the same text.
     if (mapping.valueIndexes().size() > 1) {
@@ -57,6 +69,10 @@ final class CsvDecoder extends TextDecoder {
     int keyIndex = output.encoder().getMapping().keyIndex();
     CsvRowParser parser =
         new CsvRowParser(settings.csv(), syntax, tokenizer, output.encoder(), columnCount);
+    TotalsRow totals = totalsRow;
+    long lastLine = 0;
+    int lastKeyStart = 0;
+    int lastKeyLength = 0;
     while (tokenizer.readRecord()) {
       if (hasTrailingDelimiter && tokenizer.getFieldCount() > columnCount) {
         tokenizer.removeEmptyLastField();
@@ -70,10 +86,46 @@ final class CsvDecoder extends TextDecoder {
               : parser.parseRow();
       if (problem == null) {
         output.emitRow(tokenizer.getLine());
+        if (totals != null) {
+          lastKeyStart = tokenizer.getFieldStart(keyIndex);
+          lastKeyLength = tokenizer.getFieldLength(keyIndex);
+          if (lastLine == 0) {
+            totals.addKey(
+                tokenizer.getLine(), new String(split.text(), lastKeyStart, lastKeyLength, UTF_8));
+          }
+          lastLine = tokenizer.getLine();
+        }
       } else {
         output.rejectRow(tokenizer.getLine(), problem);
       }
     }
+    if (totals != null && lastLine > 0) {
+      totals.addKey(lastLine, new String(split.text(), lastKeyStart, lastKeyLength, UTF_8));
+    }
+  }
+
+  /** Reads the file again if its last row may be one of sums. */
+  @Override
+  public void checkFile(MalformedRows malformedRows) throws IOException {
+    TotalsRow totals = totalsRow;
+    if (totals == null || !totals.isSuspected()) {
+      return;
+    }
+    try (FileContent content = new FileContent(file)) {
+      CsvDecoder decoder = new CsvDecoder(content, settings, syntax, buffers);
+      for (TextSplit split = decoder.takeSplit(); split != null; split = decoder.takeSplit()) {
+        CsvTokenizer tokenizer = new CsvTokenizer(syntax, split);
+        while (tokenizer.readRecord()) {
+          if (!totals.addRow(tokenizer.getLine(), tokenizer.getFieldStrings())) {
+            return;
+          }
+        }
+        buffers.releaseBuffer(split.text());
+      }
+    }
+    totals
+        .findLine()
+        .ifPresent(line -> malformedRows.addRow(getFileName() + ":", line, TotalsRow.PROBLEM));
   }
 
   private Header readHeader() throws IOException {

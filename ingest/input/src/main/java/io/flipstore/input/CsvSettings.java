@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     differently
  * @param nullTexts the unquoted fields that mean null. If the list is null none does, and {@code
  *     \N} is refused as ambiguous
- * @param allowsHeaderRows whether a row that repeats the header's names is data
+ * @param allowsHeaderRows whether a row that repeats the header's names, or a last row of sums, is
+ *     data
  */
 public record CsvSettings(
     @Nullable Character delimiter,

@@ -165,6 +165,14 @@ final class CsvTokenizer {
     target.setText(text, fieldStarts[index], fieldLengths[index]);
   }
 
+  int getFieldStart(int index) {
+    return fieldStarts[index];
+  }
+
+  int getFieldLength(int index) {
+    return fieldLengths[index];
+  }
+
   List<String> getFieldStrings() {
     return IntStream.range(0, fieldCount)
         .mapToObj(index -> new String(text, fieldStarts[index], fieldLengths[index], UTF_8))

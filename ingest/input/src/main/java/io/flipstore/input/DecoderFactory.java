@@ -85,6 +85,10 @@ final class DecoderFactory implements AutoCloseable {
       problem = "a value or the schema is nested too deeply";
     } else if (getRootCause(cause) instanceof StreamConstraintsException limit) {
       problem = "in the schema, " + JsonLinesParser.describeLimit(limit);
+    } else if (problem.contains("maxWorkingSetBytes")) {
+      problem =
+          problem.replaceFirst(" \\(hardwood[^)]*\\)", "")
+              + ". Raise the heap with FLIPSTORE_JAVA_OPTIONS=-Xmx, or write smaller pages";
     } else if (cause instanceof AccessDeniedException) {
       problem = "permission denied";
     } else if (cause instanceof CharacterCodingException) {

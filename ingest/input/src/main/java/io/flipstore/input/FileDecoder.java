@@ -3,6 +3,7 @@ package io.flipstore.input;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.Header;
+import io.flipstore.input.row.MalformedRows;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
@@ -28,6 +29,9 @@ interface FileDecoder extends Closeable {
 
   /** Passes the rows of the next split to {@code output}, and returns false if none was left. */
   boolean readNextSplit(RowOutput output) throws IOException;
+
+  /** Checks the file as a whole, after its last split. The decoder may be closed. */
+  default void checkFile(MalformedRows malformedRows) throws IOException {}
 
   /** Returns the heap that the open decoder needs, other than that of the threads' splits. */
   default long getHeapBytes() {

@@ -77,6 +77,7 @@ final class FileSplitReader implements SplitReader {
       if (openFile.decoder instanceof JsonLinesDecoder) {
         columns.getStatistics().checkRowOriented(openFile.file.name(), 1);
       }
+      requireNonNull(openFile.decoder).checkFile(malformedRows);
       statistics.addFile(openFile.file.name(), columns);
     }
     return hasReadSplit;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.ExportMetadata;
+import io.flipstore.input.directory.LocalNames;
 import io.flipstore.input.directory.PartPrefix;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
@@ -222,6 +223,7 @@ final class InputLister implements AutoCloseable {
               root.relativize(child).toString(),
               Instant.ofEpochMilli(child.toFile().lastModified()));
         } else {
+          LocalNames.checkName(child);
           Instant childTime = addLocalFiles(root, child, checks, files);
           dataTime = childTime.isAfter(dataTime) ? childTime : dataTime;
           if (Files.isSymbolicLink(child)) {

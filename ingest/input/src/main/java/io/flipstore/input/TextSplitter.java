@@ -27,15 +27,25 @@ final class TextSplitter {
   /** Fits a value of the maximum size in which every byte is escaped. */
   static final int MAX_RECORD_BYTES = 40 * 1024 * 1024;
 
-  private record IncompleteRecord(List<byte[]> chunks, int length, long line) {
+  /**
+   * @param scannedLength the length when the text was last found to have no boundary
+   * @param mayHaveBoundary whether a line break was appended since then
+   */
+  private record IncompleteRecord(
+      List<byte[]> chunks, int length, long line, int scannedLength, boolean mayHaveBoundary) {
     IncompleteRecord(long line) {
-      this(List.of(), 0, line);
+      this(List.of(), 0, line, 0, false);
     }
 
-    IncompleteRecord appendChunk(byte[] text, int start, int end) {
+    IncompleteRecord(long line, byte[] text, int start, int end) {
+      this(List.of(Arrays.copyOfRange(text, start, end)), end - start, line, end - start, false);
+    }
+
+    IncompleteRecord appendChunk(byte[] text, int start, int end, boolean hasLineBreak) {
       List<byte[]> allChunks = new ArrayList<>(chunks);
       allChunks.add(Arrays.copyOfRange(text, start, end));
-      return new IncompleteRecord(allChunks, length + end - start, line);
+      return new IncompleteRecord(
+          allChunks, length + end - start, line, scannedLength, mayHaveBoundary || hasLineBreak);
     }
 
     boolean hasLineBreak() {
@@ -132,10 +142,15 @@ final class TextSplitter {
     // The step runs on whichever thread is ready last, so the chain never waits for a wake-up.
     return previousHandoff
         .thenApply(record -> {
-          if (firstLineBreak == bufferEnd) {
-            // Joining and scanning a long record at each of its ranges would take quadratic time.
+          // Joining and scanning a long record at each of its ranges would take quadratic time, so
+          // it is scanned only if it may have ended, and has doubled since the last scan.
+          boolean hasLineBreak = firstLineBreak < bufferEnd;
+          if ((!hasLineBreak && !record.mayHaveBoundary())
+              || record.length() + length
+                  < Math.min(2L * record.scannedLength(), MAX_RECORD_BYTES)) {
+
             checkLength(record);
-            handoff.complete(record.appendChunk(buffer, HEADROOM_BYTES, bufferEnd));
+            handoff.complete(record.appendChunk(buffer, HEADROOM_BYTES, bufferEnd, hasLineBreak));
             return new TextSplit(buffer, bufferEnd, bufferEnd, record.line());
           }
           TextSplit range = prependRecord(record, buffer, length);
@@ -146,8 +161,8 @@ final class TextSplitter {
                   assumedStart + shift,
                   new Boundary(assumed.index() + shift, assumed.lineCount()));
           handoff.complete(
-              new IncompleteRecord(range.firstLine() + last.lineCount())
-                  .appendChunk(range.text(), last.index(), range.end()));
+              new IncompleteRecord(
+                  range.firstLine() + last.lineCount(), range.text(), last.index(), range.end()));
           return new TextSplit(range.text(), range.start(), last.index(), range.firstLine());
         })
         .join();

@@ -3,10 +3,12 @@ package io.flipstore.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -126,6 +128,22 @@ class WholeExportTest {
     createFiles(today, names.split(" ", -1));
 
     assertThat(listFiles("s3://bucket/" + prefix)).hasSize(2);
+  }
+
+  @Test
+  void refusesLocalNamesThatAreNotUtf8() throws IOException {
+    for (String name : List.of("M%FCller.csv", "M%F6ller.csv")) {
+      Files.writeString(Path.of(URI.create(directory.toUri() + name)), "key\n");
+    }
+
+    assertThatThrownBy(() -> listFiles(directory.toString()))
+        .hasMessageContaining("ller.csv: the name is not valid");
+  }
+
+  @Test
+  void invalidPercentEscapesStayDistinct() {
+    assertThat(PartitionPath.parsePath("a=M%FCller/b=M%F6ller/c=M%C3%BCller/").values())
+        .containsExactly("M%FCller", "M%F6ller", "M\u00fcller");
   }
 
   private void createFiles(Instant time, String... names) throws IOException {

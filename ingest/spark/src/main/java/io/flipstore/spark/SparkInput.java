@@ -11,6 +11,7 @@ import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,6 +59,7 @@ final class SparkInput {
           "xml",
           Map.of("mode", "FAILFAST"));
 
+  private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
   private static final Set<String> SCHEMA_FORMATS = Set.of("parquet", "orc", "avro");
 
   /** The records of the input, and the columns that they come from. */
@@ -137,6 +139,7 @@ final class SparkInput {
   Dataset<Row> loadRows() throws IOException {
     DataFrameReader reader = createReader(options);
     Dataset<Row> rows = loadFiles(reader);
+    limitBatchSize(rows.columns().length);
     StructType schema = correctDirectoryTypes(rows.schema());
     if (!schema.equals(rows.schema())) {
       rows = loadFiles(reader.schema(schema));
@@ -144,7 +147,7 @@ final class SparkInput {
     if (format.equals("csv")) {
       SparkCsvChecks.checkRows(rows, options);
     }
-    return convertNullDirectories(rows, options.get("nullValue"));
+    return convertNullDirectories(decodeDirectories(rows), options.get("nullValue"));
   }
 
   private Selected selectRows(@Nullable String keyColumn, List<String> valueColumns)
@@ -177,6 +180,16 @@ final class SparkInput {
         .option("ignoreMissingFiles", false)
         .options(requireNonNull(FILE_FORMAT_OPTIONS.get(format)))
         .options(userOptions);
+  }
+
+  /** Spark's readers allocate the same number of rows for every column, however many there are. */
+  private void limitBatchSize(int columnCount) {
+    for (String name :
+        List.of(
+            "spark.sql.parquet.columnarReaderBatchSize", "spark.sql.orc.columnarReaderBatchSize")) {
+      int maxRowCount = 1 + MAX_BATCH_VALUE_COUNT / Math.max(1, columnCount);
+      session.conf().set(name, Math.min(Long.parseLong(session.conf().get(name)), maxRowCount));
+    }
   }
 
   /** Returns the columns of one file, without those of its directories. */
@@ -246,6 +259,44 @@ final class SparkInput {
             .toArray(StructField[]::new));
   }
 
+  /** Spark decodes each percent escape as one character, but PyArrow and DuckDB escape UTF-8. */
+  private Dataset<Row> decodeDirectories(Dataset<Row> rows) {
+    Map<String, Map<String, String>> correctionsByColumn =
+        new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (String path : listing.getRelativePaths().values()) {
+      Map<String, String> sparkTexts = PartitionPath.parsePath(path, StandardCharsets.ISO_8859_1);
+      PartitionPath.parsePath(path)
+          .forEach((name, text) -> {
+            String sparkText = sparkTexts.getOrDefault(name, text);
+            if (!sparkText.equals(text)) {
+              correctionsByColumn
+                  .computeIfAbsent(name, unused -> new TreeMap<>())
+                  .put(sparkText, text);
+            }
+          });
+    }
+    Dataset<Row> decoded = rows;
+    for (String name : rows.columns()) {
+      Map<String, String> corrections = correctionsByColumn.get(name);
+      if (corrections != null) {
+        Column texts =
+            functions.map_from_arrays(
+                functions.lit(corrections.keySet().toArray(String[]::new)),
+                functions.lit(corrections.values().toArray(String[]::new)));
+        decoded =
+            decoded.withColumn(
+                name,
+                functions.coalesce(
+                    functions.try_element_at(texts, getColumn(name)), getColumn(name)));
+      }
+    }
+    return decoded;
+  }
+
+  private static Column getColumn(String name) {
+    return functions.col("`" + name.replace("`", "``") + "`");
+  }
+
   private Dataset<Row> convertNullDirectories(Dataset<Row> rows, @Nullable String nullText)
       throws InputException {
     Set<String> nullDirectoryColumns = new HashSet<>();
@@ -269,7 +320,7 @@ final class SparkInput {
                 + " is NULL; pass --option nullValue=NULL if that means null, as from DuckDB, or --option nullValue= if it is text");
       }
       if (nullText.equals(PartitionPath.DUCKDB_NULL_TEXT)) {
-        Column column = functions.col("`" + name.replace("`", "``") + "`");
+        Column column = getColumn(name);
         converted =
             converted.withColumn(
                 name, functions.when(column.cast("string").notEqual(nullText), column));

@@ -7,9 +7,11 @@ import io.flipstore.input.StreamedFile;
 import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.ExportMetadata;
+import io.flipstore.input.directory.LocalNames;
 import io.flipstore.input.directory.PartitionPath;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -178,6 +180,17 @@ final class SparkListing {
     Path pattern = new Path(input);
     FileSystem fileSystem = pattern.getFileSystem(configuration.value().value());
     AncestorChecks ancestorChecks = new AncestorChecks("", new HadoopNameLister(fileSystem));
+    for (Path path = fileSystem.makeQualified(pattern);
+        isLocal(fileSystem) && !path.isRoot();
+        path = path.getParent()) {
+      if (GLOB_CHARACTER.matcher(path.getName()).find()) {
+        for (FileStatus parent : findMatches(fileSystem, path.getParent().toString())) {
+          if (parent.isDirectory()) {
+            checkLocalNames(fileSystem, parent.getPath());
+          }
+        }
+      }
+    }
     FileStatus[] matches = findMatches(fileSystem, input);
     if (matches.length == 0) {
       throw new InputException(
@@ -281,6 +294,7 @@ final class SparkListing {
       DirectoryChecks checks,
       Map<String, FileStatus> files)
       throws IOException {
+    checkLocalNames(fileSystem, directory);
     for (FileStatus child : fileSystem.listStatus(directory)) {
       String name = child.getPath().getName();
       if (child.isDirectory() && !DirectoryChecks.isHidden(name)) {
@@ -288,6 +302,28 @@ final class SparkListing {
       } else if (checks.addEntry(
           prefix + name, Instant.ofEpochMilli(child.getModificationTime()))) {
         files.put(prefix + name, child);
+      }
+    }
+  }
+
+  private static boolean isLocal(FileSystem fileSystem) {
+    return "file".equals(fileSystem.getUri().getScheme());
+  }
+
+  /** Hadoop's local file system omits a name that it cannot decode, and a dangling link. */
+  private static void checkLocalNames(FileSystem fileSystem, Path directory) throws IOException {
+    if (!isLocal(fileSystem)) {
+      return;
+    }
+    try (var children =
+        Files.newDirectoryStream(java.nio.file.Path.of(directory.toUri().getPath()))) {
+      for (var child : children) {
+        if (!DirectoryChecks.isHidden(child.getFileName().toString())) {
+          LocalNames.checkName(child);
+          if (!Files.exists(child)) {
+            throw new InputException(child + ": no such file or directory");
+          }
+        }
       }
     }
   }

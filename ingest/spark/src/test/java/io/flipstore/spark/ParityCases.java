@@ -9,6 +9,7 @@ import io.flipstore.input.InputSettings;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -171,6 +172,24 @@ final class ParityCases {
         "b.csv",
         "key,v\nb,2\n");
     addText("gap", "csv", "has no part 1", "part-00000", "key\na\n", "part-00002", "key\nb\n");
+    // Java's file API can create such a name only from a URI.
+    Files.writeString(
+        Path.of(
+            URI.create(
+                writeText("latin1_name/a.csv", "key\na\n").getParent().toUri() + "M%FCller.csv")),
+        "key\nb\n");
+    addCase(
+        "latin1_name",
+        "csv",
+        directory.resolve("latin1_name"),
+        Map.of(),
+        "M%FCller.csv: the name is not valid");
+    addCase(
+        "latin1_glob",
+        "csv",
+        directory.resolve("latin1_name/*.csv"),
+        Map.of(),
+        "M%FCller.csv: the name is not valid");
     addCase(
         "latin1",
         "csv",
@@ -295,7 +314,7 @@ final class ParityCases {
         "damaged-page.parquet");
     Path typed =
         writeBytes(
-            "typed/v=1.10/n=089440434161094012346/t=2027-01-08 10%3A00%3A00/d=2027-01-08/a.parquet",
+            "typed/v=1.10/n=089440434161094012346/t=2027-01-08 10%3A00%3A00/d=Z%C3%BCrich %FC/a.parquet",
             valid);
     Path root = typed.getParent().getParent().getParent().getParent().getParent();
     expectations.add(

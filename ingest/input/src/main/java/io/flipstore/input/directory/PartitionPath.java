@@ -2,7 +2,10 @@ package io.flipstore.input.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -23,11 +26,18 @@ public final class PartitionPath {
 
   /** Returns the decoded text of each column. */
   public static Map<String, String> parsePath(String path) {
+    return parsePath(path, UTF_8);
+  }
+
+  /** Decodes the bytes of percent escapes with {@code charset}. */
+  public static Map<String, String> parsePath(String path, Charset charset) {
     Map<String, String> texts = new LinkedHashMap<>();
     DIRECTORY
         .matcher(path)
         .results()
-        .forEach(match -> texts.put(decodeEscapes(match.group(1)), decodeEscapes(match.group(2))));
+        .forEach(match ->
+            texts.put(
+                decodeEscapes(match.group(1), charset), decodeEscapes(match.group(2), charset)));
     return texts;
   }
 
@@ -36,10 +46,21 @@ public final class PartitionPath {
     return text.equals(DUCKDB_NULL_TEXT) && !SPARK_FILE.matcher(path).find();
   }
 
-  /** Unlike in a URL, a plus sign and a percent sign without two digits are literal. */
-  private static String decodeEscapes(String text) {
+  /**
+   * Unlike in a URL, a plus sign and a percent sign without two digits are literal. So are escapes
+   * that are invalid in {@code charset}, because a replacement character would merge values.
+   */
+  private static String decodeEscapes(String text, Charset charset) {
     return PERCENT_ESCAPES
         .matcher(text)
-        .replaceAll(match -> Matcher.quoteReplacement(URLDecoder.decode(match.group(), UTF_8)));
+        .replaceAll(match -> {
+          byte[] bytes = HexFormat.of().withPrefix("%").parseHex(match.group());
+          try {
+            return Matcher.quoteReplacement(
+                charset.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+          } catch (CharacterCodingException e) {
+            return match.group();
+          }
+        });
   }
 }

@@ -1,0 +1,21 @@
+# Valid files exhausted the heap or took quadratic time
+
+**Found by.** A model testing the builders (`ingest-10`, `ingest-K33`), and the timing of input shapes.
+
+**Symptom.** Four of DuckDB's default files with 1 KB values failed with `-Xmx2g`. So did a `DELTA_BYTE_ARRAY` page that repeats a
+large value. Quoted CSV fields full of line breaks took quadratic time.
+
+**Cause.** Hardwood 1.0.1 kept eight decoded pages per column, and the scheduler assumed 64 MiB per local file. `TextSplitter`
+copied and scanned an open record again for every range.
+
+**Fix.** Hardwood 1.1.0 bounds its read-ahead. The scheduler counts two row groups for every open file, by the largest file so
+far. An open CSV record is scanned again only once it has doubled.
+
+**Measured.** Four files of DuckDB 1.5.1, with 2.4 million values of 1 KB, build with `-Xmx1g` on 16 threads. One of them builds
+with `-Xmx512m`, also as PyArrow 25 and Polars 1.44 write it.
+
+**Open.** Hardwood decodes a page whole. A page of 600 MB of repeated values is now refused with its size and the way to proceed,
+before any allocation, but it does not build in a smaller heap. The script `ingest-K33` requires that it does.
+
+**Test.** `LongQuotedFieldTest` counts the scanned bytes. `ParquetPageSizeTest` has the refusal and the expected failure.
+`LargeValueBuildTest` builds in a small heap.

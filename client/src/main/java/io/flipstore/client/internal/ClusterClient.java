@@ -20,7 +20,6 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.LookupHistogram;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +30,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link FlipstoreClient} implementation: validates calls and hands them to an event loop. */
@@ -46,17 +47,25 @@ public final class ClusterClient implements EmbeddedClient {
   private static final Function<LookupResult[], List<LookupResult>> RESULT_LIST = List::of;
 
   private final ClientState state;
-  private final IoWorker[] workers;
+  private final AtomicReferenceArray<IoWorker> workers;
   private final Runnable eventLoopReleaser;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   private ClusterClient(ClientState state, List<EventLoop> eventLoops, Runnable eventLoopReleaser) {
     this.state = state;
     this.eventLoopReleaser = eventLoopReleaser;
-    workers = eventLoops.stream().map(loop -> new IoWorker(state, loop)).toArray(IoWorker[]::new);
-    for (IoWorker worker : workers) {
-      worker.start();
+    workers = new AtomicReferenceArray<>(eventLoops.size());
+    for (int index = 0; index < eventLoops.size(); index++) {
+      int workerIndex = index;
+      workers.set(
+          index,
+          new IoWorker(
+              state,
+              eventLoops.get(index),
+              new LookupRecorder(state),
+              () -> replaceWorker(workerIndex)));
     }
+    listWorkers().forEach(IoWorker::start);
   }
 
   /** Implements {@link EmbeddedClient#connect}. */
@@ -85,7 +94,7 @@ public final class ClusterClient implements EmbeddedClient {
 
   @Override
   public void awaitStartup() {
-    for (IoWorker worker : workers) {
+    for (IoWorker worker : listWorkers()) {
       awaitResult(worker.getStartupResult(), state.settings.bootstrapTimeout());
     }
     if (state.settings.isWarmUpEnabled()) {
@@ -110,7 +119,7 @@ public final class ClusterClient implements EmbeddedClient {
 
   @Override
   public @Nullable String findReadinessFailure() {
-    return Arrays.stream(workers)
+    return listWorkers().stream()
         .map(IoWorker::getReadinessFailure)
         .filter(Objects::nonNull)
         .findFirst()
@@ -200,7 +209,7 @@ public final class ClusterClient implements EmbeddedClient {
   @Override
   public Map<String, LookupHistogram> getLookupHistograms() {
     Map<String, LookupHistogram> totals = new HashMap<>();
-    for (IoWorker worker : workers) {
+    for (IoWorker worker : listWorkers()) {
       worker.getRecorder().addTotalsTo(totals);
     }
     return totals;
@@ -220,18 +229,18 @@ public final class ClusterClient implements EmbeddedClient {
         state.counters.retryCount.sum(),
         state.transport.pingCount.sum(),
         state.counters.crossZoneAnswerCount.sum(),
-        Arrays.stream(workers).mapToInt(IoWorker::getPendingKeyCount).sum(),
-        Arrays.stream(workers).mapToInt(IoWorker::getConnectionCount).sum(),
+        listWorkers().stream().mapToInt(IoWorker::getPendingKeyCount).sum(),
+        listWorkers().stream().mapToInt(IoWorker::getConnectionCount).sum(),
         state.routing.routingLog.getRouting().revision(),
-        Duration.ofNanos(workers[0].getHedgeDelayNanos()));
+        Duration.ofNanos(workers.get(0).getHedgeDelayNanos()));
   }
 
   @Override
   public void close() {
-    if (isClosed.compareAndSet(false, true)) {
+    if (tryMarkClosed()) {
       CompletableFuture<?> closed =
           CompletableFuture.allOf(
-                  Arrays.stream(workers).map(IoWorker::close).toArray(CompletableFuture<?>[]::new))
+                  listWorkers().stream().map(IoWorker::close).toArray(CompletableFuture<?>[]::new))
               .exceptionally(failure -> null)
               .thenCompose(unused -> state.transport.close())
               .thenRun(eventLoopReleaser);
@@ -281,16 +290,40 @@ public final class ClusterClient implements EmbeddedClient {
     return request.future;
   }
 
-  private IoWorker selectWorker() {
-    if (workers.length == 1) {
-      return workers[0];
+  private List<IoWorker> listWorkers() {
+    return IntStream.range(0, workers.length()).mapToObj(workers::get).toList();
+  }
+
+  private void replaceWorker(int index) {
+    IoWorker successor = workers.get(index).createSuccessor();
+    synchronized (workers) {
+      if (!isClosed.get()) {
+        successor.start();
+        workers.set(index, successor);
+      }
     }
-    for (IoWorker worker : workers) {
+  }
+
+  /**
+   * Returns whether this call has marked the client as closed. No worker is replaced afterwards.
+   */
+  private boolean tryMarkClosed() {
+    synchronized (workers) {
+      return isClosed.compareAndSet(false, true);
+    }
+  }
+
+  private IoWorker selectWorker() {
+    if (workers.length() == 1) {
+      return workers.get(0);
+    }
+    for (int index = 0; index < workers.length(); index++) {
+      IoWorker worker = workers.get(index);
       if (worker.getEventLoop().inEventLoop()) {
         return worker;
       }
     }
-    return workers[ThreadLocalRandom.current().nextInt(workers.length)];
+    return workers.get(ThreadLocalRandom.current().nextInt(workers.length()));
   }
 
   private static LookupResult getFirstResult(LookupResult[] results) {

@@ -3,9 +3,11 @@ package io.flipstore.client.internal;
 import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.OverloadedException;
+import io.flipstore.client.UnavailableException;
 import io.flipstore.client.internal.retry.Dispatcher;
 import io.flipstore.client.internal.retry.Failures;
 import io.flipstore.client.internal.retry.Request;
+import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.RoutingSubscription;
 import io.flipstore.client.internal.routing.Startup;
 import io.flipstore.client.internal.transport.Connection;
@@ -13,6 +15,7 @@ import io.flipstore.client.internal.transport.ConnectionListener;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.client.internal.transport.LookupFrame;
+import io.flipstore.client.internal.transport.RestartingEventLoop;
 import io.flipstore.client.internal.transport.SocketConnection;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorReply;
@@ -28,15 +31,20 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one client's dispatcher, connections and routing subscription on one event loop.
  *
  * <p>Callers hand over requests through a queue and wake the loop only if it is not already
  * scheduled, so a burst shares one wake-up and one write per server. One timer serves all lookups.
+ *
+ * <p>Anything that is thrown on the loop, such as the application's {@link OutOfMemoryError}, may
+ * leave this state inconsistent. The worker then fails its requests, closes, and is replaced.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Periodic tasks stop by checking isClosed.
+@SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks check isClosed.
 final class IoWorker implements ConnectionListener {
   private static final int MAX_KEYS_PER_DRAIN = 512;
   private static final long STARTUP_POLL_MILLIS = 5;
@@ -55,6 +63,11 @@ final class IoWorker implements ConnectionListener {
   private final Runnable drainTask = this::drainSubmissions;
   private final Runnable timerTask = this::expireTimers;
   private volatile @Nullable String readinessFailure = "The client has no current routing yet";
+  private final Runnable recoveryTask = this::runPeriodicTask;
+  private final Consumer<Throwable> restartListener = this::recoverFromFailure;
+  private final Runnable replacer;
+  private volatile @Nullable Future<?> periodicTask;
+  private volatile @Nullable Throwable loopFailure;
   private volatile boolean isClosed;
   private volatile int connectionCount;
   private volatile long hedgeDelayNanos;
@@ -68,9 +81,15 @@ final class IoWorker implements ConnectionListener {
   private final ReportSender reports;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
+  private boolean isStartPending = true;
   private boolean hasStarted;
+  private boolean hasExtraSources;
+  private boolean isReplaced;
 
-  IoWorker(ClientState state, EventLoop eventLoop) {
+  /** {@code replacer} installs the {@linkplain #createSuccessor successor} of a failed worker. */
+  IoWorker(ClientState state, EventLoop eventLoop, LookupRecorder recorder, Runnable replacer) {
+    this.recorder = recorder;
+    this.replacer = replacer;
     this.state = state;
     this.eventLoop = eventLoop;
     pool =
@@ -80,8 +99,6 @@ final class IoWorker implements ConnectionListener {
             this,
             SocketConnection::openConnection,
             new SplittableRandom());
-
-    recorder = new LookupRecorder(state);
     dispatcher =
         new Dispatcher(
             pool, state.routing, state.counters, recorder, pendingKeyCount, System.nanoTime());
@@ -90,11 +107,18 @@ final class IoWorker implements ConnectionListener {
   }
 
   void start() {
-    eventLoop.execute(() -> {
-      long nowNanos = System.nanoTime();
-      pool.applyRouting(Routing.EMPTY, nowNanos);
-      pollStartup(new Startup(pool, state.routing, subscription, nowNanos), nowNanos);
-    });
+    periodicTask =
+        eventLoop.scheduleWithFixedDelay(
+            this::runPeriodicTask, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs on the event loop. The successor is not started. */
+  IoWorker createSuccessor() {
+    IoWorker successor = new IoWorker(state, eventLoop, recorder, replacer);
+    // A sidecar's startup also resolves its uncertain versions, so it must run again.
+    successor.hasStarted = hasStarted && state.routing.floorMode != FloorMode.ACROSS_RESTARTS;
+    successor.startupResult.whenComplete(this::completeStartup);
+    return successor;
   }
 
   /** Returns a future that fails at the bootstrap timeout; the worker keeps trying after that. */
@@ -134,7 +158,12 @@ final class IoWorker implements ConnectionListener {
           request, new OverloadedException("Pending lookups exceed max_pending_lookups " + limit));
       return;
     }
-    submissions.add(request);
+    try {
+      submissions.add(request);
+    } catch (OutOfMemoryError e) {
+      pendingKeyCount.addAndGet(-request.keys.length);
+      throw e;
+    }
     if (isClosed) {
       rejectSubmissions();
     } else {
@@ -147,58 +176,99 @@ final class IoWorker implements ConnectionListener {
    */
   CompletableFuture<Void> close() {
     isClosed = true;
+    loopFailure = null;
     return CompletableFuture.runAsync(
         () -> {
-          rejectSubmissions();
-          dispatcher.failAllRequests();
+          failPendingRequests();
           reports.sendReport(System.nanoTime());
           pool.flushConnections();
-          pool.listEndpoints().forEach(Endpoint::close);
-          connectionCount = 0;
-          cancelTimer();
+          closeConnections();
+          stopTasks();
         },
         eventLoop);
   }
 
   @Override
   public void onAnswer(LookupFrame frame, byte @Nullable [] value, long nowNanos) {
-    dispatcher.handleAnswer(frame, value, nowNanos);
+    if (isRunning()) {
+      try {
+        dispatcher.handleAnswer(frame, value, nowNanos);
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
   }
 
   @Override
   public void onDroppedValue(LookupFrame frame, int valueBytes, long nowNanos) {
-    dispatcher.handleDroppedValue(frame, valueBytes, nowNanos);
+    if (isRunning()) {
+      try {
+        dispatcher.handleDroppedValue(frame, valueBytes, nowNanos);
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
   }
 
   @Override
   public void onLargeValue(LookupFrame frame, long nowNanos) {
-    dispatcher.handleLargeValue(frame, nowNanos);
+    if (isRunning()) {
+      try {
+        dispatcher.handleLargeValue(frame, nowNanos);
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
   }
 
   @Override
   public void onError(Endpoint endpoint, LookupFrame frame, ErrorReply error, long nowNanos) {
-    subscription.requestRevision(endpoint, error.routingRevision(), nowNanos);
-    dispatcher.handleError(frame, error, nowNanos);
+    if (isRunning()) {
+      try {
+        subscription.requestRevision(endpoint, error.routingRevision(), nowNanos);
+        dispatcher.handleError(frame, error, nowNanos);
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
   }
 
   @Override
   public void onRouting(Endpoint endpoint, RoutingPush push, long nowNanos) {
-    subscription.applyPush(endpoint, push, nowNanos, this::finishEvent);
+    if (isRunning()) {
+      try {
+        subscription.applyPush(endpoint, push, nowNanos, this::onReadComplete);
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
   }
 
   @Override
   public void onReadComplete() {
-    finishEvent();
+    if (isRunning()) {
+      try {
+        finishEvent();
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
   }
 
   @Override
   public void onClose(Endpoint endpoint, List<LookupFrame> unansweredFrames) {
-    long nowNanos = System.nanoTime();
-    subscription.removeSource(endpoint);
-    for (LookupFrame frame : unansweredFrames) {
-      dispatcher.repeatLookup(frame, nowNanos);
+    if (isRunning()) {
+      try {
+        long nowNanos = System.nanoTime();
+        subscription.removeSource(endpoint);
+        for (LookupFrame frame : unansweredFrames) {
+          dispatcher.repeatLookup(frame, nowNanos);
+        }
+        finishEvent();
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
     }
-    finishEvent();
   }
 
   private void scheduleDrain() {
@@ -207,37 +277,162 @@ final class IoWorker implements ConnectionListener {
         eventLoop.execute(drainTask);
       } catch (RejectedExecutionException e) {
         rejectSubmissions();
+      } catch (Throwable e) {
+        isDrainScheduled.set(false);
+        throw e;
       }
     }
   }
 
   private void drainSubmissions() {
-    if (isClosed) {
-      return;
-    }
-    long nowNanos = System.nanoTime();
-    dispatcher.refreshRouting(nowNanos);
-    Request<?> request;
-    for (int keyCount = 0;
-        keyCount < MAX_KEYS_PER_DRAIN && (request = submissions.poll()) != null;
-        keyCount += request.keys.length) {
-      if (hasStarted) {
-        dispatcher.startRequest(request, nowNanos);
-      } else {
-        rejectRequest(request, createStartupFailure());
+    if (isRunning()) {
+      try {
+        long nowNanos = System.nanoTime();
+        dispatcher.refreshRouting(nowNanos);
+        Request<?> request;
+        for (int keyCount = 0;
+            keyCount < MAX_KEYS_PER_DRAIN && (request = submissions.peek()) != null;
+            keyCount += request.keys.length) {
+          if (hasStarted) {
+            dispatcher.startRequest(request, nowNanos);
+          } else {
+            rejectRequest(request, createStartupFailure());
+          }
+          submissions.remove(request); // Only now, so that an error cannot lose it.
+        }
+        finishEvent();
+        isDrainScheduled.set(false);
+        if (!submissions.isEmpty() && isDrainScheduled.compareAndSet(false, true)) {
+          // Unlike execute, schedule lets the loop read its sockets before the next drain.
+          eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
+        }
+      } catch (Throwable e) {
+        recordFailure(e);
       }
-    }
-    finishEvent();
-    isDrainScheduled.set(false);
-    if (!submissions.isEmpty() && isDrainScheduled.compareAndSet(false, true)) {
-      // Unlike execute, schedule lets the loop read its sockets before the next drain.
-      eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
     }
   }
 
   private void rejectSubmissions() {
-    for (Request<?> request; (request = submissions.poll()) != null; ) {
-      rejectRequest(request, new ClientClosedException("The client is closed"));
+    for (Request<?> request; (request = submissions.peek()) != null; ) {
+      if (!request.future.isDone()) {
+        rejectRequest(request, createClosedFailure());
+      }
+      submissions.remove(request);
+    }
+  }
+
+  private FlipstoreException createClosedFailure() {
+    Throwable cause = loopFailure;
+    if (cause == null) {
+      return new ClientClosedException("The client is closed");
+    }
+    FlipstoreException failure =
+        new UnavailableException("The client is reconnecting after an error on its I/O thread");
+    failure.initCause(cause);
+    return failure;
+  }
+
+  private boolean isRunning() {
+    return !isClosed && loopFailure == null;
+  }
+
+  /** Never throws. The recovery is deferred, because the dispatcher may be on the stack. */
+  private void recordFailure(Throwable failure) {
+    if (loopFailure == null) {
+      loopFailure = failure;
+      try {
+        eventLoop.execute(recoveryTask);
+      } catch (Throwable e) {
+        // The next run of the periodic task recovers instead.
+      }
+    }
+  }
+
+  /** Never throws, and needs no allocation to stay scheduled, so it can retry a recovery. */
+  private void runPeriodicTask() {
+    try {
+      Throwable failure = loopFailure;
+      if (failure != null) {
+        recoverFromFailure(failure);
+      } else if (isClosed) {
+        failPendingRequests(); // In case an error has interrupted close.
+        closeConnections();
+        stopTasks();
+      } else if (isStartPending) {
+        isStartPending = false;
+        beginStartup();
+      } else {
+        if (hasStarted) {
+          runMaintenance();
+        }
+        // A caller's thread may have failed to schedule the drain.
+        if (!submissions.isEmpty()) {
+          drainSubmissions();
+        }
+      }
+    } catch (Throwable e) {
+      recordFailure(e);
+    }
+  }
+
+  /** Every step may be repeated. */
+  private void recoverFromFailure(Throwable failure) {
+    if (isReplaced) {
+      stopTasks();
+      return;
+    }
+    loopFailure = failure;
+    isClosed = true;
+    failPendingRequests();
+    closeConnections();
+    replacer.run();
+    isReplaced = true;
+    stopTasks();
+    LoggerFactory.getLogger(IoWorker.class)
+        .warn("The client has failed its pending lookups and reconnects", failure);
+  }
+
+  private void failPendingRequests() {
+    dispatcher.failAllRequests(this::createClosedFailure);
+    rejectSubmissions();
+  }
+
+  private void closeConnections() {
+    pool.listEndpoints().forEach(Endpoint::close);
+    connectionCount = 0;
+  }
+
+  private void stopTasks() {
+    cancelTimer();
+    if (eventLoop instanceof RestartingEventLoop loop) {
+      loop.restartListeners.remove(restartListener);
+    }
+    Future<?> task = periodicTask;
+    if (task != null) {
+      task.cancel(false);
+    }
+  }
+
+  private void beginStartup() {
+    if (eventLoop instanceof RestartingEventLoop loop) {
+      loop.restartListeners.add(restartListener);
+    }
+    long nowNanos = System.nanoTime();
+    if (hasStarted) {
+      dispatcher.refreshRouting(nowNanos);
+      runMaintenance();
+      startupResult.complete(null);
+    } else {
+      pool.applyRouting(Routing.EMPTY, nowNanos);
+      pollStartup(new Startup(pool, state.routing, subscription, nowNanos), nowNanos);
+    }
+  }
+
+  private void completeStartup(@Nullable Void unused, @Nullable Throwable failure) {
+    if (failure == null) {
+      startupResult.complete(null);
+    } else {
+      startupResult.completeExceptionally(failure);
     }
   }
 
@@ -250,9 +445,15 @@ final class IoWorker implements ConnectionListener {
   }
 
   private void expireTimers() {
-    timer = null;
-    dispatcher.expireTimers(System.nanoTime());
-    finishEvent();
+    if (isRunning()) {
+      try {
+        timer = null;
+        dispatcher.expireTimers(System.nanoTime());
+        finishEvent();
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
   }
 
   /** Sends the frames that an event produced and schedules the next timer. */
@@ -261,6 +462,10 @@ final class IoWorker implements ConnectionListener {
       return;
     }
     dispatcher.refreshRouting(System.nanoTime());
+    if (dispatcher.isAwaitingRouting() && !hasExtraSources) {
+      hasExtraSources = true; // Until the next maintenance, which a short timeout may not reach.
+      subscription.addExtraSources(System.nanoTime());
+    }
     pool.flushConnections();
     long nowNanos = System.nanoTime();
     long delayNanos = dispatcher.getNanosToNextTimer(nowNanos);
@@ -282,33 +487,36 @@ final class IoWorker implements ConnectionListener {
   }
 
   private void pollStartup(Startup startup, long startNanos) {
-    if (isClosed) {
-      return;
-    }
-    long nowNanos = System.nanoTime();
-    dispatcher.refreshRouting(nowNanos);
-    if (startup.pollReadiness(nowNanos)) {
-      hasStarted = true;
-      runMaintenance();
-      startupResult.complete(null);
-      return;
-    }
-    if (!startupResult.isDone()
-        && (startup.isTokenRefused()
-            || nowNanos - startNanos > state.settings.bootstrapTimeout().toNanos())) {
-      if (startup.isAwaitingZoneMajority() && !startup.isTokenRefused()) {
-        // The application starts, and its lookups fail until enough servers answer.
-        startupResult.complete(null);
-      } else {
-        startupResult.completeExceptionally(createStartupFailure());
+    if (isRunning()) {
+      try {
+        long nowNanos = System.nanoTime();
+        dispatcher.refreshRouting(nowNanos);
+        if (startup.pollReadiness(nowNanos)) {
+          hasStarted = true;
+          runMaintenance();
+          startupResult.complete(null);
+          return;
+        }
+        if (!startupResult.isDone()
+            && (startup.isTokenRefused()
+                || nowNanos - startNanos > state.settings.bootstrapTimeout().toNanos())) {
+          if (startup.isAwaitingZoneMajority() && !startup.isTokenRefused()) {
+            // The application starts, and its lookups fail until enough servers answer.
+            startupResult.complete(null);
+          } else {
+            startupResult.completeExceptionally(createStartupFailure());
+          }
+        }
+        if (startupResult.isDone()) {
+          closeSilentConnections(nowNanos);
+        }
+        finishEvent();
+        eventLoop.schedule(
+            () -> pollStartup(startup, startNanos), STARTUP_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (Throwable e) {
+        recordFailure(e);
       }
     }
-    if (startupResult.isDone()) {
-      closeSilentConnections(nowNanos);
-    }
-    finishEvent();
-    eventLoop.schedule(
-        () -> pollStartup(startup, startNanos), STARTUP_POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** A new connection to the address of a load balancer may reach a server that answers. */
@@ -346,18 +554,14 @@ final class IoWorker implements ConnectionListener {
   }
 
   private void runMaintenance() {
-    if (isClosed) {
-      return;
-    }
-    eventLoop.schedule(this::runMaintenance, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     if (state.settings.tokenFile() != null) {
       state.transport.credentials.scheduleReload();
     }
     long nowNanos = System.nanoTime();
     subscription.maintainSources(dispatcher.getUsualLatencyNanos(), nowNanos);
+    hasExtraSources = false;
     if (dispatcher.isAwaitingRouting()) {
       dispatcher.cancelAbandonedRequests();
-      subscription.addExtraSources(nowNanos);
     }
     reports.sendReportIfDue(state.counters.lookupCount.sum(), nowNanos);
     connectionCount = pool.maintainConnections(nowNanos);

@@ -89,7 +89,7 @@ final class LookupRecorder implements Dispatcher.Listener {
       if (listener != null && counts != null) {
         listener.onLookup(table, latencyNanos, hitCount, absentCount, errorCount);
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       if (!hasListenerFailed.getAndSet(true)) {
         LoggerFactory.getLogger(LookupRecorder.class)
             .warn("The lookup listener failed; later failures are not logged", e);

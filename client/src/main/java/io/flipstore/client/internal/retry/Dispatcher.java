@@ -1,7 +1,6 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.AccessDeniedException;
-import io.flipstore.client.ClientClosedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.VersionRule;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +163,7 @@ public final class Dispatcher implements Router {
     requestsAwaitingRouting.remove(request);
     releaseRequest(request);
     request.future.completeExceptionally(new CancellationException("The observer ended the call"));
-    request.discardData();
+    forgetRequest(request);
   }
 
   private void releasePendingKeys(Request<?> request) {
@@ -205,7 +205,7 @@ public final class Dispatcher implements Router {
       releaseRequest(request);
       listener.recordSuccess(request, nowNanos);
       request.completeFuture();
-      request.discardData();
+      forgetRequest(request);
     } else {
       routeRequest(request, nowNanos);
     }
@@ -268,9 +268,9 @@ public final class Dispatcher implements Router {
     retries.expireTimers(nowNanos);
   }
 
-  public void failAllRequests() {
+  public void failAllRequests(Supplier<FlipstoreException> failureFactory) {
     for (Request<?> request; (request = deadlines.peekEarliest()) != null; ) {
-      failRequest(request, new ClientClosedException("The client is closed"));
+      failRequest(request, failureFactory.get());
     }
   }
 
@@ -286,11 +286,16 @@ public final class Dispatcher implements Router {
     releaseRequest(request);
     listener.recordFailure(request, failure);
     request.future.completeExceptionally(failure);
+    forgetRequest(request);
+  }
+
+  /** Runs after the future has completed, so that an error before that leaves it tracked. */
+  private void forgetRequest(Request<?> request) {
+    deadlines.removeRequest(request);
     request.discardData();
   }
 
   private void releaseRequest(Request<?> request) {
-    deadlines.removeRequest(request);
     counters.lookupCount.add(request.keys.length);
     releasePendingKeys(request);
   }

@@ -47,10 +47,18 @@ public final class Credentials {
   /** Rereads the token file in the background, unless such a read is already pending. */
   public void scheduleReload() {
     if (isReloadScheduled.compareAndSet(false, true)) {
-      SharedThreads.BLOCKING_EXECUTOR.execute(() -> {
-        reloadToken();
+      try {
+        SharedThreads.BLOCKING_EXECUTOR.execute(() -> {
+          try {
+            reloadToken();
+          } finally {
+            isReloadScheduled.set(false);
+          }
+        });
+      } catch (RuntimeException | Error e) {
         isReloadScheduled.set(false);
-      });
+        throw e;
+      }
     }
   }
 

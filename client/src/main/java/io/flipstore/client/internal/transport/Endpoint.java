@@ -233,6 +233,9 @@ public final class Endpoint {
     }
     Connection current = connection;
     if (current == null) {
+      if (isDown && !isRemoved && !isReconnectScheduled) {
+        scheduleReconnect(); // An error has interrupted the last one.
+      }
       return;
     }
     long replyWaitNanos = current.getReplyWaitNanos(nowNanos);
@@ -280,11 +283,11 @@ public final class Endpoint {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
   private void scheduleReconnect() {
-    isReconnectScheduled = true;
     pool.eventLoop.schedule(
         () -> pool.getReconnectLimiter(state).submitReconnect(this::tryReconnect),
         applyJitter(backoffNanos),
         TimeUnit.NANOSECONDS);
+    isReconnectScheduled = true;
     long limitNanos =
         state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
     backoffNanos = Math.min(limitNanos, 2 * backoffNanos);

@@ -28,7 +28,11 @@ public final class SharedEventLoops {
   /** Returns up to {@code loopCount} distinct loops. Pair with {@link #releaseEventLoops}. */
   public synchronized List<EventLoop> acquireEventLoops(int loopCount) {
     if (group == null) {
-      group = EmbeddedClient.TRANSPORT.createEventLoopGroup(threadCount.getAsInt(), threadName);
+      group =
+          RestartingEventLoop.createGroup(
+              threadCount.getAsInt(),
+              threadName,
+              EmbeddedClient.TRANSPORT.createIoHandlerFactory());
     }
     referenceCount++;
     return Stream.generate(group::next).limit(loopCount).distinct().toList();

@@ -196,15 +196,18 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
       return;
     }
     isClosed = true;
-    if (output != null) {
-      output.release();
-      output = null;
+    try {
+      if (output != null) {
+        output.release();
+        output = null;
+      }
+      if (channel != null && channel.isRegistered()) {
+        channel.close();
+      }
+    } finally {
+      endpoint.recordClose(failure, isEstablished);
+      pool.listener.onClose(endpoint, inFlight.removeAll());
     }
-    if (channel != null && channel.isRegistered()) {
-      channel.close();
-    }
-    endpoint.recordClose(failure, isEstablished);
-    pool.listener.onClose(endpoint, inFlight.removeAll());
   }
 
   @Override

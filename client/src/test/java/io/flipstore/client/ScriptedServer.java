@@ -70,6 +70,17 @@ final class ScriptedServer {
       });
     }
 
+    boolean isOnLargeValueConnection() {
+      return peer.isForLargeValues;
+    }
+
+    /** Stands for a slow link, and lasts until the server's event loop ends. */
+    void sendValueByteByByte(int length, long intervalMillis) {
+      peer.sendFrame(out -> Frames.writeHeader(out, FrameType.VALUE, requestId, length));
+      eventLoop.scheduleWithFixedDelay(
+          () -> peer.sendFrame(out -> out.writeByte(0)), 0, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
     void sendEmptyFrame(FrameType type) {
       peer.sendFrame(out -> Frames.writeHeader(out, type, requestId, 0));
     }
@@ -177,6 +188,8 @@ final class ScriptedServer {
     volatile String token = "";
     volatile boolean isSubscribed;
     long revision;
+    boolean isForLargeValues;
+    boolean hasInput;
 
     Peer(Channel channel) {
       this.channel = channel;
@@ -199,6 +212,14 @@ final class ScriptedServer {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+      if (!hasInput) {
+        hasInput = true;
+        isForLargeValues = in.getByte(in.readerIndex()) == Frames.LARGE_VALUE_PREFACE;
+        if (isForLargeValues) {
+          in.skipBytes(1);
+          sendFrame(out -> out.writeByte(Frames.LARGE_VALUE_PREFACE));
+        }
+      }
       int size = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES);
       if (size > 0) {
         handleFrame(in.readSlice(size));

@@ -306,6 +306,11 @@ final class ModelClient implements ConnectionListener {
     }
 
     @Override
+    public long predictValueNanos(int requestId, long minSampleNanos, long nowNanos) {
+      return 0; // A reply arrives as a whole.
+    }
+
+    @Override
     public boolean isGoingAway() {
       return false;
     }

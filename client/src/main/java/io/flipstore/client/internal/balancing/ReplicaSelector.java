@@ -167,7 +167,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   }
 
   /** Returns false behind a shared queue, where the answers of other servers are about as late. */
-  private boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
+  public boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
     return endpoint.isUnresponsive(nowNanos)
         && (!pool.hasInputSince(nowNanos - pool.unresponsiveNanos)
             || endpoint.getReplyWaitNanos(nowNanos)

@@ -43,6 +43,11 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
   /** Whether a later attempt was answered first. */
   boolean hasLost;
 
+  /** Whether its lookup has moved to another lane, and so no longer counts it as in flight. */
+  boolean isSuperseded;
+
+  private int requestId;
+
   Attempt(KeyLookup lookup, SendWindow<KeyLookup> window, long sentNanos) {
 
     this.lookup = lookup;
@@ -60,9 +65,18 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
     return switch (lane) {
       case INTERACTIVE -> elapsedNanos;
       case BATCH -> Math.min(elapsedNanos, window.getStallNanos(nowNanos));
-      // A duplicate of a large value is too costly for anything but an unresponsive server.
-      case LARGE_VALUE -> endpoint.isSendingLargeValues(nowNanos) ? 0 : elapsedNanos;
+      // A duplicate of a large value is too costly unless the lookup would fail without it.
+      case LARGE_VALUE ->
+          endpoint.isSendingLargeValues(nowNanos) && !isTransferTooSlow(nowNanos)
+              ? 0
+              : elapsedNanos;
     };
+  }
+
+  private boolean isTransferTooSlow(long nowNanos) {
+    Request<?> request = lookup.request;
+    return endpoint.predictValueNanos(requestId, request.timeoutNanos / 8, nowNanos)
+        > Math.max(0, request.getRemainingNanos(nowNanos));
   }
 
   /** Returns whether its lookup has used so much of its time that only one more try fits. */
@@ -87,6 +101,7 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
 
   @Override
   public void writeFrame(ByteBuf out, int requestId) {
+    this.requestId = requestId;
     if (isWarmUp()) {
       Frames.writeHeader(out, FrameType.PING, requestId, 0);
       return;

@@ -76,7 +76,7 @@ public final class Dispatcher implements Router {
     this.pendingKeyCount = pendingKeyCount;
     routing = new RoutingView(pool, state);
     sender = new LookupSender(pool, this);
-    retries = new RetryPolicy(pool.settings, sender, this, counters, nowNanos);
+    retries = new RetryPolicy(pool, sender, this, counters, nowNanos);
     rerouteDelayNanos = pool.settings.failoverDelay().toNanos();
     deadlines = new DeadlineQueue(pool.settings.timeout().toNanos());
   }
@@ -123,7 +123,11 @@ public final class Dispatcher implements Router {
   }
 
   public void handleLargeValue(LookupFrame frame, long nowNanos) {
-    ((Attempt) frame).lookup.lane = Lane.LARGE_VALUE;
+    Attempt attempt = (Attempt) frame;
+    if (!attempt.lookup.isDone && attempt.lookup.lane != Lane.LARGE_VALUE) {
+      attempt.lookup.lane = Lane.LARGE_VALUE;
+      retries.supersedeOtherAttempts(attempt, nowNanos);
+    }
     repeatLookup(frame, nowNanos);
   }
 
@@ -255,7 +259,7 @@ public final class Dispatcher implements Router {
     while ((request = deadlines.peekEarliest()) != null
         && request.getRemainingNanos(nowNanos) <= 0) {
       if (!requestsAwaitingRouting.contains(request)) {
-        sender.recordOverload(request, nowNanos);
+        sender.recordTimeout(request, nowNanos);
       }
       request.hasTimedOut = true;
       failRequest(request, createTimeoutFailure(request));

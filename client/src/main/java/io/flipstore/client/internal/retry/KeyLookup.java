@@ -30,6 +30,9 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   /** The duplicates that the {@link RetryBudget} has charged for it. */
   int tokenCount;
 
+  /** Since when the {@link SilenceRule} has found no replica left, or null if it has not. */
+  @Nullable Long noReplicaSinceNanos;
+
   @Nullable ErrorCode lastErrorCode;
   long successorVersion;
   long highestServerRevision;
@@ -55,6 +58,15 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
     lastErrorCode = error.code();
     successorVersion = Math.max(successorVersion, error.successorVersion());
     highestServerRevision = Math.max(highestServerRevision, error.routingRevision());
+  }
+
+  boolean wasRefusedBy(Endpoint endpoint) {
+    for (Attempt attempt = lastAttempt; attempt != null; attempt = attempt.previous) {
+      if (attempt.endpoint == endpoint && attempt.outcome == Attempt.Outcome.ERROR) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isRefusedAsOverloaded() {
@@ -87,7 +99,7 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
     for (Attempt attempt = lastAttempt; attempt != null; attempt = attempt.previous) {
       if (attempt.outcome != Attempt.Outcome.REPEATABLE
           && attempt.endpoint.zone.equals(zone)
-          && (tokenCount > 0 || nowNanos - attempt.sentNanos > failoverNanos)) {
+          && (tokenCount > 0 || attempt.hasLost || nowNanos - attempt.sentNanos > failoverNanos)) {
         return true;
       }
     }

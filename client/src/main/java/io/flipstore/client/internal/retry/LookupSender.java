@@ -9,6 +9,7 @@ import io.flipstore.client.internal.balancing.SendWindow;
 import io.flipstore.client.internal.balancing.TimerQueue;
 import io.flipstore.client.internal.routing.TableView;
 import io.flipstore.client.internal.transport.ConnectionPool;
+import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.wire.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,10 @@ final class LookupSender {
 
   private long overloadNanos;
   private long overloadedTimeoutNanos;
+  private long lastLatencyNanos;
+
+  /** Whether a server has refused a call in this period of shedding. */
+  private boolean hasRefusal;
 
   LookupSender(ConnectionPool pool, Router router) {
     this.router = router;
@@ -86,6 +91,21 @@ final class LookupSender {
       overloadNanos = nowNanos;
       overloadedTimeoutNanos = request.timeoutNanos;
     }
+    hasRefusal = true;
+  }
+
+  /**
+   * Starts shedding if a queue caused the timeout of {@code request}. A lost reply or a hung read
+   * did not if the call was sent at once, and other answers are prompt.
+   */
+  void recordTimeout(Request<?> request, long nowNanos) {
+    if (request.hasRefusedLookup()) {
+      recordOverload(request, nowNanos);
+    } else if (!isShedding(request, nowNanos)
+        && (request.hasDelayedLookup() || lastLatencyNanos > request.timeoutNanos / 4)) {
+      recordOverload(request, nowNanos);
+      hasRefusal = false;
+    }
   }
 
   /** Returns whether a call with at least the timeout of {@code request} has failed recently. */
@@ -97,7 +117,15 @@ final class LookupSender {
 
   /** Records the latency of an attempt that was answered, which resizes its window. */
   void recordAnswer(Attempt attempt, long nowNanos) {
-    selector.recordLatency(nowNanos - attempt.sentNanos);
+    lastLatencyNanos = nowNanos - attempt.sentNanos;
+    selector.recordLatency(lastLatencyNanos);
+    if (!hasRefusal
+        && lastLatencyNanos < overloadedTimeoutNanos / 8
+        && !slotHolders.hasMoreThan(1)
+        && attempt.window.peekLookup() == null
+        && !attempt.window.backend.isSheddingLoad(nowNanos)) {
+      overloadedTimeoutNanos = 0; // The backlog that caused the timeout has drained.
+    }
     attempt.window.recordAnswer(attempt.sentNanos, selectTargetNanos(attempt, nowNanos), nowNanos);
   }
 
@@ -168,6 +196,10 @@ final class LookupSender {
         router.handleNoReplica(lookup, table, nowNanos);
       }
     }
+  }
+
+  boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
+    return selector.isUnresponsive(endpoint, nowNanos);
   }
 
   @Nullable Backend<KeyLookup> selectReplica(KeyLookup lookup, TableView table, long nowNanos) {

@@ -86,6 +86,18 @@ public final class Request<T> extends TimerQueue.Entry {
         .anyMatch(lookup -> !lookup.isDone && (!isAdmitted || lookup.isRefusedAsOverloaded()));
   }
 
+  boolean hasRefusedLookup() {
+    return Arrays.stream(lookups)
+        .anyMatch(lookup -> !lookup.isDone && lookup.isRefusedAsOverloaded());
+  }
+
+  /** Returns whether an unanswered key has waited in the client for a tenth of the timeout. */
+  boolean hasDelayedLookup() {
+    return Arrays.stream(lookups)
+        .anyMatch(lookup ->
+            !lookup.isDone && (lookup.inFlightCount == 0 || hasWaitedLong(lookup.firstSentNanos)));
+  }
+
   /**
    * Returns the longest acceptable wait in a server's queue. Batches without any answer differ in
    * it, so that all servers refuse the same ones instead of a part of each. A late retry may wait

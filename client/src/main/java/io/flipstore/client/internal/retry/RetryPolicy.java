@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.internal.balancing.Backend;
 import io.flipstore.client.internal.routing.TableView;
+import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,6 +22,7 @@ final class RetryPolicy {
   private final LookupCounters counters;
   private final RetryBudget budget;
   private final HedgeRule rule;
+  private final SilenceRule silence;
   private final long failoverNanos;
   private final long maxCheckIntervalNanos;
 
@@ -28,11 +30,13 @@ final class RetryPolicy {
   private final CheckSchedule waitingLookups = new CheckSchedule();
 
   RetryPolicy(
-      ClientSettings settings,
+      ConnectionPool pool,
       LookupSender sender,
       Router router,
       LookupCounters counters,
       long nowNanos) {
+    ClientSettings settings = pool.settings;
+    silence = new SilenceRule(pool, sender);
     this.sender = sender;
     this.router = router;
     this.counters = counters;
@@ -54,7 +58,7 @@ final class RetryPolicy {
   void endAttempt(Attempt attempt, Attempt.Outcome outcome, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
     attempt.outcome = outcome;
-    lookup.inFlightCount--;
+    lookup.inFlightCount -= attempt.isSuperseded ? 0 : 1;
     if (outcome == Attempt.Outcome.FIRST_ANSWER || outcome == Attempt.Outcome.LATE_ANSWER) {
       sender.recordAnswer(attempt, nowNanos);
       rule.recordAnswer(attempt, nowNanos);
@@ -63,10 +67,26 @@ final class RetryPolicy {
       } else if (lookup.request.hasTimedOut) {
         budget.recordExpiredAnswer(nowNanos);
       }
-    } else if (!lookup.isDone) {
+    } else if (!lookup.isDone && !attempt.isSuperseded) {
       retryLookup(lookup, nowNanos);
     }
     sender.releaseSlot(attempt, nowNanos);
+  }
+
+  /**
+   * Treats the first {@code LARGE_VALUE} reply as the end of a race. The other attempts can only
+   * bring the same reply, so the request for the value does not wait for them.
+   */
+  void supersedeOtherAttempts(Attempt winner, long nowNanos) {
+    KeyLookup lookup = winner.lookup;
+    if (lookup.inFlightCount == 1) {
+      return;
+    }
+    lookup.tokenCount -= recordWinner(winner, nowNanos);
+    for (Attempt other = lookup.lastAttempt; other != null; other = other.previous) {
+      other.isSuperseded = other != winner && other.outcome == null;
+    }
+    lookup.inFlightCount = 1;
   }
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
@@ -90,10 +110,12 @@ final class RetryPolicy {
     return Math.min(rule.delay.getLosingNanos(), maxCheckIntervalNanos);
   }
 
-  private void recordWinner(Attempt winner, long nowNanos) {
+  /** Returns the number of refunded tokens. */
+  private int recordWinner(Attempt winner, long nowNanos) {
     int loserCount = 0;
     for (Attempt loser = winner.previous; loser != null; loser = loser.previous) {
       if (loser.outcome != Attempt.Outcome.REPEATABLE
+          && !loser.isSuperseded
           && !isCompetingForCapacity(
               loser, winner.window.backend, /* isAtRisk= */ true, nowNanos)) {
         loser.hasLost = true;
@@ -104,9 +126,10 @@ final class RetryPolicy {
     int refundCount = Math.min(loserCount, winner.lookup.tokenCount);
     budget.recordAnswer(refundCount, nowNanos);
     KeyLookup waiting = refundCount == 0 ? null : waitingLookups.peekOldest();
-    if (waiting != null) {
+    if (waiting != null && waiting != winner.lookup) {
       checkLookup(waiting, nowNanos);
     }
+    return refundCount;
   }
 
   /**
@@ -143,6 +166,23 @@ final class RetryPolicy {
       retryRefusedLookup(lookup, nowNanos);
     } else {
       hedgeLookup(attempt, nowNanos);
+      if (!lookup.isDone && lookup.inFlightCount > 0) {
+        checkSilence(lookup, nowNanos);
+      }
+    }
+  }
+
+  private void checkSilence(KeyLookup lookup, long nowNanos) {
+    TableView table =
+        silence.isUnanswered(lookup, nowNanos) ? router.findTableOrReroute(lookup, nowNanos) : null;
+    if (table == null || !silence.probeReplicas(lookup, table, nowNanos)) {
+      lookup.noReplicaSinceNanos = null;
+    } else if (lookup.noReplicaSinceNanos == null) {
+      // After a pause of this process, servers look silent until the loop has read its sockets.
+      lookup.noReplicaSinceNanos = nowNanos;
+      waitingLookups.scheduleCheck(lookup, nowNanos + MIN_CHECK_INTERVAL_NANOS);
+    } else if (nowNanos - lookup.noReplicaSinceNanos >= MIN_CHECK_INTERVAL_NANOS) {
+      router.handleNoReplica(lookup, table, nowNanos);
     }
   }
 

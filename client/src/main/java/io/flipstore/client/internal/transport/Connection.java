@@ -31,6 +31,12 @@ public interface Connection {
 
   long getNanosSinceInput(long nowNanos);
 
+  /**
+   * Returns how long the large value for {@code requestId} will still take at the rate of the value
+   * in transfer, or 0 unless one has been in transfer for {@code minSampleNanos}.
+   */
+  long predictValueNanos(int requestId, long minSampleNanos, long nowNanos);
+
   /** May flush. If that closes the connection, the listener is called before this returns. */
   void writeLookup(LookupFrame frame, long nowNanos);
 

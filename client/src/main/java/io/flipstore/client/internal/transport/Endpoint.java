@@ -96,6 +96,12 @@ public final class Endpoint {
     return largeValueEndpoint != null && !largeValueEndpoint.isUnresponsive(nowNanos);
   }
 
+  /** As {@link Connection#predictValueNanos}, on the connection for large values. */
+  public long predictValueNanos(int requestId, long minSampleNanos, long nowNanos) {
+    Connection current = largeValueEndpoint == null ? null : largeValueEndpoint.connection;
+    return current == null ? 0 : current.predictValueNanos(requestId, minSampleNanos, nowNanos);
+  }
+
   public boolean isCongested(long nowNanos) {
     return load.getShare(nowNanos) > CONGESTED_SHARE;
   }

@@ -22,7 +22,8 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
     final byte @Nullable [] bytes;
 
     private final TransferBudget budget;
-    private int receivedCount;
+    private final long startNanos = System.nanoTime();
+    private volatile int receivedCount;
 
     Value(int requestId, int length, TransferBudget budget) {
       this.requestId = requestId;
@@ -39,10 +40,24 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
   }
 
   private final TransferBudget budget;
-  private @Nullable Value current;
+  private volatile @Nullable Value current;
 
   LargeValueDecoder(TransferBudget budget) {
     this.budget = budget;
+  }
+
+  /** Implements {@link Connection#predictValueNanos} on any thread. */
+  long predictValueNanos(int requestId, long minSampleNanos, long nowNanos) {
+    Value value = current;
+    if (value == null || nowNanos - value.startNanos < minSampleNanos) {
+      return 0;
+    }
+    int receivedCount = value.receivedCount;
+    // A value that has not started is assumed to be as long as the one ahead of it.
+    double remainingBytes =
+        (value.requestId == requestId ? 1.0 : 2.0) * value.length - receivedCount;
+    return (long)
+        (remainingBytes / Math.max(1, receivedCount) * (double) (nowNanos - value.startNanos));
   }
 
   @Override
@@ -72,15 +87,17 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
               budget);
       in.skipBytes(Frames.HEADER_BYTES);
     }
-    int byteCount = Math.min(in.readableBytes(), current.length - current.receivedCount);
-    if (current.bytes == null) {
+    Value value = current;
+    int receivedCount = value.receivedCount;
+    int byteCount = Math.min(in.readableBytes(), value.length - receivedCount);
+    if (value.bytes == null) {
       in.skipBytes(byteCount);
     } else {
-      in.readBytes(current.bytes, current.receivedCount, byteCount);
+      in.readBytes(value.bytes, receivedCount, byteCount);
     }
-    current.receivedCount += byteCount;
-    if (current.receivedCount == current.length) {
-      out.add(current);
+    value.receivedCount = receivedCount + byteCount;
+    if (value.receivedCount == value.length) {
+      out.add(value);
       current = null;
     }
   }

@@ -46,6 +46,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   private final InFlightTable inFlight = new InFlightTable();
   private final CompletableFuture<@Nullable Void> channelEnd = new CompletableFuture<>();
 
+  private volatile @Nullable LargeValueDecoder largeValueDecoder;
   private @Nullable Channel channel;
   private @Nullable ByteBuf output;
   private String presentedToken = "";
@@ -128,6 +129,12 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   @Override
   public long getNanosSinceInput(long nowNanos) {
     return nowNanos - lastInputNanos;
+  }
+
+  @Override
+  public long predictValueNanos(int requestId, long minSampleNanos, long nowNanos) {
+    LargeValueDecoder decoder = largeValueDecoder;
+    return decoder == null ? 0 : decoder.predictValueNanos(requestId, minSampleNanos, nowNanos);
   }
 
   @Override
@@ -406,10 +413,9 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
         }
         if (endpoint.isForLargeValues) {
           pool.state.addLargeValueChannel(channelEnd);
-          created
-              .pipeline()
-              .addFirst(new PrefaceSender())
-              .addLast(new LargeValueDecoder(pool.state.transferBudget));
+          LargeValueDecoder decoder = new LargeValueDecoder(pool.state.transferBudget);
+          largeValueDecoder = decoder;
+          created.pipeline().addFirst(new PrefaceSender()).addLast(decoder);
         }
         created.pipeline().addLast(pool.eventLoop, SocketConnection.this);
       }

@@ -1,0 +1,76 @@
+package io.flipstore.client.internal.retry;
+
+import io.flipstore.client.internal.routing.TableView;
+import io.flipstore.client.internal.transport.Connection;
+import io.flipstore.client.internal.transport.ConnectionPool;
+import io.flipstore.client.internal.transport.Endpoint;
+import io.flipstore.client.internal.transport.FallbackGroups;
+import io.flipstore.protocol.routing.Replica;
+import io.flipstore.protocol.wire.Lane;
+
+/**
+ * Judges whether a lookup in flight has no replica left, so that it need not wait for its timeout.
+ * A paused server's kernel keeps the connection open, so only silence shows that. Confined to one
+ * event loop.
+ */
+final class SilenceRule {
+  private final ConnectionPool pool;
+  private final LookupSender sender;
+
+  SilenceRule(ConnectionPool pool, LookupSender sender) {
+    this.pool = pool;
+    this.sender = sender;
+  }
+
+  /** Returns whether every server that has {@code lookup} is unresponsive, or all servers are. */
+  boolean isUnanswered(KeyLookup lookup, long nowNanos) {
+    if (nowNanos - lookup.firstSentNanos < pool.unresponsiveNanos / 4 * 5) {
+      return false;
+    }
+    for (Attempt attempt = lookup.lastAttempt; attempt != null; attempt = attempt.previous) {
+      if (attempt.outcome == null
+          && !(attempt.lane == Lane.LARGE_VALUE
+              ? !attempt.endpoint.isSendingLargeValues(nowNanos)
+              : isClientSilent(nowNanos) || sender.isUnresponsive(attempt.endpoint, nowNanos))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Pings the replicas of an {@linkplain #isUnanswered unanswered} lookup, which may have no token
+   * to reach them, and returns whether none of them is left.
+   *
+   * <p>A sent lookup is answered as soon as a pause ends, so it waits longer than a new one would.
+   */
+  boolean probeReplicas(KeyLookup lookup, TableView table, long nowNanos) {
+    boolean hasReplica = false;
+    for (Replica replica : table.getReplicas(lookup.version, lookup.partition)) {
+      Endpoint endpoint = pool.findEndpoint(replica.serverNumber());
+      if (endpoint != null && !endpoint.isDown() && !lookup.wasRefusedBy(endpoint)) {
+        pingReplica(endpoint, nowNanos);
+        hasReplica |=
+            !sender.isUnresponsive(endpoint, nowNanos)
+                && !(isClientSilent(nowNanos)
+                    && endpoint.getReplyWaitNanos(nowNanos) > pool.unresponsiveNanos / 2);
+      }
+    }
+    return nowNanos - lookup.firstSentNanos > pool.unresponsiveNanos / 4 * 7
+        && (!hasReplica || sender.isolation.isIsolated(nowNanos));
+  }
+
+  private boolean isClientSilent(long nowNanos) {
+    return !pool.hasInputSince(nowNanos - pool.unresponsiveNanos);
+  }
+
+  private void pingReplica(Endpoint endpoint, long nowNanos) {
+    Connection connection = endpoint.getConnection();
+    if (connection == null
+        ? endpoint.fallbackRank != FallbackGroups.Rank.LAST_RESORT
+        : connection.getNanosSinceInput(nowNanos) > pool.unresponsiveNanos) {
+      endpoint.pingBeforeUnresponsive(nowNanos);
+      endpoint.pingIfIdle(nowNanos);
+    }
+  }
+}

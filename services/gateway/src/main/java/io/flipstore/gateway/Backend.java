@@ -1,18 +1,22 @@
 package io.flipstore.gateway;
 
-import io.flipstore.client.FlipstoreClient;
+import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.runtime.auth.TokenStore;
 import io.flipstore.runtime.http.HttpException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What all connections of a gateway share.
  *
+ * @param timeout applies to a request that has none of its own
  * @param floors null in a shared tier
  * @param tokenStore null if callers need no bearer token
  */
 record Backend(
-    FlipstoreClient client,
+    EmbeddedClient client,
+    Duration timeout,
+    MemoryBudget budget,
     @Nullable FloorStore floors,
     @Nullable TokenStore tokenStore,
     boolean isVersionTokenRequired) {

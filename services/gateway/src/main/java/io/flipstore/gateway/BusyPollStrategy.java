@@ -3,6 +3,7 @@ package io.flipstore.gateway;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.Transport;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -27,13 +28,17 @@ final class BusyPollStrategy implements SelectStrategy {
 
   /** Creates event loops that poll for {@code duration} if the transport is epoll. */
   static EventLoopGroup createEventLoops(int threadCount, Duration duration) {
-    if (duration.isZero() || EmbeddedClient.TRANSPORT != Transport.EPOLL) {
+    if (EmbeddedClient.TRANSPORT != Transport.EPOLL) {
       return EmbeddedClient.TRANSPORT.createEventLoopGroup(threadCount, THREAD_NAME);
     }
+    IoHandlerFactory epoll =
+        duration.isZero()
+            ? EpollIoHandler.newFactory()
+            : EpollIoHandler.newFactory(0, () -> new BusyPollStrategy(duration, System::nanoTime));
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(THREAD_NAME, true),
-        EpollIoHandler.newFactory(0, () -> new BusyPollStrategy(duration, System::nanoTime)));
+        executor -> new HalfCloseIoHandler(epoll.newHandler(executor)));
   }
 
   @Override

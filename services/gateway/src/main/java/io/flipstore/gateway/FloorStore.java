@@ -1,5 +1,6 @@
 package io.flipstore.gateway;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
@@ -10,8 +11,10 @@ import io.flipstore.runtime.Json;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.runtime.http.HttpException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,29 +36,59 @@ import org.slf4j.LoggerFactory;
 final class FloorStore implements AutoCloseable {
   static final String FILE_NAME = "version-floors.json";
   private static final int FORMAT_VERSION = 1;
-  private static final long WRITE_TIMEOUT_SECONDS = 10;
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+  private static final String NOT_SAVED_MESSAGE = "The gateway cannot save its version floor";
 
   /** Below the default {@code drain_time}, after which servers refuse the previous version. */
   private static final long MAX_ROUTING_DELAY_MILLIS = 100;
 
+  /**
+   * The content of the file.
+   *
+   * @param clusterId the configured id, or the empty string
+   * @param routingClusterId the id in the routing that the floors came from; null if unknown
+   */
   record Document(
-      int formatVersion, String clusterId, @Nullable Map<String, Long> floors, long checksum) {}
+      int formatVersion,
+      String clusterId,
+      @Nullable Map<String, Long> floors,
+      long checksum,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String routingClusterId) {}
 
   private final Path file;
   private final String clusterId;
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("floor-writer").daemon().factory());
+  private final ExecutorService writer;
+  private final Duration writeTimeout;
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(FloorStore.class));
   private final Map<Map<String, Long>, CompletableFuture<?>> pendingWrites = new HashMap<>();
   private final Map<String, Long> deliveredFloors;
   private volatile Map<String, Long> savedFloors;
+  private volatile @Nullable String routingClusterId;
+  private volatile @Nullable String clusterConflict;
+
+  /** The versions of the last write if that failed, and otherwise null. */
+  private volatile @Nullable Map<String, Long> unsavedFloors;
 
   FloorStore(Path directory, String clusterId) throws IOException {
+    this(
+        directory,
+        clusterId,
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("floor-writer").daemon().factory()),
+        WRITE_TIMEOUT);
+  }
+
+  /** Creates a store that owns {@code writer}, which must have one thread. */
+  FloorStore(Path directory, String clusterId, ExecutorService writer, Duration writeTimeout)
+      throws IOException {
+    this.writer = writer;
+    this.writeTimeout = writeTimeout;
     file = directory.resolve(FILE_NAME);
     this.clusterId = clusterId;
-    savedFloors = Files.exists(file) ? readFloors(file, clusterId) : Map.of();
+    Document document = Files.exists(file) ? readDocument(file, clusterId) : null;
+    savedFloors = document == null ? Map.of() : getFloors(document);
+    routingClusterId = document == null ? null : document.routingClusterId();
     deliveredFloors = new ConcurrentHashMap<>(savedFloors);
     // Fails at start if the directory is not writable, and loads the classes that a flip needs.
     writeFloors(savedFloors);
@@ -63,6 +96,53 @@ final class FloorStore implements AutoCloseable {
 
   Map<String, Long> getSavedFloors() {
     return savedFloors;
+  }
+
+  /**
+   * Ties the floors to the cluster {@code id} of the routing, which is empty before the first one.
+   * Returns false if they belong to another cluster.
+   */
+  synchronized boolean tryBindCluster(String id) {
+    String expectedId = routingClusterId;
+    if (id.isEmpty() || id.equals(expectedId)) {
+      return clusterConflict == null;
+    }
+    if (expectedId == null) {
+      routingClusterId = id;
+      writer.execute(this::saveClusterId);
+      return true;
+    }
+    clusterConflict =
+        "%s belongs to cluster '%s', expected '%s'. Deleting the file resets the version floors"
+            .formatted(file, expectedId, id);
+    return false;
+  }
+
+  @Nullable String findClusterConflict() {
+    return clusterConflict;
+  }
+
+  /** Returns why lookups of a new version would fail, or null. It repeats a write that failed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next call reports the outcome.
+  synchronized @Nullable String findReadinessFailure() {
+    Map<String, Long> unsaved = unsavedFloors;
+    if (unsaved != null) {
+      saveFloors(unsaved);
+    }
+    return unsaved != null
+            || pendingWrites.values().stream().anyMatch(CompletableFuture::isCompletedExceptionally)
+        ? NOT_SAVED_MESSAGE
+        : clusterConflict;
+  }
+
+  /** Returns a copy of {@code write} that fails after {@code timeoutNanos}. The write continues. */
+  static CompletableFuture<?> limitWrite(CompletableFuture<?> write, long timeoutNanos) {
+    return write
+        .copy()
+        .orTimeout(timeoutNanos, TimeUnit.NANOSECONDS)
+        .exceptionally(_ -> {
+          throw new HttpException(503, "floor_not_saved", NOT_SAVED_MESSAGE);
+        });
   }
 
   long getFloor(String dataset) {
@@ -84,6 +164,9 @@ final class FloorStore implements AutoCloseable {
    * that needs it.
    */
   void saveActivatedVersions(Routing routing) {
+    if (!tryBindCluster(routing.clusterId())) {
+      return;
+    }
     Map<String, Long> versions = new HashMap<>();
     for (TableRouting table : routing.tables().values()) {
       String dataset = table.getDataset();
@@ -111,8 +194,9 @@ final class FloorStore implements AutoCloseable {
     return pendingWrites.computeIfAbsent(
         versions,
         _ ->
-            CompletableFuture.runAsync(() -> mergeFloors(versions), writer)
-                .orTimeout(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+            limitWrite(
+                CompletableFuture.runAsync(() -> mergeFloors(versions), writer),
+                writeTimeout.toNanos()));
   }
 
   @Override
@@ -131,10 +215,12 @@ final class FloorStore implements AutoCloseable {
       if (!raised.equals(savedFloors)) {
         writeFloors(raised);
         savedFloors = raised;
+        unsavedFloors = null;
       }
     } catch (IOException e) {
+      unsavedFloors = versions;
       errorLog.warn("Cannot write " + file, e);
-      throw new HttpException(503, "floor_not_saved", "The gateway cannot save its version floor");
+      throw new UncheckedIOException(e);
     } finally {
       synchronized (this) {
         pendingWrites.remove(versions);
@@ -142,20 +228,34 @@ final class FloorStore implements AutoCloseable {
     }
   }
 
+  private void saveClusterId() {
+    try {
+      writeFloors(savedFloors);
+    } catch (IOException e) {
+      // The next floor is saved with the id.
+      errorLog.warn("Cannot write " + file, e);
+    }
+  }
+
+  private static Map<String, Long> getFloors(Document document) {
+    return document.floors() == null ? Map.of() : document.floors();
+  }
+
   private void writeFloors(Map<String, Long> content) throws IOException {
     AtomicFiles.write(
         file,
-        Json.toBytes(new Document(FORMAT_VERSION, clusterId, content, computeChecksum(content))));
+        Json.toBytes(
+            new Document(
+                FORMAT_VERSION, clusterId, content, computeChecksum(content), routingClusterId)));
   }
 
-  private static Map<String, Long> readFloors(Path file, String clusterId) throws IOException {
+  private static Document readDocument(Path file, String clusterId) throws IOException {
     try {
       Document document = Json.parse(Files.readAllBytes(file), Document.class);
       checkField("format_version", FORMAT_VERSION, document.formatVersion());
       checkField("cluster_id", clusterId, document.clusterId());
-      Map<String, Long> floors = document.floors() == null ? Map.of() : document.floors();
-      checkField("checksum", computeChecksum(floors), document.checksum());
-      return floors;
+      checkField("checksum", computeChecksum(getFloors(document)), document.checksum());
+      return document;
     } catch (IOException e) {
       throw new IOException(
           "Cannot load %s: %s. Deleting the file resets the version floors"

@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,9 +79,13 @@ public final class Gateway implements AutoCloseable {
     closeActions.push(
         () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
     EmbeddedClient client = startClient(clientSettings, eventLoops, floors);
+    MemoryBudget budget = MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory());
+    client.setTransferBudget(budget);
     Backend backend =
         new Backend(
             client,
+            clientSettings.timeout(),
+            budget,
             floors,
             sslContext != null ? context.getTokenStore() : null,
             settings.shared() && settings.requireVersionToken());
@@ -88,11 +93,15 @@ public final class Gateway implements AutoCloseable {
     Listeners listeners = new Listeners(eventLoops, backend, sslContext, settings.maxConnections());
     closeActions.push(listeners::close);
     new GatewayMetrics(context.getMetricsRegistry(), client)
-        .registerAll(listeners::getConnectionCount);
+        .registerAll(listeners::getConnectionCount, budget);
     MonitoringEndpoints monitoring =
         new MonitoringEndpoints(
             context.getMetricsRegistry(),
-            () -> context.findReadinessFailure().orElseGet(client::findReadinessFailure));
+            () ->
+                context
+                    .findReadinessFailure()
+                    .or(() -> Optional.ofNullable(floors).map(FloorStore::findReadinessFailure))
+                    .orElseGet(client::findReadinessFailure));
     BrowserGuard guard =
         new BrowserGuard(sslContext == null && httpAddress.getAddress().isLoopbackAddress());
     Protocols protocols = new Protocols(backend, guard, monitoring);
@@ -117,7 +126,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   private EmbeddedClient startClient(
-      ClientSettings settings, EventLoopGroup eventLoops, @Nullable FloorStore floors) {
+      ClientSettings settings, EventLoopGroup eventLoops, @Nullable FloorStore floors)
+      throws IOException {
     EmbeddedClient client =
         EmbeddedClient.startOnEventLoops(
             settings,
@@ -132,6 +142,9 @@ public final class Gateway implements AutoCloseable {
       client.awaitStartup();
     } catch (UnavailableException e) {
       LOG.warn("Starting without current routing: {}", e.getMessage());
+    }
+    if (floors != null && !floors.tryBindCluster(client.getRoutingClusterId())) {
+      throw new IOException(floors.findClusterConflict());
     }
     return client;
   }

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 record GatewayMetrics(PrometheusRegistry registry, EmbeddedClient client) {
   private static final String PREFIX = "flipstore_gateway_";
 
-  void registerAll(IntSupplier callerConnectionCount) {
+  void registerAll(IntSupplier callerConnectionCount, MemoryBudget budget) {
     client.getLookupHistograms(); // Starts the totals.
     registry.register(
         new LookupMetrics(
@@ -35,6 +35,14 @@ record GatewayMetrics(PrometheusRegistry registry, EmbeddedClient client) {
     addGauge("server_connections", "Connections to servers", ClientMetrics::connectionCount);
     addGauge(
         "caller_connections", "HTTP and RESP connections", _ -> callerConnectionCount.getAsInt());
+    addGauge(
+        "memory_used_bytes",
+        "Part of the memory budget in use",
+        _ -> (double) budget.getUsedBytes());
+    addCounter(
+        "evictions",
+        "Stalled callers that gave up their memory",
+        _ -> (double) budget.getEvictionCount());
     addGauge("routing_revision", "Revision of the routing in use", ClientMetrics::routingRevision);
     addGauge(
         "hedge_delay_seconds",

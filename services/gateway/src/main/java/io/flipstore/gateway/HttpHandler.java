@@ -1,20 +1,25 @@
 package io.flipstore.gateway;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
+import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.LookupResult;
 import io.flipstore.gateway.ResultDocument.Encoding;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.http.HttpException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +29,20 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one HTTP connection. */
-final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
   private static final String TABLES_PREFIX = "/v1/tables/";
   private static final String KEYS_SEGMENT = "/keys/";
   private static final String BATCH_SEGMENT = "/batch";
+
+  /** Stops the parser early: a body of short strings takes fifteen times its size as a list. */
+  private static final JsonFactory BATCH_PARSERS =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxTokenCount(FlipstoreClient.MAX_BATCH_KEYS + 16)
+                  .build())
+          .build();
+
   private static final ObjectReader BATCH_READER =
       Json.MAPPER
           .readerFor(BatchRequest.class)
@@ -58,10 +73,11 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to the pipeline.
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    boolean isKeepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
-    boolean needsConnectionHeader = !isKeepAlive || !request.protocolVersion().isKeepAliveDefault();
-    Consumer<FullHttpResponse> sender =
+  protected void channelRead0(ChannelHandlerContext context, ReceivedRequest request) {
+    boolean isKeepAlive = request.isKeepAlive();
+    boolean needsConnectionHeader =
+        !isKeepAlive || !request.head().protocolVersion().isKeepAliveDefault();
+    Consumer<HttpResponse> sender =
         response -> {
           if (needsConnectionHeader) {
             response
@@ -72,28 +88,27 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
           }
           context.write(response, context.voidPromise());
         };
-    long requestBytes = (long) request.uri().length() + request.content().readableBytes();
+    long requestBytes = (long) request.head().uri().length() + request.body().readableBytes();
     Reply reply =
         new Reply(requestBytes, error -> sender.accept(HttpResponses.createErrorResponse(error)));
     try {
-      Supplier<FullHttpResponse> response = routeRequest(request, reply);
+      Supplier<? extends HttpResponse> response = routeRequest(request, reply);
       reply.setResultWriter(() -> sender.accept(response.get()));
     } catch (HttpException | IllegalArgumentException e) {
       reply.setFailure(e);
     }
+    reply.reservedBytes = queue.partialRequest.takeReservation();
     queue.addReply(reply);
     if (!isKeepAlive) {
       queue.closeAfterReplies();
     }
   }
 
-  private Supplier<FullHttpResponse> routeRequest(FullHttpRequest request, Reply reply) {
-    if (request.decoderResult().isFailure()) {
-      throw request.decoderResult().cause() instanceof HttpException typed
-          ? typed
-          : HttpException.createBadRequest(
-              "The request is malformed, or its line or headers are too long");
+  private Supplier<? extends HttpResponse> routeRequest(ReceivedRequest received, Reply reply) {
+    if (received.refusal() != null) {
+      throw received.refusal();
     }
+    HttpRequest request = received.head();
     browserGuard.checkHeaders(request.headers());
 
     RequestTarget target = RequestTarget.parse(request.uri());
@@ -102,7 +117,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     if (tableEnd >= 0) {
       String table = path.substring(TABLES_PREFIX.length(), tableEnd);
       session.requireReadRight(table);
-      reply.timeout = target.findTimeout();
+      reply.setTimeout(target.findTimeout());
       if (path.startsWith(KEYS_SEGMENT, tableEnd)) {
         requireMethod(request, HttpMethod.GET);
         byte[] key = RequestTarget.decodeKey(path.substring(tableEnd + KEYS_SEGMENT.length()));
@@ -111,19 +126,23 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       }
       if (path.substring(tableEnd).equals(BATCH_SEGMENT)) {
         requireMethod(request, HttpMethod.POST);
-        return prepareBatch(request, table, target.parseVersions(backend), reply);
+        return prepareBatch(received.body(), table, target.parseVersions(backend), reply);
       }
     }
     requireMethod(request, HttpMethod.GET);
     return monitoring.prepareResponse(path, session, reply);
   }
 
-  private static Supplier<FullHttpResponse> prepareBatch(
-      FullHttpRequest request, String table, VersionRange versions, Reply reply) {
+  private Supplier<HttpResponse> prepareBatch(
+      ByteBuf body, String table, VersionRange versions, Reply reply) {
     BatchRequest batch;
-    try {
-      batch = BATCH_READER.readValue(ByteBufUtil.getBytes(request.content()));
+    try (JsonParser parser = BATCH_PARSERS.createParser(ByteBufUtil.getBytes(body))) {
+      batch = BATCH_READER.readValue(parser);
     } catch (IOException e) {
+      if (e instanceof StreamConstraintsException
+          || e.getCause() instanceof StreamConstraintsException) {
+        throw Reply.createKeyLimitError();
+      }
       batch = null;
     }
     List<String> keys = batch == null ? null : batch.keys();
@@ -131,16 +150,26 @@ final class HttpHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
       throw HttpException.createBadRequest(
           "Expected a JSON object with 'keys', a non-empty array of strings, and optionally 'encoding', utf8 or base64");
     }
+    if (!queue.partialRequest.tryReserveBytes(
+        (long) PartialRequest.ITEM_OVERHEAD_BYTES * keys.size())) {
+      throw MemoryAccount.createOverloadError();
+    }
     Encoding encoding = Objects.requireNonNullElse(batch.encoding(), Encoding.UTF8);
     List<Supplier<LookupResult>> results =
         keys.stream().map(key -> reply.addKey(table, encoding.decodeKey(key), versions)).toList();
-    return reply.setEncoder(() ->
-        HttpResponses.createBatchResponse(
-            ResultDocument.create(
-                table, keys, results.stream().map(Supplier::get).toList(), encoding)));
+    Supplier<BatchDocument> measured =
+        reply.setEncoder(() ->
+            new BatchDocument(table, keys, results.stream().map(Supplier::get).toList(), encoding));
+    return () -> {
+      BatchDocument document = measured.get();
+      if (document.findOnlyChunk() == null) {
+        queue.output.streamChunks(document.streamContent());
+      }
+      return HttpResponses.createBatchResponse(document);
+    };
   }
 
-  private static void requireMethod(FullHttpRequest request, HttpMethod expected) {
+  private static void requireMethod(HttpRequest request, HttpMethod expected) {
     HttpMethod method =
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     if (!method.equals(expected)) {

@@ -3,15 +3,18 @@ package io.flipstore.gateway;
 import io.flipstore.client.LookupResult;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.http.HttpException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
@@ -36,20 +39,27 @@ final class HttpResponses {
   private HttpResponses() {}
 
   static FullHttpResponse createResponse(int status, CharSequence contentType, byte[] body) {
-    HttpHeaders headers =
-        HEADERS_FACTORY
-            .newHeaders()
-            .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-            .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
-            .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-            .add(TYPE_OPTIONS, NOSNIFF)
-            .add(RESOURCE_POLICY, SAME_ORIGIN);
+    return createResponse(
+        status, createHeaders(contentType, body.length), Unpooled.wrappedBuffer(body));
+  }
+
+  private static FullHttpResponse createResponse(int status, HttpHeaders headers, ByteBuf body) {
     return new DefaultFullHttpResponse(
         HttpVersion.HTTP_1_1,
         HttpResponseStatus.valueOf(status),
-        Unpooled.wrappedBuffer(body),
+        body,
         headers,
         EmptyHttpHeaders.INSTANCE);
+  }
+
+  private static HttpHeaders createHeaders(CharSequence contentType, long bodyBytes) {
+    return HEADERS_FACTORY
+        .newHeaders()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .add(HttpHeaderNames.CONTENT_LENGTH, bodyBytes)
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .add(TYPE_OPTIONS, NOSNIFF)
+        .add(RESOURCE_POLICY, SAME_ORIGIN);
   }
 
   static FullHttpResponse createJsonResponse(int status, Object body) {
@@ -66,10 +76,15 @@ final class HttpResponses {
     return response;
   }
 
-  static FullHttpResponse createBatchResponse(ResultDocument document) {
-    FullHttpResponse response = createJsonResponse(200, document);
-    response.headers().add(VERSION, Long.toString(document.version()));
-    return response;
+  /** Returns only the head of the response if {@code document} has several chunks. */
+  static HttpResponse createBatchResponse(BatchDocument document) {
+    HttpHeaders headers =
+        createHeaders(HttpHeaderValues.APPLICATION_JSON, document.getByteCount())
+            .add(VERSION, Long.toString(document.version));
+    ByteBuf body = document.findOnlyChunk();
+    return body == null
+        ? new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers)
+        : createResponse(200, headers, body);
   }
 
   /** Creates an error response whose extra headers are the details of {@code error}. */

@@ -3,7 +3,9 @@ package io.flipstore.gateway;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.protocol.net.ServerChannels;
 import io.flipstore.runtime.RepeatedErrorLog;
+import io.flipstore.runtime.http.HttpException;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +33,13 @@ import org.slf4j.LoggerFactory;
     "FutureReturnValueIgnored") // Nothing depends on the outcome of closing a channel.
 final class Listeners implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_SECONDS = 5;
+  private static final long REFUSAL_TIMEOUT_SECONDS = 2;
 
   private final EventLoopGroup eventLoops;
   private final Backend backend;
   private final @Nullable SslContext sslContext;
   private final int maxConnections;
   private final Map<EventLoop, LookupThrottle> throttles = new ConcurrentHashMap<>();
-  private final StalledConnections stalledConnections =
-      new StalledConnections(Runtime.getRuntime().maxMemory() / 4);
   private final ChannelGroup serverChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final RepeatedErrorLog errorLog =
@@ -69,6 +71,9 @@ final class Listeners implements AutoCloseable {
             .group(eventLoops)
             .channel(EmbeddedClient.TRANSPORT.getServerChannelClass())
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(64, 2048, InputGate.MAX_READ_BYTES))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -85,14 +90,26 @@ final class Listeners implements AutoCloseable {
   @Override
   public void close() {
     serverChannels.close().awaitUninterruptibly();
+    runOnQueues(queue -> queue.input.drainInput());
+    if (!connections
+        .newCloseFuture()
+        .awaitUninterruptibly(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      HttpException error = new HttpException(503, "unavailable", "The gateway is shutting down");
+      runOnQueues(queue -> queue.refuseRequests(error));
+      connections.newCloseFuture().awaitUninterruptibly(REFUSAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+    connections.close().awaitUninterruptibly();
+  }
+
+  private void runOnQueues(Consumer<ReplyQueue> action) {
+    // A connection that was just accepted joins the group in a task of its event loop.
+    eventLoops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
     for (Channel connection : connections) {
       ReplyQueue queue = connection.pipeline().get(ReplyQueue.class);
       if (queue != null) {
-        connection.eventLoop().execute(queue::closeAfterReplies);
+        connection.eventLoop().execute(() -> action.accept(queue));
       }
     }
-    connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    connections.close().awaitUninterruptibly();
   }
 
   private void initializeConnection(
@@ -111,7 +128,7 @@ final class Listeners implements AutoCloseable {
             backend,
             channel,
             throttles.computeIfAbsent(channel.eventLoop(), _ -> new LookupThrottle()));
-    protocol.accept(pipeline.addLast(new SlicingWriter(channel, stalledConnections), queue), queue);
+    protocol.accept(pipeline, queue);
     pipeline.addLast(
         new ChannelInboundHandlerAdapter() {
           @Override

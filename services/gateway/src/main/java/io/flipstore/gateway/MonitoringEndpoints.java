@@ -41,8 +41,9 @@ final class MonitoringEndpoints {
       }
       case "/metrics" -> {
         session.requireAuthentication();
-        CompletableFuture<byte[]> metrics = startScrape();
-        reply.prerequisite = metrics;
+        // Only the next reply of a connection holds a scrape.
+        CompletableFuture<byte[]> metrics = new CompletableFuture<>();
+        reply.prerequisite = () -> startScrape().thenAccept(metrics::complete);
         yield () -> HttpResponses.createResponse(200, MetricsExporter.CONTENT_TYPE, metrics.join());
       }
       case "/openapi.yaml" ->

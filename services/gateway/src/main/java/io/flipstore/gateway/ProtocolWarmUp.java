@@ -16,7 +16,13 @@ final class ProtocolWarmUp {
   static void runRequests(Protocols served) {
     // These requests have no version token, so this backend refuses them before any lookup.
     Backend backend =
-        new Backend(served.backend().client(), null, null, /* isVersionTokenRequired= */ true);
+        new Backend(
+            served.backend().client(),
+            served.backend().timeout(),
+            served.backend().budget(),
+            null,
+            null,
+            /* isVersionTokenRequired= */ true);
     Protocols protocols = new Protocols(backend, served.browserGuard(), served.monitoring());
     sendRequests(
         backend, protocols::addRespHandlers, "HELLO 3\r\n*2\r\n$3\r\nGET\r\n$3\r\nt:k\r\n");
@@ -27,8 +33,7 @@ final class ProtocolWarmUp {
             + "POST /v1/tables/t/batch?min_version=0 HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}");
     List<LookupResult> results = List.of(new LookupResult(1, new byte[1]));
     HttpResponses.createBatchResponse(
-            ResultDocument.create("t", List.of("k"), results, ResultDocument.Encoding.UTF8))
-        .release();
+        new BatchDocument("t", List.of("k"), results, ResultDocument.Encoding.UTF8));
   }
 
   private static void sendRequests(

@@ -2,6 +2,7 @@ package io.flipstore.gateway;
 
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.redis.RedisDecoder;
 
@@ -19,21 +20,29 @@ record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints
     Session session = addSession(pipeline, queue);
     pipeline.addLast(
         new RedisDecoder(/* decodeInlineCommands= */ true),
-        new RespCommandAggregator(),
+        new RespCommandAggregator(queue.partialRequest),
         new RespHandler(backend, queue, session));
   }
 
   void addHttpHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
     Session session = addSession(pipeline, queue);
+    HttpHeadersFactory headers = HttpRequestAggregator.createHeadersFactory(queue.partialRequest);
     pipeline.addLast(
         new HttpServerCodec(
-            new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES),
+            new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setHeadersFactory(headers)
+                .setTrailersFactory(headers),
             MAX_PIPELINE_DEPTH),
-        new HttpRequestAggregator(session),
+        new HttpRequestAggregator(session, queue),
         new HttpHandler(backend, queue, session, browserGuard, monitoring));
   }
 
   private Session addSession(ChannelPipeline pipeline, ReplyQueue queue) {
+    pipeline.addLast(
+        new SlicingWriter(pipeline.channel(), queue.memory.outputWait::recordProgress),
+        queue.input,
+        queue);
     Session session = new Session(backend.tokenStore());
     if (!session.isAuthenticated()) {
       pipeline.addLast(new AuthenticationLimits(session, queue));

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The reply to one request: the reads that it waits for and the code that then writes it. */
 final class Reply {
   private static final int MAX_TABLE_COUNT = 256;
+  private static final Duration MAX_TIMEOUT = Duration.ofHours(24);
 
   /** The size of a request and its values up to which the event loop encodes the reply itself. */
   private static final int MAX_INLINE_ENCODING_BYTES = 32 << 10;
@@ -23,11 +24,31 @@ final class Reply {
   final List<TableRead> reads = new ArrayList<>(1);
   final long requestBytes;
 
-  /** Background work that must complete before the reply is written. */
-  @Nullable CompletableFuture<?> prerequisite;
+  /** Starts background work that must complete before the reply is written. */
+  @Nullable Supplier<CompletableFuture<?>> prerequisite;
+
+  /** What the budget holds for the parsed request. */
+  long reservedBytes;
+
+  /** What the budget holds for the reads. */
+  long resultBytes;
+
+  /** What the budget holds for reads that have yet to use it. */
+  long spareBytes;
+
+  long valueBytes;
+
+  /** Whether a read found no room in the budget while this reply was the next. */
+  boolean needsMemory;
+
+  /** The lookups and background tasks that still use its memory. */
+  int taskCount;
+
+  boolean isSuspended;
+  boolean isRemoved;
 
   /** The time limit of each read, or null for that of the client. */
-  @Nullable Duration timeout;
+  private @Nullable Duration timeout;
 
   private final Consumer<HttpException> errorWriter;
   private Runnable resultWriter = () -> {};
@@ -35,6 +56,8 @@ final class Reply {
   private int keyCount;
   private @Nullable Runnable encoder;
   private long encodedVersion;
+  private long deadlineNanos;
+  private long waitDeadlineNanos;
 
   Reply(long requestBytes, Consumer<HttpException> errorWriter) {
     this.requestBytes = requestBytes;
@@ -44,15 +67,21 @@ final class Reply {
   /** Adds a key. The returned supplier may be called only by the result writer. */
   Supplier<LookupResult> addKey(String table, byte[] key, VersionRange versions) {
     if (keyCount == FlipstoreClient.MAX_BATCH_KEYS) {
-      throw HttpException.createBadRequest("A request may read at most " + keyCount + " keys");
+      throw createKeyLimitError();
     }
     TableRead read = findOrAddRead(table);
     read.minVersion = Math.max(read.minVersion, versions.minVersion());
     read.maxVersion = Math.min(read.maxVersion, versions.maxVersion());
     int index = read.keys.size();
     read.keys.add(key);
+    read.keyBytes += key.length;
     keyCount++;
     return () -> read.results.get(index);
+  }
+
+  static HttpException createKeyLimitError() {
+    return HttpException.createBadRequest(
+        "A request may read at most " + FlipstoreClient.MAX_BATCH_KEYS + " keys");
   }
 
   int getKeyCount() {
@@ -81,7 +110,7 @@ final class Reply {
       return null;
     }
     TableRead read = reads.getFirst();
-    boolean isSmall = requestBytes + read.countValueBytes() <= MAX_INLINE_ENCODING_BYTES;
+    boolean isSmall = requestBytes + read.valueBytes <= MAX_INLINE_ENCODING_BYTES;
     // The output for an earlier version must be replaced, whatever the size of this one.
     if (read.getVersion() == encodedVersion || (isSmall && encodedVersion == 0)) {
       return null;
@@ -90,8 +119,48 @@ final class Reply {
     return CompletableFuture.runAsync(encoder);
   }
 
+  /**
+   * Sets the time limit of each read, or restores that of the client if {@code newTimeout} is null.
+   */
+  void setTimeout(@Nullable Duration newTimeout) {
+    if (newTimeout != null && (!newTimeout.isPositive() || newTimeout.compareTo(MAX_TIMEOUT) > 0)) {
+      throw HttpException.createBadRequest(
+          "timeout is " + newTimeout + ", expected a positive duration of at most 24 hours");
+    }
+    timeout = newTimeout;
+  }
+
+  Duration getTimeout(Duration defaultTimeout) {
+    return timeout == null ? defaultTimeout : timeout;
+  }
+
+  /**
+   * Starts the timeout, of which waits in the gateway may take three quarters. Without that margin,
+   * every lookup of an overloaded gateway would start too late to finish.
+   */
+  void startTimeout(Duration defaultTimeout) {
+    long timeoutNanos = getTimeout(defaultTimeout).toNanos();
+    deadlineNanos = System.nanoTime() + timeoutNanos;
+    waitDeadlineNanos = deadlineNanos - timeoutNanos / 4;
+  }
+
+  void limitWait(long maxWaitNanos) {
+    waitDeadlineNanos -= Math.max(0, getRemainingWaitNanos() - maxWaitNanos);
+  }
+
+  long getRemainingWaitNanos() {
+    return waitDeadlineNanos - System.nanoTime();
+  }
+
+  Duration getRemainingTime() {
+    return Duration.ofNanos(Math.max(1, deadlineNanos - System.nanoTime()));
+  }
+
+  /** Keeps the first failure. */
   void setFailure(Throwable failure) {
-    error = GatewayErrors.classifyFailure(failure);
+    if (error == null) {
+      error = GatewayErrors.classifyFailure(failure);
+    }
   }
 
   boolean hasFailed() {

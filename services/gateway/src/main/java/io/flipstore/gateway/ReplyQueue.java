@@ -1,18 +1,16 @@
 package io.flipstore.gateway;
 
-import io.flipstore.client.LookupResult;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.flipstore.runtime.http.HttpException;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -24,62 +22,109 @@ import org.jspecify.annotations.Nullable;
  * is checked against the floor when it is written: a lower one is looked up again, and a higher one
  * waits until it is on disk.
  *
- * <p>Memory is bounded for a caller that does not read. The socket is not read while too many keys
- * are queued, and values beyond a byte limit are discarded and looked up again in their turn.
+ * <p>A reply keeps its part of the memory budget until the socket has taken it, or until it has
+ * failed and its last task has ended.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks and exceptionCaught handle every failure.
-final class ReplyQueue extends ChannelDuplexHandler {
+final class ReplyQueue extends ChannelInboundHandlerAdapter {
   static final int MAX_QUEUED_ITEMS = 2048;
-  private static final long MAX_BUFFERED_VALUE_BYTES = 4 << 20;
-  private static final int MAX_OUTPUT_BYTES = 64 << 10;
 
-  /** Below this size, a copy costs less than a buffer of its own. */
-  private static final int MIN_WRAPPED_BYTES = 256;
+  /** The objects of one reply, or the stack trace of one error. */
+  static final int REPLY_OVERHEAD_BYTES = 1024;
 
-  private record WaitingRead(Reply reply, TableRead read) {}
-
+  final MemoryAccount memory;
+  final PartialRequest partialRequest;
+  final InputGate input;
+  final ReplyOutput output;
   private final Backend backend;
-  private final LookupThrottle throttle;
-  private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>();
+  private final ReadRunner reads;
   private final Channel channel;
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private final Runnable writeTask = this::writeReadyReplies;
-  private @Nullable ByteBuf output;
   private int queuedKeyCount;
   private long queuedRequestBytes;
-  private long bufferedValueBytes;
   private boolean isWriteScheduled;
-  private boolean isSuspended;
+  private @Nullable ScheduledFuture<?> delayedWrite;
   private boolean isClosing;
+  private boolean hasEndedOutput;
+
+  /** The reply to every further request, or null. */
+  private @Nullable HttpException refusal;
+
+  private @Nullable CompletableFuture<?> lastFloorWrite;
+  private long floorWaitStartNanos;
 
   ReplyQueue(Backend backend, Channel channel, LookupThrottle throttle) {
-    this.throttle = throttle;
     this.backend = backend;
     this.channel = channel;
+    memory =
+        new MemoryAccount(backend.budget(), channel, this::scheduleWrite, this::evictStalledData);
+    partialRequest = new PartialRequest(memory);
+    input = new InputGate(this, channel);
+    output = new ReplyOutput(channel, memory, this::scheduleWrite);
+    reads = new ReadRunner(backend, throttle, this);
   }
 
+  /** Queues {@code reply}, and takes over its {@link Reply#reservedBytes}. */
   void addReply(Reply reply) {
     if (isClosing) {
+      memory.releaseBytes(reply.reservedBytes);
       return;
     }
+    FloorStore floors = backend.floors();
+    String clusterConflict = floors == null ? null : floors.findClusterConflict();
+    if (refusal != null) {
+      reply.setFailure(refusal);
+    } else if (clusterConflict != null && !reply.reads.isEmpty()) {
+      reply.setFailure(new HttpException(503, "not_ready", clusterConflict));
+    }
+    int overheadBytes = (reply.hasFailed() ? 2 : 1) * REPLY_OVERHEAD_BYTES;
+    memory.chargeBytes(overheadBytes);
+    reply.reservedBytes += overheadBytes;
     replies.add(reply);
     queuedKeyCount += reply.getKeyCount();
     queuedRequestBytes += reply.requestBytes;
     for (TableRead read : reply.reads) {
       if (!reply.hasFailed()) {
-        startRead(reply, read);
+        reads.startRead(reply, read);
       }
     }
     if (reply.reads.isEmpty() || reply.hasFailed()) {
       scheduleWrite();
     }
-    if (isFull()) {
-      channel.config().setAutoRead(false);
-    }
   }
 
   int getReplyCount() {
     return replies.size();
+  }
+
+  int getKeyCount() {
+    return queuedKeyCount;
+  }
+
+  /** Returns whether no further request should be parsed for now. */
+  boolean isFull() {
+    return reads.hasWaitingReads()
+        || replies.size() + queuedKeyCount >= MAX_QUEUED_ITEMS
+        || queuedRequestBytes >= Gateway.MAX_REQUEST_BYTES;
+  }
+
+  /** Returns whether the socket has taken the reply to every request. */
+  boolean isIdle() {
+    return replies.isEmpty() && output.isIdle();
+  }
+
+  /** Returns whether {@code reply} is written as soon as it has its results. */
+  boolean isNext(Reply reply) {
+    return reply == replies.peek() && channel.isWritable() && !output.isStreaming();
+  }
+
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  boolean isRefusingRequests() {
+    return refusal != null;
   }
 
   /** Ignores further requests, and closes the connection after the replies that are queued. */
@@ -88,35 +133,36 @@ final class ReplyQueue extends ChannelDuplexHandler {
     scheduleWrite();
   }
 
-  /**
-   * Returns the buffer in which consecutive replies are coalesced. Only reply writers may use it.
-   */
-  ByteBuf getOutput() {
-    if (output != null && output.readableBytes() >= MAX_OUTPUT_BYTES) {
-      writeOutput();
-    }
-    if (output == null) {
-      output = channel.alloc().ioBuffer();
-    }
-    return output;
+  /** Answers all queued and further requests with {@code error}. */
+  void refuseRequests(HttpException error) {
+    refusal = error;
+    replies.forEach(reply -> reply.setFailure(error));
+    scheduleWrite();
   }
 
-  /** Appends {@code value} to the output, and leaves large copies to the {@link SlicingWriter}. */
-  void writeValue(byte[] value) {
-    if (value.length < (channel.isWritable() ? MAX_OUTPUT_BYTES : MIN_WRAPPED_BYTES)) {
-      getOutput().writeBytes(value);
-    } else {
-      writeOutput();
-      channel.write(Unpooled.wrappedBuffer(value), channel.voidPromise());
+  /** Records the end of a lookup or of background work that {@link Reply#taskCount} includes. */
+  void finishTask(Reply reply) {
+    if (--reply.taskCount == 0 && reply.isRemoved) {
+      memory.releaseBytes(takeReservations(reply));
+    }
+    scheduleWrite();
+  }
+
+  void scheduleWrite() {
+    if (!isWriteScheduled && channel.isActive()) {
+      isWriteScheduled = true;
+      if (output.isStreaming()) {
+        // Unlike execute, schedule lets the loop read its sockets between two chunks.
+        channel.eventLoop().schedule(writeTask, 0, NANOSECONDS);
+      } else {
+        channel.eventLoop().execute(writeTask);
+      }
     }
   }
 
-  @Override
-  public void read(ChannelHandlerContext context) {
-    // Decoders request reads for an incomplete message even while auto-read is off.
-    if (!isFull()) {
-      context.read();
-    }
+  void scheduleWriteAfter(long delayNanos) {
+    cancelDelayedWrite();
+    delayedWrite = channel.eventLoop().schedule(this::scheduleWrite, delayNanos, NANOSECONDS);
   }
 
   @Override
@@ -126,143 +172,124 @@ final class ReplyQueue extends ChannelDuplexHandler {
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    context.fireUserEventTriggered(event);
-    if (event instanceof ChannelInputShutdownEvent) {
-      closeAfterReplies();
+  public void handlerRemoved(ChannelHandlerContext context) {
+    isClosing = true;
+    if (!replies.isEmpty()) {
+      refuseRequests(new HttpException(503, "unavailable", "The connection is closed"));
+    }
+    for (Reply reply; (reply = replies.poll()) != null; ) {
+      retireReply(reply);
+    }
+    reads.removeFailedReads();
+    cancelDelayedWrite();
+    output.discardOutput();
+    partialRequest.releaseAll();
+  }
+
+  private void cancelDelayedWrite() {
+    if (delayedWrite != null) {
+      delayedWrite.cancel(false);
+      delayedWrite = null;
     }
   }
 
-  private boolean isFull() {
-    return !waitingReads.isEmpty()
-        || replies.size() + queuedKeyCount >= MAX_QUEUED_ITEMS
-        || queuedRequestBytes >= Gateway.MAX_REQUEST_BYTES;
-  }
-
-  private void startRead(Reply reply, TableRead read) {
-    read.isInFlight = true;
-    // A caller that sends one key at a time cannot add much, and must not wait behind pipelines.
-    if (throttle.hasRoom() || queuedKeyCount == 1) {
-      submitRead(reply, read);
-      return;
+  /** Frees the memory that waits for the caller. Only output that was begun needs a close. */
+  private void evictStalledData() {
+    if (memory.versionWait.isStalled()) {
+      HttpException error = MemoryAccount.createOverloadError();
+      replies.stream()
+          .filter(reply -> reply.reads.stream().anyMatch(read -> read.isAwaitingVersion))
+          .forEach(reply -> reply.setFailure(error));
+      memory.versionWait.recordProgress();
+      scheduleWrite();
     }
-    if (waitingReads.isEmpty()) {
-      throttle.awaitTurn(this::submitWaitingReads);
+    boolean isInputStalled = memory.inputWait.isStalled();
+    if (isInputStalled) {
+      channel.pipeline().fireUserEventTriggered(PartialRequest.EVICTION_EVENT);
+      memory.inputWait.recordProgress();
     }
-    waitingReads.add(new WaitingRead(reply, read));
-  }
-
-  private void submitWaitingReads() {
-    if (!channel.isActive()) {
-      waitingReads.clear();
-    }
-    for (int keyCount = 0; keyCount < LookupThrottle.KEYS_PER_TURN && !waitingReads.isEmpty(); ) {
-      WaitingRead next = waitingReads.remove();
-      keyCount += next.read().keys.size();
-      submitRead(next.reply(), next.read());
-    }
-    if (!waitingReads.isEmpty()) {
-      throttle.awaitTurn(this::submitWaitingReads);
-    }
-    scheduleWrite();
-  }
-
-  private void submitRead(Reply reply, TableRead read) {
-    CompletableFuture<List<LookupResult>> future;
-    try {
-      future =
-          reply.timeout == null
-              ? backend.client().getAllAsync(read.table, read.keys, read.minVersion)
-              : backend.client().getAllAsync(read.table, read.keys, read.minVersion, reply.timeout);
-    } catch (IllegalArgumentException e) {
-      reply.setFailure(e);
-      return;
-    }
-    throttle.acquireKeys(read.keys.size());
-    future.whenComplete((results, failure) -> {
-      finishRead(reply, read, results, failure);
-      throttle.releaseKeys(read.keys.size());
-    });
-  }
-
-  private void finishRead(
-      Reply reply, TableRead read, List<LookupResult> results, @Nullable Throwable failure) {
-    read.isInFlight = false;
-    if (failure != null) {
-      reply.setFailure(failure);
-    } else if (!reply.hasFailed()) {
-      read.results = results;
-      bufferedValueBytes += read.countValueBytes();
-      boolean isWrittenNext = reply == replies.peek() && channel.isWritable();
-      if (bufferedValueBytes > MAX_BUFFERED_VALUE_BYTES && !isWrittenNext) {
-        discardResults(read);
-      }
-    }
-    scheduleWrite();
-  }
-
-  private void discardResults(TableRead read) {
-    bufferedValueBytes -= read.countValueBytes();
-    read.results = List.of();
-  }
-
-  private void scheduleWrite() {
-    if (!isWriteScheduled && channel.isActive()) {
-      isWriteScheduled = true;
-      channel.eventLoop().execute(writeTask);
+    if (memory.outputWait.isStalled()
+        || (isInputStalled
+            && partialRequest.getUndecodedBytes() > MemoryAccount.GUARANTEED_BYTES)) {
+      channel.close();
     }
   }
 
   private void writeReadyReplies() {
     isWriteScheduled = false;
+    if (!channel.isActive()) {
+      return;
+    }
     try {
-      while (!replies.isEmpty() && channel.isWritable() && prepareReply(replies.element())) {
-        Reply reply = replies.remove();
-        queuedKeyCount -= reply.getKeyCount();
-        queuedRequestBytes -= reply.requestBytes;
-        reply.write();
-        for (TableRead read : reply.reads) {
-          discardResults(read);
-        }
+      if (output.isStreaming() && channel.isWritable()) {
+        output.writeNextChunk();
+      }
+      while (!replies.isEmpty() && isNext(replies.element()) && prepareReply(replies.element())) {
+        writeReply(replies.remove());
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       // A missing or partial reply would pair all later replies with the wrong requests.
       channel.pipeline().fireExceptionCaught(e);
-      replies.clear();
+      channel.close();
+      return;
     }
-    writeOutput();
-    channel.flush();
-    if (isClosing && replies.isEmpty()) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else if (!isFull()) {
-      channel.config().setAutoRead(true);
+    output.flushReplies();
+    if (output.isStreaming() && channel.isWritable()) {
+      scheduleWrite();
+    }
+    input.resumeInput();
+    if (isClosing && isIdle() && !hasEndedOutput) {
+      hasEndedOutput = true;
+      input.closeGracefully();
     }
   }
 
-  private void writeOutput() {
-    if (output != null) {
-      channel.write(output, channel.voidPromise());
-      output = null;
+  private void writeReply(Reply reply) {
+    queuedKeyCount -= reply.getKeyCount();
+    queuedRequestBytes -= reply.requestBytes;
+    cancelDelayedWrite();
+    if (reply.hasFailed()) {
+      reads.removeFailedReads();
     }
+    try {
+      reply.write();
+    } finally {
+      retireReply(reply);
+    }
+  }
+
+  private void retireReply(Reply reply) {
+    reply.isRemoved = true;
+    output.releaseWhenSent(reply.taskCount == 0 ? takeReservations(reply) : 0);
+  }
+
+  private long takeReservations(Reply reply) {
+    return reply.reservedBytes + reads.takeReservations(reply);
   }
 
   /** Returns whether {@code reply} can be written now; if not, starts what it still needs. */
   private boolean prepareReply(Reply reply) {
-    if (isSuspended || reply.hasFailed()) {
-      return !isSuspended;
+    if (reply.hasFailed() || reply.isSuspended) {
+      return reply.hasFailed();
     }
     if (reply.prerequisite != null) {
-      suspendUntil(reply.prerequisite, reply);
+      suspendUntil(reply.prerequisite.get(), reply);
       reply.prerequisite = null;
       return false;
+    }
+    if (reply.needsMemory) {
+      reads.retryWithinBudget(reply);
+      return reply.hasFailed();
     }
     FloorStore floors = backend.floors();
     for (TableRead read : reply.reads) {
       if (read.results.isEmpty()) {
         if (!read.isInFlight) {
-          startRead(reply, read);
+          reads.startRead(reply, read);
+        } else if (read.isAwaitingTurn) {
+          reads.expireWait(reply);
         }
-        return false;
+        return reply.hasFailed();
       }
       if (read.getVersion() > read.maxVersion) {
         reply.setFailure(
@@ -283,7 +310,7 @@ final class ReplyQueue extends ChannelDuplexHandler {
           return false;
         }
         if (read.getVersion() > datasetFloor && !floors.tryRaiseFloor(dataset, read.getVersion())) {
-          suspendUntil(floors.saveFloors(Map.of(dataset, read.getVersion())), reply);
+          awaitFloorWrite(floors.saveFloors(Map.of(dataset, read.getVersion())), reply);
           return false;
         }
       }
@@ -304,17 +331,18 @@ final class ReplyQueue extends ChannelDuplexHandler {
    */
   private boolean restartMismatchedReads(Reply reply) {
     boolean hasMismatch = false;
-    for (List<TableRead> reads :
+    for (List<TableRead> datasetReads :
         reply.reads.stream()
             .collect(Collectors.groupingBy(read -> backend.client().getDataset(read.table)))
             .values()) {
-      long newestVersion = reads.stream().mapToLong(TableRead::getVersion).max().orElseThrow();
-      for (TableRead read : reads) {
+      long newestVersion =
+          datasetReads.stream().mapToLong(TableRead::getVersion).max().orElseThrow();
+      for (TableRead read : datasetReads) {
         if (read.getVersion() < newestVersion) {
           hasMismatch = true;
           read.minVersion = newestVersion;
-          discardResults(read);
-          startRead(reply, read);
+          reads.discardResults(reply, read);
+          reads.startRead(reply, read);
         }
       }
     }
@@ -324,23 +352,40 @@ final class ReplyQueue extends ChannelDuplexHandler {
   private void restartReadsBelow(String table, long floor) {
     for (Reply reply : replies) {
       for (TableRead read : reply.reads) {
-        if (!read.results.isEmpty() && read.table.equals(table) && read.getVersion() < floor) {
-          discardResults(read);
-          startRead(reply, read);
+        if (!reply.hasFailed()
+            && !read.results.isEmpty()
+            && read.table.equals(table)
+            && read.getVersion() < floor) {
+          reads.discardResults(reply, read);
+          reads.startRead(reply, read);
         }
       }
     }
   }
 
+  /** The replies of a pipeline share one timeout for the same write. */
+  @SuppressWarnings("ReferenceEquality") // The store returns one future for each write.
+  private void awaitFloorWrite(CompletableFuture<?> write, Reply reply) {
+    long nowNanos = System.nanoTime();
+    if (write != lastFloorWrite) {
+      lastFloorWrite = write;
+      floorWaitStartNanos = nowNanos;
+    }
+    long remainingNanos =
+        reply.getTimeout(backend.timeout()).toNanos() - (nowNanos - floorWaitStartNanos);
+    suspendUntil(FloorStore.limitWrite(write, remainingNanos), reply);
+  }
+
   private void suspendUntil(CompletableFuture<?> task, Reply reply) {
-    isSuspended = true;
+    reply.isSuspended = true;
+    reply.taskCount++;
     task.whenCompleteAsync(
         (_, failure) -> {
-          isSuspended = false;
+          reply.isSuspended = false;
           if (failure != null) {
             reply.setFailure(failure);
           }
-          scheduleWrite();
+          finishTask(reply);
         },
         channel.eventLoop());
   }

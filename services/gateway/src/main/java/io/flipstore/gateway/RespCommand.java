@@ -9,6 +9,13 @@ import java.util.Locale;
 record RespCommand(List<byte[]> words) {
   private static final int WORD_OVERHEAD_BYTES = 32;
 
+  /** Stands for a command that the memory budget had no room for. */
+  static final RespCommand REFUSED = new RespCommand(List.of());
+
+  boolean isRefused() {
+    return words.isEmpty();
+  }
+
   int getArgumentCount() {
     return words.size() - 1;
   }

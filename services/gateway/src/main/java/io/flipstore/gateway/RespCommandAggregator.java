@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.client.FlipstoreClient;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.redis.ArrayHeaderRedisMessage;
@@ -21,7 +22,8 @@ import java.util.regex.Pattern;
 
 /**
  * Joins the output of Netty's {@code RedisDecoder} into {@link RespCommand}s. Unlike Netty's
- * aggregators, it refuses an oversized command at its header.
+ * aggregators, it refuses an oversized command at its header, and skips one that the memory budget
+ * has no room for.
  */
 final class RespCommandAggregator extends SimpleChannelInboundHandler<RedisMessage> {
   private static final int MAX_WORD_COUNT = FlipstoreClient.MAX_BATCH_KEYS + 2;
@@ -30,14 +32,29 @@ final class RespCommandAggregator extends SimpleChannelInboundHandler<RedisMessa
   private static final Pattern UNSUPPORTED_INLINE_CHARACTER = Pattern.compile("[\"'\\x{FFFD}]");
   private static final byte[] EMPTY_WORD = {};
 
+  private final PartialRequest partialRequest;
   private List<byte[]> words = new ArrayList<>();
   private int missingWordCount;
   private int commandBytes;
   private byte[] word = EMPTY_WORD;
   private int wordLength;
+  private boolean isRefused;
+
+  RespCommandAggregator(PartialRequest partialRequest) {
+    this.partialRequest = partialRequest;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (PartialRequest.EVICTION_EVENT.equals(event) && partialRequest.isRefusable()) {
+      refuseCommand();
+    }
+    context.fireUserEventTriggered(event);
+  }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, RedisMessage message) {
+    partialRequest.clearUndecodedBytes();
     switch (message) {
       case ArrayHeaderRedisMessage header when missingWordCount == 0 ->
           startCommand(header.length());
@@ -68,11 +85,40 @@ final class RespCommandAggregator extends SimpleChannelInboundHandler<RedisMessa
     }
     missingWordCount = (int) Math.max(0, wordCount);
     commandBytes = 0;
-    words = new ArrayList<>(missingWordCount);
+    if (missingWordCount > 0) {
+      reserveOrRefuse(PartialRequest.ITEM_OVERHEAD_BYTES);
+    }
+  }
+
+  private boolean reserveOrRefuse(long byteCount) {
+    if (!isRefused && !partialRequest.tryReserveBytes(byteCount)) {
+      refuseCommand();
+    }
+    return !isRefused;
+  }
+
+  private void refuseCommand() {
+    isRefused = true;
+    words = new ArrayList<>(0);
+    word = EMPTY_WORD;
+    wordLength = 0;
+    partialRequest.releaseReservation();
+  }
+
+  private void finishCommand(ChannelHandlerContext context) {
+    RespCommand command = isRefused ? RespCommand.REFUSED : new RespCommand(words);
+    isRefused = false;
+    words = new ArrayList<>();
+    context.fireChannelRead(command);
   }
 
   private void appendChunk(ByteBuf chunk) {
     int length = chunk.readableBytes();
+    if (!reserveOrRefuse(
+        (long) PartialRequest.COPY_COUNT * length
+            + (wordLength == 0 ? PartialRequest.ITEM_OVERHEAD_BYTES : 0))) {
+      return;
+    }
     if (wordLength + length > word.length) {
       word = Arrays.copyOf(word, Math.max(wordLength + length, 2 * word.length));
     }
@@ -81,15 +127,17 @@ final class RespCommandAggregator extends SimpleChannelInboundHandler<RedisMessa
   }
 
   private void finishWord(ChannelHandlerContext context) {
-    words.add(wordLength == word.length ? word : Arrays.copyOf(word, wordLength));
+    if (!isRefused) {
+      words.add(wordLength == word.length ? word : Arrays.copyOf(word, wordLength));
+    }
     word = EMPTY_WORD;
     wordLength = 0;
     if (--missingWordCount == 0) {
-      context.fireChannelRead(new RespCommand(words));
+      finishCommand(context);
     }
   }
 
-  private static void readInlineCommand(ChannelHandlerContext context, String line) {
+  private void readInlineCommand(ChannelHandlerContext context, String line) {
     // A web page can send an HTTP request to this port, with commands in its body.
     if (HTTP_REQUEST_LINE.matcher(line).matches()) {
       throw new RedisCodecException("HTTP request on the Redis protocol port");
@@ -103,7 +151,11 @@ final class RespCommandAggregator extends SimpleChannelInboundHandler<RedisMessa
             .map(text -> text.getBytes(UTF_8))
             .toList();
     if (!inlineWords.isEmpty()) {
-      context.fireChannelRead(new RespCommand(inlineWords));
+      words = inlineWords;
+      reserveOrRefuse(
+          (long) PartialRequest.COPY_COUNT * ByteBufUtil.utf8Bytes(line)
+              + (long) PartialRequest.ITEM_OVERHEAD_BYTES * inlineWords.size());
+      finishCommand(context);
     }
   }
 }

@@ -12,6 +12,9 @@ final class RespConnectionCommands {
   /** Clients choose their handshake by this number. */
   private static final String REDIS_VERSION = "7.2.0";
 
+  /** A connection keeps its name outside the memory budget. */
+  private static final int MAX_CLIENT_NAME_BYTES = 1024;
+
   private static final String INFO =
       String.join(
           "\r\n",
@@ -82,7 +85,7 @@ final class RespConnectionCommands {
         authenticateToken(command.getText(index + 2));
         index += 3;
       } else if (option.equals("SETNAME") && index + 1 <= argumentCount) {
-        clientName = command.words().get(index + 1);
+        setClientName(command.words().get(index + 1));
         index += 2;
       } else {
         throw new IllegalArgumentException("syntax error in HELLO options");
@@ -108,7 +111,7 @@ final class RespConnectionCommands {
     return switch (command.getKeyword(1)) {
       case "SETNAME" -> {
         command.requireArguments(2, 2);
-        clientName = command.words().get(2);
+        setClientName(command.words().get(2));
         yield writer::writeOk;
       }
       case "GETNAME" -> {
@@ -136,6 +139,14 @@ final class RespConnectionCommands {
       writer.writeMapHeader(matches.size());
       matches.forEach(entry -> writer.writeStrings(entry.getKey(), entry.getValue()));
     };
+  }
+
+  private void setClientName(byte[] name) {
+    if (name.length > MAX_CLIENT_NAME_BYTES) {
+      throw new IllegalArgumentException(
+          "client name has " + name.length + " bytes, expected at most " + MAX_CLIENT_NAME_BYTES);
+    }
+    clientName = name;
   }
 
   private void authenticateToken(String token) {

@@ -4,7 +4,6 @@ import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.redis.RedisCodecException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,34 +30,32 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
   private final RespConnectionCommands connectionCommands;
 
   /** The commands since MULTI, or null outside a transaction. */
-  private @Nullable List<RespCommand> transaction;
-
-  private long transactionBytes;
+  private @Nullable RespTransaction transaction;
 
   RespHandler(Backend backend, ReplyQueue queue, Session session) {
     this.queue = queue;
     this.session = session;
-    writer = new RespWriter(queue);
+    writer = new RespWriter(queue.output);
     lookupCommands = new RespLookupCommands(backend, session, writer);
     connectionCommands = new RespConnectionCommands(session, writer);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, RespCommand command) {
-    String name = command.getKeyword(0);
-    long requestBytes = command.countBytes() + (name.equals("EXEC") ? transactionBytes : 0);
-    Reply reply = new Reply(requestBytes, writer::writeError);
-    try {
-      if (!session.isAuthenticated() && !UNAUTHENTICATED_COMMANDS.contains(name)) {
-        session.requireAuthentication();
+    String name = command.isRefused() ? "" : command.getKeyword(0);
+    long commandBytes = queue.partialRequest.takeReservation();
+    Reply reply;
+    if (transaction == null || name.equals("MULTI")) {
+      reply = createReply(name, command);
+      if (transaction != null && !reply.hasFailed()) {
+        reply = createStatusReply("OK");
       }
-      reply.setResultWriter(
-          transaction == null
-              ? prepareOutsideTransaction(name, command, reply)
-              : prepareInTransaction(name, command, reply, transaction));
-    } catch (HttpException | IllegalArgumentException e) {
-      reply.setFailure(e);
+      reply.reservedBytes = commandBytes;
+    } else {
+      queue.memory.releaseBytes(commandBytes);
+      reply = continueTransaction(transaction, name, command, commandBytes);
     }
+    queue.partialRequest.setInTransaction(transaction != null);
     queue.addReply(reply);
     if (name.equals("QUIT")) {
       queue.closeAfterReplies();
@@ -78,48 +75,112 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
     }
   }
 
-  private Runnable prepareOutsideTransaction(String name, RespCommand command, Reply reply) {
-    return switch (name) {
-      case "MULTI" -> {
-        transaction = new ArrayList<>();
-        transactionBytes = 0;
-        yield writer::writeOk;
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (PartialRequest.EVICTION_EVENT.equals(event)
+        && transaction != null
+        && transaction.isRefusable()) {
+      transaction.setFailure(MemoryAccount.createOverloadError());
+    }
+    context.fireUserEventTriggered(event);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    discardTransaction();
+  }
+
+  private Reply createReply(String name, RespCommand command) {
+    Reply reply = new Reply(command.countBytes(), writer::writeError);
+    try {
+      if (!UNAUTHENTICATED_COMMANDS.contains(name)) {
+        session.requireAuthentication();
       }
-      case "EXEC", "DISCARD" -> throw new IllegalArgumentException(name + " without MULTI");
-      default -> prepareCommand(name, command, reply);
+      if (command.isRefused()) {
+        throw MemoryAccount.createOverloadError();
+      }
+      reply.setResultWriter(
+          switch (name) {
+            case "MULTI" -> beginTransaction();
+            case "EXEC", "DISCARD" -> throw new IllegalArgumentException(name + " without MULTI");
+            default -> prepareCommand(name, command, reply);
+          });
+    } catch (HttpException | IllegalArgumentException e) {
+      reply.setFailure(e);
+    }
+    return reply;
+  }
+
+  private Runnable beginTransaction() {
+    if (transaction != null) {
+      throw new IllegalArgumentException("MULTI calls can not be nested");
+    }
+    transaction = new RespTransaction(queue.memory);
+    return writer::writeOk;
+  }
+
+  private void discardTransaction() {
+    if (transaction != null) {
+      queue.memory.releaseBytes(transaction.takeReservation());
+      transaction = null;
+    }
+  }
+
+  private Reply continueTransaction(
+      RespTransaction open, String name, RespCommand command, long commandBytes) {
+    if (!session.isAuthenticated() && !UNAUTHENTICATED_COMMANDS.contains(name)) {
+      open.setFailure(session.createAuthenticationError());
+    }
+    return switch (name) {
+      case "EXEC" -> {
+        transaction = null;
+        yield executeTransaction(open);
+      }
+      case "DISCARD", "QUIT" -> {
+        discardTransaction();
+        yield createStatusReply("OK");
+      }
+      default -> {
+        open.addCommand(command, commandBytes + PartialRequest.ITEM_OVERHEAD_BYTES);
+        yield createStatusReply("QUEUED");
+      }
     };
   }
 
-  private Runnable prepareInTransaction(
-      String name, RespCommand command, Reply reply, List<RespCommand> commands) {
-    return switch (name) {
-      case "MULTI" -> throw new IllegalArgumentException("MULTI calls can not be nested");
-      case "DISCARD", "QUIT" -> {
-        transaction = null;
-        yield writer::writeOk;
-      }
-      case "EXEC" -> {
-        transaction = null;
-        // One reply holds all keys, so the transaction reads one version of each dataset.
-        List<Runnable> writers =
-            commands.stream()
-                .map(queued -> prepareCommand(queued.getKeyword(0), queued, reply))
-                .toList();
-        yield () -> {
-          writer.writeArrayHeader(writers.size());
-          writers.forEach(Runnable::run);
-        };
-      }
-      default -> {
-        transactionBytes += command.countBytes();
-        if (transactionBytes > Gateway.MAX_REQUEST_BYTES) {
-          throw new RedisCodecException(
-              "transaction exceeds " + Gateway.MAX_REQUEST_BYTES + " bytes");
-        }
-        commands.add(command);
-        yield () -> writer.writeStatus("QUEUED");
-      }
-    };
+  /** The status is sent even if the gateway refuses all requests, since EXEC then reports that. */
+  private Reply createStatusReply(String status) {
+    Reply reply = new Reply(0, _ -> writer.writeStatus(status));
+    reply.setResultWriter(() -> writer.writeStatus(status));
+    return reply;
+  }
+
+  /**
+   * A failure is the reply to each command. After a single error for all of them, Lettuce completes
+   * the commands with null, which means that their keys are absent.
+   */
+  private Reply executeTransaction(RespTransaction ended) {
+    int commandCount = ended.getCommandCount();
+    Reply reply =
+        new Reply(
+            ended.getRequestBytes(),
+            commandCount == 0
+                ? writer::writeError
+                : error -> writer.writeErrorArray(error, commandCount));
+    reply.reservedBytes = ended.takeReservation();
+    try {
+      // One reply holds all keys, so the transaction reads one version of each dataset.
+      List<Runnable> writers =
+          ended.getCommands().stream()
+              .map(queued -> prepareCommand(queued.getKeyword(0), queued, reply))
+              .toList();
+      reply.setResultWriter(() -> {
+        writer.writeArrayHeader(writers.size());
+        writers.forEach(Runnable::run);
+      });
+    } catch (HttpException | IllegalArgumentException e) {
+      reply.setFailure(e);
+    }
+    return reply;
   }
 
   private Runnable prepareCommand(String name, RespCommand command, Reply reply) {

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.runtime.http.HttpException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class RespWriter {
   private static final int CRLF = ('\r' << 8) | '\n';
   private static final int MAX_ERROR_LENGTH = 1024;
+  private static final int ERRORS_PER_CHUNK = 64;
 
-  private final ReplyQueue queue;
+  private final ReplyOutput output;
   private int protocolVersion = 2;
 
-  RespWriter(ReplyQueue queue) {
-    this.queue = queue;
+  RespWriter(ReplyOutput output) {
+    this.output = output;
   }
 
   int getProtocolVersion() {
@@ -39,6 +42,22 @@ final class RespWriter {
   }
 
   void writeError(HttpException error) {
+    writeLine('-', formatError(error));
+  }
+
+  /** Writes an array that has {@code error} as each of its elements. */
+  void writeErrorArray(HttpException error, int elementCount) {
+    writeArrayHeader(elementCount);
+    String line = "-" + formatError(error) + "\r\n";
+    output.streamChunks(
+        IntStream.range(0, Math.ceilDiv(elementCount, ERRORS_PER_CHUNK))
+            .mapToObj(index ->
+                line.repeat(Math.min(ERRORS_PER_CHUNK, elementCount - index * ERRORS_PER_CHUNK)))
+            .map(lines -> Unpooled.wrappedBuffer(lines.getBytes(US_ASCII)))
+            .iterator());
+  }
+
+  private static String formatError(HttpException error) {
     String prefix =
         switch (error.getCode()) {
           case "bad_request" -> "ERR";
@@ -48,9 +67,7 @@ final class RespWriter {
         };
     String text = prefix + " " + error.getMessage();
     // The message may quote the request, and a line break would start another reply.
-    writeLine(
-        '-',
-        text.substring(0, Math.min(text.length(), MAX_ERROR_LENGTH)).replaceAll("[^ -~]", "?"));
+    return text.substring(0, Math.min(text.length(), MAX_ERROR_LENGTH)).replaceAll("[^ -~]", "?");
   }
 
   void writeInteger(long value) {
@@ -79,8 +96,8 @@ final class RespWriter {
   void writeBytes(byte @Nullable [] value) {
     if (value != null) {
       writeLine('$', Integer.toString(value.length));
-      queue.writeValue(value);
-      queue.getOutput().writeShort(CRLF);
+      output.writeValue(value);
+      output.getBuffer().writeShort(CRLF);
     } else if (protocolVersion == 2) {
       writeLine('$', "-1");
     } else {
@@ -89,8 +106,8 @@ final class RespWriter {
   }
 
   private void writeLine(char type, String text) {
-    ByteBuf output = queue.getOutput();
-    output.writeByte(type).writeCharSequence(text, US_ASCII);
-    output.writeShort(CRLF);
+    ByteBuf buffer = output.getBuffer();
+    buffer.writeByte(type).writeCharSequence(text, US_ASCII);
+    buffer.writeShort(CRLF);
   }
 }

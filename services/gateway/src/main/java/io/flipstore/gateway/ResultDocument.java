@@ -29,6 +29,11 @@ public record ResultDocument(String table, long version, List<KeyResult> results
       }
       return key.getBytes(UTF_8);
     }
+
+    /** Returns false if {@code value} is represented as Base64. */
+    boolean keepsAsText(byte[] value) {
+      return this == UTF8 && ByteBufUtil.isText(Unpooled.wrappedBuffer(value), UTF_8);
+    }
   }
 
   /**
@@ -63,7 +68,7 @@ public record ResultDocument(String table, long version, List<KeyResult> results
       return new KeyResult(key, null, null);
     }
 
-    return encoding == Encoding.UTF8 && ByteBufUtil.isText(Unpooled.wrappedBuffer(value), UTF_8)
+    return encoding.keepsAsText(value)
         ? new KeyResult(key, new String(value, UTF_8), null)
         : new KeyResult(key, Base64.getEncoder().encodeToString(value), Encoding.BASE64);
   }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The bearer token of one connection. It is hashed again only if it or the tokens file changes. */
 final class Session {
+  private static final int MAX_UNKNOWN_TOKEN_LENGTH = 256;
+
   private final @Nullable TokenStore tokenStore;
   private String token = "";
   private @Nullable TokenSet checkedTokens;
@@ -28,6 +30,10 @@ final class Session {
         && !MessageDigest.isEqual(newToken.getBytes(UTF_8), token.getBytes(UTF_8))) {
       token = newToken;
       checkedTokens = null;
+      // A connection keeps its token outside the memory budget.
+      if (token.length() > MAX_UNKNOWN_TOKEN_LENGTH && !isAuthenticated()) {
+        token = "?";
+      }
     }
   }
 

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.CoalescingBufferQueue;
-import io.netty.util.concurrent.Future;
 
 /**
  * Sends large output one slice per cycle of the event loop, so that the loop's other connections
@@ -19,10 +18,7 @@ import io.netty.util.concurrent.Future;
 final class SlicingWriter extends ChannelOutboundHandlerAdapter {
   static final int SLICE_BYTES = 128 << 10;
 
-  /** Longer than TCP's minimum retransmission timeout. */
-  static final long STALL_TIMEOUT_MILLIS = 250;
-
-  private final StalledConnections stalledConnections;
+  private final Runnable progressListener;
 
   /** Its bytes count against the channel's writability. */
   private final CoalescingBufferQueue backlog;
@@ -30,8 +26,8 @@ final class SlicingWriter extends ChannelOutboundHandlerAdapter {
   private int unflushedBytes;
   private boolean isSending;
 
-  SlicingWriter(Channel channel, StalledConnections stalledConnections) {
-    this.stalledConnections = stalledConnections;
+  SlicingWriter(Channel channel, Runnable progressListener) {
+    this.progressListener = progressListener;
     backlog = new CoalescingBufferQueue(channel, 4, /* updateWritability= */ true);
   }
 
@@ -64,31 +60,14 @@ final class SlicingWriter extends ChannelOutboundHandlerAdapter {
   private void sendSlice(ChannelHandlerContext context) {
     ChannelPromise sent = context.newPromise();
     context.writeAndFlush(backlog.remove(SLICE_BYTES, sent), sent);
-    if (!sent.isDone()) {
-      watchForStall(context.channel(), sent);
-    }
     sent.addListener(_ -> {
       isSending = false;
       if (sent.isSuccess()) {
+        progressListener.run();
         scheduleSlice(context);
       } else {
         context.close();
         backlog.releaseAndFailAll(sent.cause());
-      }
-    });
-  }
-
-  private void watchForStall(Channel channel, ChannelPromise sent) {
-    Future<?> timeout =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> stalledConnections.addChannel(channel, backlog.readableBytes()),
-                STALL_TIMEOUT_MILLIS,
-                MILLISECONDS);
-    sent.addListener(_ -> {
-      if (!timeout.cancel(false)) {
-        stalledConnections.removeChannel(channel);
       }
     });
   }

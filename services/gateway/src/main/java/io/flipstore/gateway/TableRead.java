@@ -12,7 +12,21 @@ final class TableRead {
 
   long maxVersion = Long.MAX_VALUE;
 
+  /** Whether it is in the client, or waits for a turn. */
   boolean isInFlight;
+
+  boolean isAwaitingTurn;
+  boolean isAwaitingVersion;
+  long keyBytes;
+
+  /** The values that have arrived. */
+  long valueBytes;
+
+  /** What the budget holds for its lookups and values. */
+  long reservedBytes;
+
+  /** The size of all its values, as far as an earlier attempt has shown. */
+  long expectedValueBytes;
 
   /** Empty until the lookup completes, and again once its results are discarded. */
   List<LookupResult> results = List.of();
@@ -23,13 +37,5 @@ final class TableRead {
 
   long getVersion() {
     return results.getFirst().version();
-  }
-
-  long countValueBytes() {
-    long byteCount = 0;
-    for (LookupResult result : results) {
-      byteCount += result.isPresent() ? result.value().length : 0;
-    }
-    return byteCount;
   }
 }

@@ -85,11 +85,11 @@ paths:
   /health/ready:
     get:
       operationId: getReadiness
-      summary: Check that the gateway has routing
+      summary: Check that the gateway can answer lookups
       security: []
       responses:
         "200":
-          description: The gateway has routing.
+          description: The gateway has routing, reaches a server and can save its version floors.
         default:
           $ref: "#/components/responses/error"
   /metrics:

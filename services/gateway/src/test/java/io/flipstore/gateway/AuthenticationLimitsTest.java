@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AuthenticationLimitsTest {
   private final Backend backend =
-      new Backend(new ScriptedClient(), null, GatewayFixture.TOKENS, false);
+      new Backend(
+          new ScriptedClient(),
+          Duration.ofSeconds(1),
+          MemoryBudget.createForHeap(512 << 20),
+          null,
+          GatewayFixture.TOKENS,
+          false);
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final ReplyQueue queue = new ReplyQueue(backend, channel, new LookupThrottle());
   private Protocols protocols;

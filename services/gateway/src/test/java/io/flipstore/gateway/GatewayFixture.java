@@ -1,8 +1,9 @@
 package io.flipstore.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.runtime.auth.TokenStore;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -24,15 +26,16 @@ final class GatewayFixture implements AfterEachCallback {
           TokenSet.EMPTY.withToken("reader", "secret", List.of(Right.READ), List.of("t")));
 
   final ScriptedClient client = new ScriptedClient();
-  private final EventLoopGroup eventLoops =
-      EmbeddedClient.TRANSPORT.createEventLoopGroup(2, "test");
+  private final EventLoopGroup eventLoops = BusyPollStrategy.createEventLoops(2, Duration.ZERO);
+  MemoryBudget budget = MemoryBudget.createForHeap(512 << 20);
   Listeners listeners;
   int respPort;
   int httpPort;
 
   void startListeners(FloorStore floors, TokenStore tokens, boolean isVersionTokenRequired)
       throws IOException {
-    Backend backend = new Backend(client, floors, tokens, isVersionTokenRequired);
+    Backend backend =
+        new Backend(client, Duration.ofSeconds(60), budget, floors, tokens, isVersionTokenRequired);
     Protocols protocols =
         new Protocols(
             backend,
@@ -84,6 +87,14 @@ final class GatewayFixture implements AfterEachCallback {
   @Override
   public void afterEach(ExtensionContext context) {
     listeners.close();
-    eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    try {
+      // Every test also shows that its connections leak no part of the budget.
+      client.failPendingCalls();
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() -> assertThat(budget.getUsedBytes()).isZero());
+    } finally {
+      eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
   }
 }

@@ -166,6 +166,7 @@ class ReplyQueueTest {
     for (LookupResult next :
         List.of(new LookupResult(1, new byte[1 << 20]), new LookupResult(2, null))) {
       reply.reads.getFirst().results = List.of(next);
+      reply.reads.getFirst().valueBytes = next.isPresent() ? next.value().length : 0;
       reply.startEncodingIfLarge().join();
 
       assertThat(reply.startEncodingIfLarge()).isNull();

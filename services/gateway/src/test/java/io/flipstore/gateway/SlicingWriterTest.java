@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -16,20 +14,12 @@ import org.junit.jupiter.api.Test;
 class SlicingWriterTest {
   private static final int REPLY_BYTES = 8 * SlicingWriter.SLICE_BYTES + 1;
 
-  private final StalledConnections stalledConnections = new StalledConnections(2L * REPLY_BYTES);
-
-  /** A socket whose send buffer is full. */
-  private static final class FullSocket extends ChannelOutboundHandlerAdapter {
-    @Override
-    public void flush(ChannelHandlerContext context) {}
-  }
-
   @Test
   void sendsBoundedSlicesInOrderBeforeItCloses() {
     byte[] bytes = new byte[REPLY_BYTES];
     new Random(1).nextBytes(bytes);
     EmbeddedChannel channel = new EmbeddedChannel();
-    channel.pipeline().addLast(new SlicingWriter(channel, stalledConnections));
+    channel.pipeline().addLast(new SlicingWriter(channel, () -> {}));
 
     channel.write(Unpooled.wrappedBuffer(bytes, 0, 10));
     channel.write(Unpooled.wrappedBuffer(bytes, 10, REPLY_BYTES - 20));
@@ -45,39 +35,9 @@ class SlicingWriterTest {
     assertThat(Unpooled.wrappedBuffer(slices)).isEqualTo(Unpooled.wrappedBuffer(bytes));
   }
 
-  @Test
-  void closesTheLongestStalledConnectionOnceUnsentRepliesExceedTheLimit() {
-    EmbeddedChannel resumed = stallConnection(createReply());
-    ByteBuf oldestReply = createReply();
-    EmbeddedChannel oldest = stallConnection(oldestReply);
-    resumed.pipeline().remove(FullSocket.class);
-    resumed.flush();
-    runCycles(resumed);
-    EmbeddedChannel second = stallConnection(createReply());
-    assertThat(oldest.isOpen()).isTrue();
-
-    EmbeddedChannel third = stallConnection(createReply());
-
-    assertThat(oldest.isOpen()).isFalse();
-    assertThat(oldestReply.refCnt()).isZero();
-    assertThat(new EmbeddedChannel[] {resumed, second, third}).allMatch(EmbeddedChannel::isOpen);
-  }
-
-  private EmbeddedChannel stallConnection(ByteBuf reply) {
-    EmbeddedChannel channel = new EmbeddedChannel(new FullSocket());
-    channel.pipeline().addLast(new SlicingWriter(channel, stalledConnections));
-    channel.writeAndFlush(reply);
-    runCycles(channel);
-    return channel;
-  }
-
-  private static ByteBuf createReply() {
-    return Unpooled.wrappedBuffer(new byte[REPLY_BYTES]);
-  }
-
   private static void runCycles(EmbeddedChannel channel) {
     do {
-      channel.advanceTimeBy(SlicingWriter.STALL_TIMEOUT_MILLIS, MILLISECONDS);
+      channel.advanceTimeBy(1, MILLISECONDS);
     } while (channel.runScheduledPendingTasks() >= 0);
   }
 }

@@ -56,7 +56,9 @@ final class RedisOperations {
     List<List<String>> commands = new ArrayList<>(createGets(request));
     commands.addFirst(List.of("MULTI"));
     commands.addLast(List.of("EXEC"));
-    return parsePairs(request, (List<?>) sendCommands(commands).getLast());
+    List<?> replies = (List<?>) sendCommands(commands).getLast();
+    throwFirstError(replies);
+    return parsePairs(request, replies);
   }
 
   List<Answer> sendVersionedBatch(Request request) throws IOException {
@@ -107,15 +109,19 @@ final class RedisOperations {
             command.stream().skip(1).toArray(String[]::new));
       }
       List<Object> replies = connection.getMany(commands.size());
-      for (Object reply : replies) {
-        if (reply instanceof JedisDataException error) {
-          throw new IOException(error.getMessage(), error);
-        }
-      }
+      throwFirstError(replies);
       return replies;
     } catch (JedisConnectionException e) {
       connection = null;
       throw new IOException(Objects.requireNonNullElse(e.getCause(), e).toString(), e);
+    }
+  }
+
+  private static void throwFirstError(List<?> replies) throws IOException {
+    for (Object reply : replies) {
+      if (reply instanceof JedisDataException error) {
+        throw new IOException(error.getMessage(), error);
+      }
     }
   }
 

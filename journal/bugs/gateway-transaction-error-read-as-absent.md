@@ -1,0 +1,13 @@
+# Lettuce read a failed lookup in `MULTI` as an absent key
+
+**Found by** a model that tested clients (`clients-6`).
+
+**How it showed.** With no replica left, the future of a `GET` in a transaction completed with null. Only the future of `EXEC` failed.
+
+**Cause.** `EXEC` had one top-level error, on which Lettuce completes the queued commands with empty output.
+
+**Fix.** `EXEC` returns an array with the error once for each command. Every command in a transaction gets `QUEUED` and is counted, even if it is refused for its size, its token or lack of memory, so that the array matches what the client sent.
+
+**Cost.** Clients that raised the error of `EXEC` itself, such as Jedis and ioredis, now report it for each command, as they do with Redis.
+
+**Tests.** `RespTransactionTest`.

@@ -83,6 +83,10 @@ final class AvroDecoder implements FileDecoder {
     try (DataFileStream<GenericRecord> container = openContainer(blocks.stream())) {
       GenericRecord record = null;
       for (long index = 0; index < blocks.rowCount(); index++) {
+        // hasNext also returns false once for each block without rows.
+        for (int skipped = 0;
+            !container.hasNext() && skipped < blocks.emptyBlockCount();
+            skipped++) {}
         record = container.next(record);
         for (int column : columns) {
           values.copyValue(record.get(column), output.encoder().getField(column));

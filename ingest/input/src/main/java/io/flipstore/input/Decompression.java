@@ -1,6 +1,5 @@
 package io.flipstore.input;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +34,7 @@ final class Decompression {
               .get());
     }
     if (ZstdUtils.matches(signature, signature.length)) {
-      return new BufferedInputStream(new ZstdInputStreamNoFinalizer(stored));
+      return new BufferedInputStream(new ZstdStream(stored));
     }
     return stored;
   }

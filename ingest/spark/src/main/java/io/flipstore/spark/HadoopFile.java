@@ -2,13 +2,20 @@ package io.flipstore.spark;
 
 import io.flipstore.input.StreamedFile;
 import io.flipstore.protocol.PrintableText;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
 import java.net.URI;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.compress.BZip2Codec;
+import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
+import org.apache.hadoop.io.compress.Lz4Codec;
+import org.apache.hadoop.io.compress.SnappyCodec;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.util.SerializableConfiguration;
 
@@ -32,7 +39,7 @@ record HadoopFile(
     return configuration.value().value();
   }
 
-  InputStream openStream() throws IOException {
+  FSDataInputStream openStream() throws IOException {
     return getPath().getFileSystem(getConfiguration()).open(getPath());
   }
 
@@ -45,8 +52,14 @@ record HadoopFile(
   }
 
   private InputStream openDecompressed() throws IOException {
-    return new CompressionCodecFactory(getConfiguration())
-        .getCodec(getPath())
-        .createInputStream(openStream());
+    CompressionCodec codec = new CompressionCodecFactory(getConfiguration()).getCodec(getPath());
+    if (codec instanceof BZip2Codec) {
+      // Hadoop's stream reports a normal end if the file is truncated near the start of a block.
+      return new BZip2CompressorInputStream(
+          new BufferedInputStream(openStream()), /* decompressConcatenated= */ true);
+    }
+    return codec instanceof SnappyCodec || codec instanceof Lz4Codec
+        ? new CheckedBlockStream(openStream(), sizeBytes, codec.createDecompressor())
+        : codec.createInputStream(openStream());
   }
 }

@@ -98,11 +98,12 @@ final class SparkInput {
 
   /** Reads text with Flipstore's readers, unless an option needs Spark's parser. */
   Selected selectRecords(@Nullable String keyColumn, List<String> valueColumns) throws IOException {
-    if (!format.equals("csv") && !format.equals("json")) {
+    if (SCHEMA_FORMATS.contains(format)) {
       return selectRows(keyColumn, valueColumns);
     }
     TextOptions text = new TextOptions(format.equals("csv"), options);
-    if (!text.hasSupportedSyntax()) {
+    if (!(format.equals("csv") || format.equals("json")) || !text.hasSupportedSyntax()) {
+
       SparkFileChecks.checkText(session, listing, format.equals("json"), text);
       return selectRows(keyColumn, valueColumns);
     }

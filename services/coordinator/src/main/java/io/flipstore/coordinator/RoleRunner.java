@@ -1,5 +1,6 @@
 package io.flipstore.coordinator;
 
+import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.status.ProcessStatus;
@@ -62,6 +63,7 @@ final class RoleRunner implements RoleSource {
   private final StartGate gate;
   private final LoopMetrics metrics;
   private final HistoryReplica history;
+  private final CoordinatorClient peers;
   private volatile ConsensusEngine.@Nullable Member member;
   private volatile @Nullable LeaderTerm term;
 
@@ -71,6 +73,7 @@ final class RoleRunner implements RoleSource {
     this.blobStore = blobStore;
     this.context = context;
     configuration = context.getConfiguration();
+    peers = CoordinatorClient.create(configuration);
     swapSettings = configuration.getSection("swap", SwapSettings.DEFAULTS);
     settings = configuration.getSection(CoordinatorSettings.SECTION, CoordinatorSettings.DEFAULTS);
     bucket = new BucketWitness(blobStore, configuration.getClusterId());
@@ -132,10 +135,11 @@ final class RoleRunner implements RoleSource {
   void runRoles(boolean listensOnAllAddresses) throws IOException, InterruptedException {
     while (true) {
       gate.waitUntilPassed();
-      try (ConsensusEngine.Member running =
+      // The member closes first, because a hung disk can block either.
+      try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+          ConsensusEngine.Member running =
               engine.startMember(
-                  ensemble, configuration.findTls().orElse(null), listensOnAllAddresses);
-          ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+                  ensemble, configuration.findTls().orElse(null), listensOnAllAddresses)) {
         member = running;
         long intervalSeconds = FILE_CLEANUP_INTERVAL.toSeconds();
         var _ =
@@ -145,6 +149,7 @@ final class RoleRunner implements RoleSource {
                 intervalSeconds,
                 TimeUnit.SECONDS);
         runUntilExcluded(running);
+        member = null;
       } finally {
         member = null;
       }
@@ -154,7 +159,7 @@ final class RoleRunner implements RoleSource {
   /**
    * Returns if the others have elected a leader that this member must refuse. That happens when the
    * gate skipped epochs for a missing member, which then came back and formed a quorum first. Also
-   * returns if its database has become unreadable.
+   * returns if its database has become unreadable, or if it resigns as the leader.
    */
   private void runUntilExcluded(ConsensusEngine.Member running)
       throws IOException, InterruptedException {
@@ -170,7 +175,18 @@ final class RoleRunner implements RoleSource {
         loggedLeader = leader;
       }
       if (running.isLeader()) {
-        runTerm(running);
+        ResignationCheck resignation =
+            new ResignationCheck(
+                peers::getCoordinators,
+                context::findCertificateExpiry,
+                () -> ResignationCheck.startDiskProbe(context.getDataDirectory()));
+        runTerm(running, resignation);
+        if (resignation.findReason() != null) {
+          LOG.warn(
+              "Leaving the ensemble so that another coordinator leads: {}",
+              resignation.findReason());
+          return;
+        }
       }
       if (leader.isPresent()) {
         lastCheckNanos = System.nanoTime();
@@ -187,7 +203,8 @@ final class RoleRunner implements RoleSource {
     LOG.warn("This member's database is unreadable; passing the start gate again");
   }
 
-  private void runTerm(ConsensusEngine.Member running) throws InterruptedException {
+  private void runTerm(ConsensusEngine.Member running, ResignationCheck resignation)
+      throws InterruptedException {
     try (StateStore store = running.startTerm()) {
       LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, store, metrics);
       loop.recordElection(ensemble.self().id());
@@ -205,6 +222,9 @@ final class RoleRunner implements RoleSource {
       Thread.ofVirtual()
           .name("bucket-probe")
           .start(new BucketProbe(loop, blobStore)::runUntilTermEnds);
+      Thread.ofVirtual()
+          .name("resignation-check")
+          .start(() -> resignation.runUntilTermEnds(loop::isEnded));
       term =
           new LeaderTerm(
               loop,
@@ -214,7 +234,9 @@ final class RoleRunner implements RoleSource {
               swapLatency);
       LOG.info("Started the term of epoch {}", store.getEpoch());
       try (PublishRecordWriter records = new PublishRecordWriter(loop, bucket)) {
-        loop.runCycles(() -> running.isLeader() && !gate.isDiskDamaged(), records);
+        loop.runCycles(
+            () -> running.isLeader() && !gate.isDiskDamaged() && resignation.findReason() == null,
+            records);
       }
     } catch (IOException e) {
       LOG.warn("The term ended: {}", Errors.describe(e));

@@ -78,9 +78,16 @@ class CallerRightsTest {
       assertThatThrownBy(() ->
               client.sendRequest("POST", coordinator.getHttpAddress(), path, "no object", TIMEOUT))
           .hasMessageContaining("does not have the");
-      assertThat(CLUSTER.getLocalCluster().getDataDirectory(coordinator.id()).resolve("audit.log"))
-          .content(UTF_8)
-          .containsPattern("team.*" + action + ".*other");
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(
+                      CLUSTER
+                          .getLocalCluster()
+                          .getDataDirectory(coordinator.id())
+                          .resolve("audit.log"))
+                  .content(UTF_8)
+                  .containsPattern("team.*" + action + ".*other"));
     }
   }
 }

@@ -30,7 +30,8 @@ public final class ApiRouter {
 
     LeaderAccess leader = new LeaderAccess(roles, new ServiceClient(context.getConfiguration()));
     ApiRouter router = new ApiRouter(http, leader);
-    AuditLog audit = new AuditLog(context.getDataDirectory());
+    AuditLog audit =
+        new AuditLog(context.getDataDirectory(), () -> roles.findOtherLeader().isPresent());
     new HeartbeatRoute(leader).addTo(router);
     new LatencyRoutes(roles, history).addTo(router);
     new StatusRoutes(leader, roles, CoordinatorClient.create(context.getConfiguration()))

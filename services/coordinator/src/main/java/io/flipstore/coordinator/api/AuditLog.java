@@ -1,27 +1,20 @@
 package io.flipstore.coordinator.api;
 
 import io.flipstore.adminapi.admin.AdminException;
-import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Appends one JSON line for each change that this coordinator made or refused. The file is opened
- * for each line, so it can be rotated by renaming. Thread-safe.
- */
+/** Appends one JSON line for each change that this coordinator made or refused. Thread-safe. */
 final class AuditLog {
-  private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+  private static final String UNKNOWN_OUTCOME =
+      "The coordinator stopped before it recorded the outcome. The change may have taken effect";
 
   private record Entry(
       Instant time,
@@ -33,10 +26,12 @@ final class AuditLog {
       @Nullable Object result,
       @Nullable String error) {}
 
-  private final Path file;
+  private final AuditFiles files;
+  private final BooleanSupplier isFollower;
 
-  AuditLog(Path dataDirectory) {
-    file = dataDirectory.resolve("audit.log");
+  AuditLog(Path dataDirectory, BooleanSupplier isFollower) {
+    files = new AuditFiles(dataDirectory);
+    this.isFollower = isFollower;
   }
 
   /**
@@ -47,8 +42,12 @@ final class AuditLog {
    */
   <T> T applyChange(Exchange exchange, Change change, Callable<T> action, Predicate<T> isRecorded)
       throws Exception {
+    requireRight(exchange, change);
+    Path pendingFile =
+        isFollower.getAsBoolean()
+            ? null
+            : files.addPendingLine(formatEntry(exchange, change, null, UNKNOWN_OUTCOME));
     try {
-      change.rightScopes().forEach(scope -> exchange.requireRight(change.right(), scope));
       T result = action.call();
       if (isRecorded.test(result)) {
         appendEntry(exchange, change, result, null);
@@ -59,37 +58,41 @@ final class AuditLog {
         appendEntry(exchange, change, null, e.getMessage());
       }
       throw e;
+    } finally {
+      if (pendingFile != null) {
+        files.deletePendingLine(pendingFile);
+      }
     }
   }
 
   /** Records and refuses a caller who lacks the right, so that its body need not be read. */
-  void requireRight(Exchange exchange, Change change) throws Exception {
-    applyChange(exchange, change, () -> true, _ -> false);
+  void requireRight(Exchange exchange, Change change) {
+    try {
+      change.rightScopes().forEach(scope -> exchange.requireRight(change.right(), scope));
+    } catch (HttpException e) {
+      if (e.getStatus() == 403) {
+        appendEntry(exchange, change, null, e.getMessage());
+      }
+      throw e;
+    }
   }
 
-  private synchronized void appendEntry(
+  private void appendEntry(
       Exchange exchange, Change change, @Nullable Object result, @Nullable String error) {
-    String line =
-        Json.toText(
-            new Entry(
-                Instant.now(),
-                exchange.authenticate().name(),
-                exchange.getRemoteAddress().getHostString(),
-                change.action(),
-                change.target(),
-                change.request(),
-                result,
-                error));
-    try {
-      Files.writeString(
-          file,
-          line + "\n",
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND,
-          StandardOpenOption.DSYNC);
-    } catch (IOException e) {
-      // The change is committed by now, and a full disk must not block a rollback.
-      LOG.error("Cannot append to {} ({}). The entry was: {}", file, Errors.describe(e), line);
-    }
+    files.appendLine(formatEntry(exchange, change, result, error));
+  }
+
+  private static String formatEntry(
+      Exchange exchange, Change change, @Nullable Object result, @Nullable String error) {
+    return Json.toText(
+        new Entry(
+            Instant.now(),
+            exchange.authenticate().name(),
+            exchange.getRemoteAddress().getHostString(),
+            change.action(),
+            change.target(),
+            change.request(),
+            result,
+            error));
   }
 }

@@ -168,6 +168,7 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
         ZKClientConfig.ZOOKEEPER_REQUEST_TIMEOUT, Integer.toString(SESSION_TIMEOUT_MILLIS));
     if (usesTls) {
       config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+      config.setProperty(SessionContextSupplier.PROPERTY, SessionContextSupplier.class.getName());
       config.setProperty(
           ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
     }

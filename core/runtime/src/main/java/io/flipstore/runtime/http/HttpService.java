@@ -48,6 +48,10 @@ public final class HttpService implements AutoCloseable {
             Long.toString(RequestLimits.getMaxIdleConnectionCount(HEAP_BYTES)),
             "sun.net.httpserver.maxReqHeaderSize",
             Integer.toString(RequestLimits.MAX_HEADER_BYTES),
+            // Closing on an unread body would reset the connection, and the caller would miss the
+            // error.
+            "sun.net.httpserver.drainAmount",
+            Integer.toString(2 * Exchange.MAX_NODE_BODY_BYTES),
             "jdk.httpserver.maxConnections",
             "30000",
             "sun.net.httpserver.idleInterval",

@@ -87,6 +87,14 @@ class RequestLimitsTest {
   }
 
   @Test
+  void callerThatSendsALargeBodyCanReadItsRefusal() throws IOException {
+    Socket socket = sendRequest("POST /json", "Content-Length: " + Exchange.MAX_NODE_BODY_BYTES);
+    socket.getOutputStream().write(new byte[Exchange.MAX_NODE_BODY_BYTES]);
+
+    assertThat(readStatus(socket)).contains(" 413 ");
+  }
+
+  @Test
   void closesUnfinishedRequestsButNoAuthenticatedOne() throws Exception {
     Socket authenticated = startBlockedRequests("first", 1).getFirst();
     List<Socket> unfinished = new ArrayList<>();

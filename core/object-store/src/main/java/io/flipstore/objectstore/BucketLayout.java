@@ -16,10 +16,13 @@ import java.util.Locale;
  * build-ids/BUILD_ID.json                         the one manifest that the id may name
  * tables/TABLE/versions/dropped.json              drop record
  * tables/TABLE/versions/settings.json            freeze, policy and dataset
+ * tables/TABLE/versions/snapshots/ZXID-REVISION.json   settings and version history
+ * servers/ZXID-REVISION.json                      registered servers
  * </pre>
  */
 public final class BucketLayout {
   public static final String TABLES_PREFIX = "tables/";
+  public static final String SERVERS_PREFIX = "servers/";
   public static final String MANIFEST_FILE_NAME = "manifest.json";
   static final String PATCH_SUFFIX = ".patch";
 
@@ -73,6 +76,10 @@ public final class BucketLayout {
 
   public static String getSettingsKey(String table) {
     return getVersionsPrefix(table) + "settings.json";
+  }
+
+  public static String getSnapshotsPrefix(String table) {
+    return getVersionsPrefix(table) + "snapshots/";
   }
 
   private static String getTablePrefix(String table) {

@@ -50,7 +50,7 @@ public final class RecordStore {
   }
 
   /** Returns false if the object exists. */
-  boolean createRecord(String key, Object value) throws IOException {
+  public boolean createRecord(String key, Object value) throws IOException {
     return store.putIfAbsent(key, encodeRecord(key, value));
   }
 

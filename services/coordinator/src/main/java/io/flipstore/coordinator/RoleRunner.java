@@ -215,7 +215,8 @@ final class RoleRunner implements RoleSource {
           .name("bucket-cleaner")
           .start(() ->
               cleaner.runUntilTermEnds(
-                  recorder, settings.cleanupInterval(), settings.unpublishedBuildRetention()));
+                  settings.cleanupInterval(), settings.unpublishedBuildRetention()));
+      Thread.ofVirtual().name("table-recorder").start(recorder::runUntilTermEnds);
       SwapLatencyRecorder swapLatency = new SwapLatencyRecorder(loop, history.getStore());
       Thread.ofVirtual().name("swap-latency").start(swapLatency::runUntilTermEnds);
       Thread.ofVirtual().name("history-merge").start(history::mergePeerHistories);

@@ -9,8 +9,11 @@ import java.util.stream.Stream;
 /**
  * Keeps the version numbers of lost commits from being issued again. Each table stores a {@link
  * HistoryGap} until its dataset has skipped those numbers, or no server turns out to have seen it.
+ * Until the bucket has been checked, the gap stays in either case.
  */
 public final class HistoryGaps {
+  private static final long SKIPPED_VERSION_COUNT = 1_000;
+
   private final Cluster cluster;
 
   HistoryGaps(Cluster cluster) {
@@ -18,7 +21,7 @@ public final class HistoryGaps {
   }
 
   void addGap(long afterRevision) {
-    HistoryGap gap = new HistoryGap(afterRevision, cluster.revision, false);
+    HistoryGap gap = new HistoryGap(afterRevision, cluster.revision, false, true);
     for (Table table : cluster.tables.values()) {
       table.setHistoryGaps(Stream.concat(table.getHistoryGaps().stream(), Stream.of(gap)).toList());
     }
@@ -29,16 +32,20 @@ public final class HistoryGaps {
     updateGaps(gaps -> gaps.map(gap -> gap.withReportedRevision(highestRevision)));
   }
 
+  void recordBucketCheck() {
+    updateGaps(gaps -> gaps.map(HistoryGap::withBucketChecked));
+  }
+
   /** Once every server has reported, removes the gaps that none has seen. */
   void removeUnseenGaps() {
     if (cluster.fleet.getServers().stream().allMatch(server -> server.heartbeat != null)) {
-      updateGaps(gaps -> gaps.filter(HistoryGap::isSeen));
+      updateGaps(gaps -> gaps.filter(gap -> gap.isSeen() || gap.awaitsBucketCheck()));
     }
   }
 
   /** The commits in one gap may themselves have skipped the numbers of each earlier gap. */
   static long countSkippedVersions(Dataset dataset) {
-    return StateRestorer.SKIPPED_VERSION_COUNT
+    return SKIPPED_VERSION_COUNT
         * dataset.getTables().stream()
             .mapToInt(table -> table.getHistoryGaps().size())
             .max()

@@ -59,7 +59,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An instance serves one leadership term. Nothing that it returns may leave the process until a
  * later {@link #getState()} has been committed by a write that proves leadership. If that write
- * fails, discard the instance. Commands throw {@link AdminException} and then change nothing.
+ * fails, discard the instance. Commands throw {@link AdminException} and then change nothing. Those
+ * that leave the routing unchanged request a revision, by which witnesses date the change.
  */
 public final class Reconciler {
   private final Cluster cluster;
@@ -124,11 +125,16 @@ public final class Reconciler {
   }
 
   /**
-   * Notes that the start gate passed without some coordinator or server, which may have seen
-   * commits after {@code lastStoredRevision}. Call it before any other method.
+   * Notes that the start gate passed without some coordinator, server or the bucket, which may have
+   * seen commits after {@code lastStoredRevision}. Call it before any other method.
    */
   public void recordMissingWitnesses(long lastStoredRevision) {
     cluster.historyGaps.addGap(lastStoredRevision);
+  }
+
+  /** Notes that the bucket records nothing that the state lacks. */
+  public void recordBucketCheck() {
+    cluster.historyGaps.recordBucketCheck();
   }
 
   /**
@@ -289,12 +295,14 @@ public final class Reconciler {
   /** Refuses or allows further publishes. Rollbacks and swaps in progress are not affected. */
   public void setFrozen(String table, boolean isFrozen) {
     cluster.getTable(table).setFrozen(isFrozen);
+    cluster.requestRevision();
     cluster.events.addInfo("Table %s is %s", table, isFrozen ? "frozen" : "no longer frozen");
   }
 
   /** Sets the policy of a table, which need not have been published yet. */
   public void setPolicy(String table, TablePolicy policy) {
     cluster.getOrCreateTable(table).setPolicy(policy);
+    cluster.requestRevision();
     cluster.events.addInfo("Changed the policy of table %s", table);
   }
 
@@ -337,16 +345,19 @@ public final class Reconciler {
     if (!isForced) {
       retention.checkLastPublish(cluster.getTable(table));
     }
+    cluster.requestRevision();
     return retention.purgeTable(cluster.getTable(table));
   }
 
   /** Starts moving a server's partitions away, unless its zone would lose coverage. */
   public void drainServer(String id) {
     serverOperations.drainServer(cluster.fleet.getServer(id));
+    cluster.requestRevision();
   }
 
   public void undrainServer(String id) {
     serverOperations.undrainServer(cluster.fleet.getServer(id));
+    cluster.requestRevision();
   }
 
   /** Removes a drained or unavailable server permanently. */
@@ -358,6 +369,7 @@ public final class Reconciler {
   /** Stops counting a decommissioned server as pending in purges. */
   public void markDiskErased(String id) {
     cluster.fleet.markDiskErased(id);
+    cluster.requestRevision();
   }
 
   /** Returns the builds of {@code table} that bucket cleanup must not delete. */

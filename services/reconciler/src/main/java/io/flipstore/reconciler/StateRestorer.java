@@ -1,277 +1,148 @@
 package io.flipstore.reconciler;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import io.flipstore.adminapi.status.SwapOutcome;
-import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.TableRouting;
-import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.reconciler.TableWitness.RecordedVersion;
+import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.PlacementRecord;
-import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.StagedBuildRecord;
+import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableRecord;
-import io.flipstore.reconciler.state.VersionRecord;
-import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds the durable state from the bucket's publish records and the servers' newest routing.
+ * Rebuilds the durable state from the bucket's records and the servers' newest routing.
  *
- * <p>Placements are taken from the routing, so that servers keep their files. The builds of each
- * dataset's newest version are published again, under a number far above any that could have been
- * issued unseen.
+ * <p>Placements are taken from the routing, so that servers keep their files. Each dataset's next
+ * version gets a number far above any that could have been issued unseen. Where no witness has a
+ * fact, the restore deletes nothing, serves nothing new and gives a warning.
  */
 public final class StateRestorer {
-  /** How many version numbers a restore leaves unused. */
-  public static final long SKIPPED_VERSION_COUNT = 1_000;
-
   /**
-   * One table's build in a version. {@code dataset} is null unless a dataset is known to have
-   * issued it.
+   * How many version numbers a restore leaves unused. Far more than {@link HistoryGaps} skip, since
+   * an unseen rollback may have followed such skips.
    */
-  private record KnownVersion(long number, @Nullable String dataset, BuildDescription build) {}
+  public static final long SKIPPED_VERSION_COUNT = 1_000_000;
 
   private final Routing routing;
-  private final Map<String, TableWitness> witnesses = new TreeMap<>();
-  private final Map<String, KnownVersion> newestVersions = new HashMap<>();
-  private final Map<String, String> datasetsByTable = new HashMap<>();
+  private final Map<String, WitnessedTable> tables = new TreeMap<>();
   private final long epochMillis;
+  private final Consumer<String> warnings;
   private final Map<BuildId, PlacementRecord> placements = new TreeMap<>();
 
-  private StateRestorer(Routing routing, long epochMillis) {
+  private StateRestorer(Routing routing, long epochMillis, Consumer<String> warnings) {
     this.routing = routing;
     this.epochMillis = epochMillis;
+    this.warnings = warnings;
   }
 
   /**
    * Returns the state to start from. The next leader's epoch must exceed every server's.
    *
-   * @param newestRouting the routing with the highest revision that any server holds
+   * @param routing the routing with the highest revision that any server holds, or an empty one
    * @param witnesses one for each table of the bucket and of {@link #getKnownBuilds}
+   * @param fleet the bucket's list of servers
+   * @param warnings receives each fact that is unknown, with its consequence
    */
   public static ClusterState restoreState(
-      @Nullable Routing newestRouting, List<TableWitness> witnesses, long epochMillis) {
-    Routing routing = newestRouting == null ? Routing.EMPTY : newestRouting;
-    StateRestorer restorer = new StateRestorer(routing, epochMillis);
-    witnesses.forEach(witness -> restorer.witnesses.put(witness.table(), witness));
+      Routing routing,
+      List<TableWitness> witnesses,
+      @Nullable Snapshot<List<ServerRecord>> fleet,
+      long epochMillis,
+      Consumer<String> warnings) {
+    StateRestorer restorer = new StateRestorer(routing, epochMillis, warnings);
+    restorer.readWitnesses(witnesses);
     List<TableRecord> tables = restorer.restoreTables();
-    List<ServerRecord> servers =
-        routing.servers().values().stream()
-            .map(server ->
-                new ServerRecord(
-                    server.number(),
-                    server.id(),
-                    server.zone(),
-                    server.group(),
-                    0,
-                    server.lookupAddress(),
-                    server.httpAddress(),
-                    ServerRecord.Availability.AVAILABLE,
-                    ServerRecord.Membership.MEMBER,
-                    List.of(),
-                    server.fields().getValue(ServerInfo.IS_NEW),
-                    server.fields().getValue(ServerInfo.HAS_PREDECESSOR)))
-            .toList();
-    return new ClusterState(servers, tables, List.copyOf(restorer.placements.values()));
+    tables.forEach(restorer::addPlacements);
+    return FleetRestorer.addServers(
+        new ClusterState(List.of(), tables, List.copyOf(restorer.placements.values())),
+        routing,
+        fleet,
+        warnings);
   }
 
-  /** Returns, by table, the builds that {@code routing} and {@code records} name. */
+  /**
+   * Returns, by table, the builds that {@code routing} and the records of {@code witnesses} name.
+   */
   public static Map<String, Set<BuildId>> getKnownBuilds(
-      Routing routing, Collection<TableWitness.LastRecord> records) {
+      Routing routing, Collection<TableWitness> witnesses) {
     Map<String, Set<BuildId>> builds = new TreeMap<>();
+    BiConsumer<String, BuildId> addBuild =
+        (table, buildId) -> builds.computeIfAbsent(table, _ -> new TreeSet<>()).add(buildId);
     for (TableRouting table : routing.tables().values()) {
-      builds.put(
-          table.name(),
-          table.versions().stream()
-              .map(VersionRouting::buildId)
-              .collect(Collectors.toCollection(TreeSet::new)));
+      table.versions().forEach(version -> addBuild.accept(table.name(), version.buildId()));
     }
-    for (TableWitness.LastRecord record : records) {
-      record
-          .datasetBuilds()
-          .forEach(
-              (table, buildId) -> builds.computeIfAbsent(table, _ -> new TreeSet<>()).add(buildId));
+    for (TableWitness witness : witnesses) {
+      witness.records().forEach(record -> record.datasetBuilds().forEach(addBuild));
+      Snapshot<TableHistory> history = witness.history();
+      if (history != null) {
+        Stream.concat(
+                history.value().versions().stream().map(version -> version.publication().build()),
+                Stream.ofNullable(history.value().stagedBuild()).map(StagedBuildRecord::build))
+            .forEach(build -> addBuild.accept(witness.table(), build.buildId()));
+      }
     }
     return builds;
   }
 
+  private void readWitnesses(List<TableWitness> witnesses) {
+    for (TableWitness witness : witnesses) {
+      WitnessedTable table = new WitnessedTable(witness, routing, epochMillis);
+      witness.records().forEach(table::addRecord);
+      tables.put(table.name, table);
+    }
+    // A leader can fail between the records of one version, so each record stands for all tables.
+    for (TableWitness witness : witnesses) {
+      for (RecordedVersion record : witness.records()) {
+        record.datasetBuilds().keySet().forEach(table -> getTable(table).addRecord(record));
+      }
+    }
+    tables.values().forEach(WitnessedTable::addRoutedVersions);
+  }
+
+  private WitnessedTable getTable(String name) {
+    return requireNonNull(tables.get(name));
+  }
+
   private List<TableRecord> restoreTables() {
-    witnesses.values().forEach(this::readWitness);
-    return witnesses.values().stream()
-        .collect(
-            Collectors.groupingBy(
-                witness -> datasetsByTable.getOrDefault(witness.table(), witness.table())))
+    return tables.values().stream()
+        .collect(Collectors.groupingBy(table -> requireNonNullElse(table.dataset, table.name)))
         .values()
         .stream()
-        .flatMap(this::restoreDataset)
+        .flatMap(members -> restoreDataset(members).stream())
         .sorted(Comparator.comparing(TableRecord::name))
         .toList();
   }
 
-  private void readWitness(TableWitness witness) {
-    TableRouting table = getRouting(witness);
-    addMembership(table.name(), witness.settings().dataset());
-
-    table.versions().stream()
-        .filter(VersionRouting::isPublished)
-        .forEach(version -> addVersion(table.name(), describeVersion(witness, version)));
-    TableWitness.LastRecord record = witness.lastRecord();
-    if (record == null) {
-      return;
-    }
-    // A leader can fail between the records of one version, so each record stands for all tables.
-    Map<String, KnownVersion> versions = new HashMap<>();
-    boolean hasEveryBuild = true;
-    for (Map.Entry<String, BuildId> entry : record.datasetBuilds().entrySet()) {
-      TableWitness member = requireNonNull(witnesses.get(entry.getKey()));
-      addMembership(member.table(), record.dataset());
-      BuildDescription build = member.builds().get(entry.getValue());
-      if (record.version() > member.droppedVersion() && build != null) {
-        versions.put(member.table(), new KnownVersion(record.version(), record.dataset(), build));
-      } else {
-        hasEveryBuild &= record.version() <= member.droppedVersion();
-      }
-    }
-    if (hasEveryBuild) {
-      versions.forEach(this::addVersion);
-    }
-  }
-
-  private void addMembership(String table, @Nullable String dataset) {
-    if (dataset != null) {
-      datasetsByTable.put(table, dataset);
-    }
-  }
-
-  private void addVersion(String table, KnownVersion version) {
-    addMembership(table, version.dataset());
-    newestVersions.merge(
-        table,
-        version,
-        BinaryOperator.maxBy(
-            Comparator.comparingLong(KnownVersion::number)
-                .thenComparing(known -> known.dataset() != null)));
-  }
-
-  private Stream<TableRecord> restoreDataset(List<TableWitness> members) {
-    long highestVersion = members.stream().mapToLong(this::getHighestVersion).max().orElse(0);
-    long restoredNumber = skipUnseenVersions(highestVersion) + 1;
-    long newestSharedNumber =
-        members.stream()
-            .flatMap(member -> Stream.ofNullable(newestVersions.get(member.table())))
-            .filter(version -> version.dataset() != null)
-            .mapToLong(KnownVersion::number)
-            .max()
-            .orElse(0);
-    return members.stream()
-        .map(member -> {
-          KnownVersion newest = newestVersions.get(member.table());
-          // A later version of the dataset lacks a table if its first build was rolled back.
-          boolean isCurrent =
-              newest != null && (newest.dataset() == null || newest.number() == newestSharedNumber);
-          return restoreTable(
-              member, restoredNumber, isCurrent ? requireNonNull(newest).build() : null);
-        });
-  }
-
-  private TableRecord restoreTable(
-      TableWitness witness, long restoredNumber, @Nullable BuildDescription restoredBuild) {
-    String name = witness.table();
-    TableRouting table = getRouting(witness);
-    StagedBuildRecord stagedBuild = null;
-    List<VersionRecord> versions = new ArrayList<>();
-    for (VersionRouting version : table.versions()) {
-      BuildDescription build = describeVersion(witness, version).build();
-      addPlacement(name, build, version.partitions());
-      if (version.isPublished()) {
-        versions.add(restoreVersion(witness, version));
-      } else if (!build.equals(restoredBuild)) {
-        stagedBuild = new StagedBuildRecord(build.toSummary(), epochMillis, null);
-      }
-    }
-    long highestVersion = getHighestVersion(witness) == 0 ? 0 : restoredNumber - 1;
-    if (restoredBuild != null) {
-      highestVersion = restoredNumber;
-      addPlacement(name, restoredBuild, List.of());
-      versions.add(
-          new VersionRecord(
-              createPublication(
-                  witness,
-                  new KnownVersion(restoredNumber, datasetsByTable.get(name), restoredBuild),
-                  VersionKind.RESTORE),
-              VersionState.STAGING,
-              SwapOutcome.PENDING,
-              null,
-              List.of(),
-              epochMillis,
-              Map.of(),
-              null,
-              null));
-    }
-    return new TableRecord(
-        name,
-        highestVersion,
-        witness.settings().isFrozen(),
-        highestVersion > 0 && versions.isEmpty() && stagedBuild == null,
-        witness.settings().policy(),
-        table.activeVersions(),
-        List.copyOf(versions),
-        datasetsByTable.get(name),
-        witness.droppedVersion(),
-        stagedBuild,
-        false,
-        witness.settings().failedPublish(),
-        List.of());
-  }
-
-  private long getHighestVersion(TableWitness witness) {
-    KnownVersion newest = newestVersions.get(witness.table());
-    return Math.max(
-        Math.max(witness.highestVersion(), witness.droppedVersion()),
-        newest == null ? 0 : newest.number());
-  }
-
-  /** Returns the table's routing, which is empty if it predates the table's last drop. */
-  private TableRouting getRouting(TableWitness witness) {
-    TableRouting table = routing.tables().get(witness.table());
-    return table == null
-            || table.versions().stream()
-                .anyMatch(version ->
-                    version.isPublished() && version.version() <= witness.droppedVersion())
-        ? new TableRouting(witness.table(), Map.of(), List.of())
-        : table;
-  }
-
-  private KnownVersion describeVersion(TableWitness witness, VersionRouting version) {
-    BuildDescription build = witness.builds().get(version.buildId());
-    String dataset = version.fields().getValue(VersionRouting.ISSUING_DATASET);
-    return new KnownVersion(
-        version.version(),
-        dataset.isEmpty() ? null : dataset,
-        build != null ? build : describeFromRouting(version));
+  private List<TableRecord> restoreDataset(List<WitnessedTable> members) {
+    long highestVersion =
+        members.stream().mapToLong(WitnessedTable::getHighestVersion).max().orElse(0);
+    return new DatasetRestorer(
+            members, routing, skipUnseenVersions(highestVersion) + 1, epochMillis, warnings)
+        .restoreTables();
   }
 
   /** A rollback takes its number before any witness learns of it. */
@@ -279,72 +150,25 @@ public final class StateRestorer {
     return highestSeenVersion + SKIPPED_VERSION_COUNT;
   }
 
-  private VersionRecord restoreVersion(TableWitness witness, VersionRouting version) {
-    Publication publication =
-        createPublication(witness, describeVersion(witness, version), VersionKind.PUBLISH);
-    if (version.phase() == VersionPhase.DOWNLOADING) {
-      return new VersionRecord(
-          publication,
-          VersionState.REMOVED,
-          SwapOutcome.SUPERSEDED,
-          "the coordinators were restored during its swap",
-          List.of(Flag.RECORDED),
-          epochMillis,
-          Map.of(),
-          epochMillis,
-          null);
-    }
-    Map<String, Long> activatedAtMillis = new TreeMap<>();
-    routing.servers().values().forEach(server -> activatedAtMillis.put(server.zone(), epochMillis));
-    return new VersionRecord(
-        publication,
-        version.phase() == VersionPhase.ACTIVATED ? VersionState.ACTIVE : VersionState.RETAINED,
-        SwapOutcome.LIVE,
-        null,
-        witness.settings().abandonedVersions().contains(version.version())
-            ? List.of(Flag.RECORDED, Flag.ABANDONED)
-            : List.of(Flag.RECORDED),
-        epochMillis,
-        activatedAtMillis,
-        epochMillis,
-        null);
-  }
-
-  private Publication createPublication(
-      TableWitness witness, KnownVersion version, VersionKind kind) {
-    Optional<TableWitness.LastRecord> record =
-        Optional.ofNullable(witness.lastRecord())
-            .filter(last ->
-                version.build().buildId().equals(last.datasetBuilds().get(witness.table())));
-    return new Publication(
-        witness.table(),
-        version.number(),
-        version.build().toSummary(),
-        kind,
-        "",
-        false,
-        record.map(TableWitness.LastRecord::dataTimeMillis).orElse(null),
-        epochMillis,
-        version.dataset(),
-        false,
-        null,
-        record.map(TableWitness.LastRecord::earlierDataTimeMillis).orElse(null),
-        false);
-  }
-
-  /**
-   * Servers may hold the only copy of a build whose manifest is gone, so it stays, with no sizes.
-   */
-  private BuildDescription describeFromRouting(VersionRouting version) {
-    return new BuildDescription(
-        version.buildId(),
-        version.hashSeed(),
-        0,
-        0,
-        version.fields().getValue(VersionRouting.BUILT_AT_MILLIS),
-        "",
-        List.of(),
-        Collections.nCopies(version.partitionCount(), 1L));
+  private void addPlacements(TableRecord record) {
+    WitnessedTable table = getTable(record.name());
+    Stream.concat(
+            record.versions().stream()
+                .filter(version ->
+                    version.stage() != VersionState.REMOVED
+                        && version.publication().version() > record.droppedVersion())
+                .map(version -> version.publication().build()),
+            Stream.ofNullable(record.stagedBuild()).map(StagedBuildRecord::build))
+        .map(BuildSummary::buildId)
+        .forEach(buildId ->
+            addPlacement(
+                table.name,
+                requireNonNull(table.findBuild(buildId)),
+                table.getRouting().versions().stream()
+                    .filter(version -> version.buildId().equals(buildId))
+                    .findAny()
+                    .<List<List<Replica>>>map(VersionRouting::partitions)
+                    .orElse(List.of())));
   }
 
   private void addPlacement(String table, BuildDescription build, List<List<Replica>> partitions) {

@@ -16,6 +16,7 @@ import io.flipstore.reconciler.state.TableSettings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -194,10 +195,12 @@ class RollbackScenarioTest extends ScenarioFixture {
   @Test
   void restoreKeepsTheIdentityOfABuildWhoseManifestIsGone() {
     swapTo(createBuild(1, 1_234, "string", 0));
-    TableWitness witness = new TableWitness(TABLE, 1, 0, TableSettings.DEFAULTS, null, Map.of());
+    TableWitness witness =
+        new TableWitness(TABLE, 1, 0, TableSettings.DEFAULTS, null, List.of(), Map.of(), Set.of());
 
     ClusterState state =
-        StateRestorer.restoreState(cluster.committedRouting, List.of(witness), 9_999);
+        StateRestorer.restoreState(
+            cluster.committedRouting, List.of(witness), null, 9_999, _ -> {});
 
     // Servers discard files whose build time differs from the routing's.
     assertThat(state.tables().getFirst().versions())

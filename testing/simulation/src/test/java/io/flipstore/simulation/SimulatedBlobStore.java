@@ -3,10 +3,14 @@ package io.flipstore.simulation;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.UnwrittenRecord;
+import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.TableSettings;
 import java.util.HashMap;
@@ -29,10 +33,14 @@ final class SimulatedBlobStore {
   /** The builds whose first partition file is corrupt in the bucket. */
   final Set<BuildId> corruptBuilds = new HashSet<>();
 
-  final Map<String, NavigableMap<Long, TableWitness.LastRecord>> publishRecords = new TreeMap<>();
+  final Map<String, NavigableMap<Long, TableWitness.RecordedVersion>> publishRecords =
+      new TreeMap<>();
 
-  /** The state from which the tables' drop and settings records were last written. */
-  List<TableRecord> recordedTables = List.of();
+  final Map<String, Snapshot<TableRecord>> tableSnapshots = new TreeMap<>();
+  Snapshot<List<ServerRecord>> serverSnapshot;
+
+  /** Whether the leaders write only what release 0.3.0 does. */
+  boolean hasOnlyReleasedRecords;
 
   /** For a build of a dataset's first table, the only build of its second table that it matches. */
   final Map<BuildId, BuildId> matchingBuilds = new HashMap<>();
@@ -108,17 +116,23 @@ final class SimulatedBlobStore {
 
   void writePublishRecord(UnwrittenRecord unwritten) {
     Publication publication = unwritten.publication();
-    TableWitness.LastRecord existing =
+    TableWitness.RecordedVersion existing =
         publishRecords
             .computeIfAbsent(publication.table(), _ -> new TreeMap<>())
             .putIfAbsent(
                 publication.version(),
-                new TableWitness.LastRecord(
+                new TableWitness.RecordedVersion(
                     publication.version(),
                     publication.dataset(),
                     unwritten.datasetBuilds(),
                     publication.dataTimeMillis(),
-                    publication.earlierDataTimeMillis()));
+                    publication.earlierDataTimeMillis(),
+                    publication.requestedAtMillis(),
+                    hasOnlyReleasedRecords ? null : publication.kind(),
+                    hasOnlyReleasedRecords ? "" : publication.idempotencyKey(),
+                    !hasOnlyReleasedRecords && publication.isForced(),
+                    !hasOnlyReleasedRecords && publication.isCarried(),
+                    !hasOnlyReleasedRecords && publication.isUrgent()));
     if (existing != null
         && !publication
             .build()
@@ -129,26 +143,50 @@ final class SimulatedBlobStore {
     }
   }
 
+  void writeSnapshots(ClusterState state, long revision) {
+    for (TableRecord table : state.tables()) {
+      tableSnapshots.merge(
+          table.name(), new Snapshot<>(revision, table), SimulatedBlobStore::selectSnapshot);
+    }
+    if (!hasOnlyReleasedRecords) {
+      Snapshot<List<ServerRecord>> servers = new Snapshot<>(revision, state.servers());
+      serverSnapshot = serverSnapshot == null ? servers : selectSnapshot(serverSnapshot, servers);
+    }
+  }
+
+  /** A leader writes a snapshot only after a change. */
+  private static <T> Snapshot<T> selectSnapshot(Snapshot<T> stored, Snapshot<T> current) {
+    return stored.value().equals(current.value()) ? stored : current;
+  }
+
   List<TableWitness> readWitnesses(Routing routing) {
-    Map<String, TableWitness.LastRecord> records = new TreeMap<>();
-    publishRecords.forEach(
-        (table, versions) -> records.put(table, versions.lastEntry().getValue()));
-    Set<String> tables =
-        new TreeSet<>(StateRestorer.getKnownBuilds(routing, records.values()).keySet());
-    recordedTables.forEach(table -> tables.add(table.name()));
-    return tables.stream()
-        .map(name -> {
-          Optional<TableRecord> table =
-              recordedTables.stream().filter(recorded -> recorded.name().equals(name)).findAny();
-          TableWitness.LastRecord record = records.get(name);
-          return new TableWitness(
-              name,
-              record == null ? 0 : record.version(),
-              table.map(TableRecord::droppedVersion).orElse(0L),
-              table.map(TableSettings::fromRecord).orElse(TableSettings.DEFAULTS),
-              record,
-              builds);
-        })
-        .toList();
+    Set<String> tables = new TreeSet<>(tableSnapshots.keySet());
+    tables.addAll(publishRecords.keySet());
+    tables.addAll(
+        StateRestorer.getKnownBuilds(routing, tables.stream().map(this::readWitness).toList())
+            .keySet());
+    return tables.stream().map(this::readWitness).toList();
+  }
+
+  private TableWitness readWitness(String name) {
+    Optional<Snapshot<TableRecord>> snapshot = Optional.ofNullable(tableSnapshots.get(name));
+    NavigableMap<Long, TableWitness.RecordedVersion> records =
+        publishRecords.getOrDefault(name, new TreeMap<>());
+    Map<BuildId, BuildDescription> intactBuilds = new HashMap<>(builds);
+    intactBuilds.keySet().removeAll(deletedBuilds);
+    return new TableWitness(
+        name,
+        records.isEmpty() ? 0 : records.lastKey(),
+        snapshot.map(table -> table.value().droppedVersion()).orElse(0L),
+        snapshot
+            .map(table -> TableSettings.fromRecord(table.value()))
+            .orElse(TableSettings.DEFAULTS),
+        snapshot
+            .filter(_ -> !hasOnlyReleasedRecords)
+            .map(table -> new Snapshot<>(table.revision(), TableHistory.fromRecord(table.value())))
+            .orElse(null),
+        List.copyOf(records.values()),
+        intactBuilds,
+        Set.copyOf(deletedBuilds));
   }
 }

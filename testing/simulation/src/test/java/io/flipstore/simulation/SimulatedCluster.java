@@ -39,6 +39,7 @@ final class SimulatedCluster {
   final Map<String, SimulatedServer> serversByAddress = new HashMap<>();
   final Set<String> isolatedZones = new HashSet<>();
   final List<Consumer<Routing>> commitListeners = new ArrayList<>();
+  final List<String> restoreWarnings = new ArrayList<>();
   final SplittableRandom random;
   final SwapSettings settings;
 
@@ -139,7 +140,13 @@ final class SimulatedCluster {
     }
     List<TableWitness> witnesses = blobStore.readWitnesses(routing);
     committedState =
-        StateRestorer.restoreState(routing, witnesses, wallClockOffsetMillis + getNowMillis());
+        StateRestorer.restoreState(
+            routing,
+            witnesses,
+            blobStore.serverSnapshot,
+            wallClockOffsetMillis + getNowMillis(),
+            restoreWarnings::add);
+    blobStore.writeSnapshots(committedState, Routing.createRevision(epoch + 1, 0));
     committedRouting = Routing.EMPTY;
     electLeader();
   }

@@ -107,7 +107,8 @@ final class SimulatedLeader implements ReconcilerClock {
       requests.get(index).replyHandler().accept(replies.get(index));
     }
     if (!cluster.blobStore.isDown && epoch == cluster.epoch) {
-      cluster.blobStore.recordedTables = state.tables();
+      reconciler.recordBucketCheck();
+      cluster.blobStore.writeSnapshots(state, routing.revision());
       for (UnwrittenRecord record :
           reconciler.getUnwrittenPublishRecords().stream()
               .limit(cluster.blobStore.maxRecordsPerRound)

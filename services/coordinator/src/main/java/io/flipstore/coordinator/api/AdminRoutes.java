@@ -31,6 +31,9 @@ final class AdminRoutes {
   /** Below the request timeout of {@code CoordinatorClient}, which repeats the request. */
   private static final Duration PROPAGATION_TIMEOUT = Duration.ofMillis(1200);
 
+  private static final String NOT_RECORDED =
+      ", but a restore would lose that until the bucket records it. Repeat the command";
+
   private final LeaderAccess leader;
   private final AuditLog audit;
 
@@ -65,7 +68,7 @@ final class AdminRoutes {
     Change change = createTableChange(exchange, isFrozen ? "freeze" : "unfreeze", Map.of());
     Object result =
         runCommand(exchange, change, (reconciler, table) -> reconciler.setFrozen(table, isFrozen));
-    leader.requireTerm().recorder().tryConfirmTable(change.target());
+    confirmTable(change, isFrozen ? "is frozen" : "is no longer frozen");
     return result;
   }
 
@@ -107,7 +110,14 @@ final class AdminRoutes {
         CoordinatorApi.SERVERS_PATH + "{id}/" + action,
         exchange -> {
           String id = Limits.checkName("server id", exchange.getPathParameter("id"));
-          return runCommand(exchange, Change.createForNode(action, id, Map.of()), command);
+          Object result = runCommand(exchange, Change.createForNode(action, id, Map.of()), command);
+          leader
+              .requireTerm()
+              .recorder()
+              .confirmServers(
+                  "Command %s has taken effect for server '%s'".formatted(action, id)
+                      + NOT_RECORDED);
+          return result;
         });
   }
 
@@ -167,7 +177,7 @@ final class AdminRoutes {
               return policy;
             },
             reconciler -> TablePolicies.getPolicy(reconciler.getState(), change.target()));
-    leader.requireTerm().recorder().tryConfirmTable(change.target());
+    confirmTable(change, "has the new policy");
     return result;
   }
 
@@ -176,11 +186,24 @@ final class AdminRoutes {
     PurgeRequest request =
         exchange.readOptionalJson(PurgeRequest.class).orElse(new PurgeRequest(false));
     Change change = createTableChange(exchange, "purge", request);
-    return callReconciler(
-        exchange,
-        change,
-        reconciler -> new PurgeResult(reconciler.purgeTable(change.target(), request.isForced())),
-        _ -> new PurgeResult(List.of()));
+    PurgeResult result =
+        callReconciler(
+            exchange,
+            change,
+            reconciler ->
+                new PurgeResult(reconciler.purgeTable(change.target(), request.isForced())),
+            _ -> new PurgeResult(List.of()));
+    leader.requireTerm().purger().restartPurge(change.target());
+    confirmTable(change, "has barred its old builds");
+    return result;
+  }
+
+  private void confirmTable(Change change, String effect) {
+    leader
+        .requireTerm()
+        .recorder()
+        .confirmTable(
+            change.target(), "Table '%s' %s".formatted(change.target(), effect) + NOT_RECORDED);
   }
 
   private PurgeResult purgeBucket(Exchange exchange) throws Exception {

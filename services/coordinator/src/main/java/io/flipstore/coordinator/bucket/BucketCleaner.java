@@ -50,23 +50,16 @@ public final class BucketCleaner {
     repository = new BuildRepository(store);
   }
 
-  /**
-   * Cleans up until the term ends, listing the bucket every {@code scanInterval}. Each pass first
-   * writes the missing records of {@code recorder}.
-   */
-  public void runUntilTermEnds(
-      TableRecorder recorder, Duration scanInterval, Duration unpublishedRetention) {
+  /** Cleans up until the term ends, listing the bucket every {@code scanInterval}. */
+  public void runUntilTermEnds(Duration scanInterval, Duration unpublishedRetention) {
     Duration shortDelay = Collections.min(List.of(scanInterval, SCAN_DELAY));
     long nextScanNanos = System.nanoTime() + shortDelay.toNanos();
     boolean isMarkerWritten = false;
     boolean isStateChecked = false;
     while (!loop.isEnded()) {
       // A state that is older than the bucket's records does not know which builds are in use.
-      isStateChecked =
-          isStateChecked
-              || tryStep(() -> loop.checkRecordedVersions(witness.readHighestVersions()));
+      isStateChecked = isStateChecked || tryStep(this::checkState);
       if (isStateChecked) {
-        tryStep(recorder::recordTables);
         isMarkerWritten =
             isMarkerWritten || tryStep(() -> witness.writeMarker(loop.getCommittedZxid()));
         if (System.nanoTime() - nextScanNanos >= 0) {
@@ -77,6 +70,12 @@ public final class BucketCleaner {
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
+  }
+
+  private void checkState() throws IOException {
+    BucketWitness.RecordedState recorded = witness.readRecordedState();
+    loop.checkRecordedRevision(recorded.revision());
+    loop.checkRecordedVersions(recorded.tables());
   }
 
   /** Runs {@code step}, and returns false after logging its failure. */

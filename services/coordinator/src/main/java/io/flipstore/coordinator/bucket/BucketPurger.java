@@ -49,6 +49,13 @@ public final class BucketPurger {
         .orElseGet(() -> new PurgeResult(List.of()));
   }
 
+  /**
+   * Makes the next {@link #purgeBucket} start anew, since a running one may keep a barred build.
+   */
+  public void restartPurge(String table) {
+    purges.discardResult(table);
+  }
+
   private PurgeResult deleteOldBuilds(String table) throws IOException {
     deleter.deleteExpiredBuilds(table::equals);
     Instant now = witness.writeMarker(loop.getCommittedZxid());

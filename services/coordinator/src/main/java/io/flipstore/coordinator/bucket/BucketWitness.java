@@ -3,11 +3,14 @@ package io.flipstore.coordinator.bucket;
 import static io.flipstore.objectstore.BucketLayout.getDropKey;
 
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.coordinator.bucket.SnapshotStore.CommitId;
 import io.flipstore.coordinator.leader.RecordedTable;
 import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.Manifest;
 import io.flipstore.format.UnsupportedFormatException;
 import io.flipstore.objectstore.BlobNotFoundException;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.DropRecord;
 import io.flipstore.objectstore.RecordStore;
@@ -15,10 +18,13 @@ import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.UnwrittenRecord;
-import io.flipstore.reconciler.state.TableSettings;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
@@ -30,25 +36,44 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the bucket records of the coordinators' state: a publish record for each version, and a
- * cluster marker. Each names a committed ZooKeeper transaction, so a coordinator disk that lacks
- * that transaction is known to be old. Thread-safe.
+ * What the bucket records of the coordinators' state: a publish record for each version, snapshots
+ * of each table and of the servers, and a cluster marker. Each names a committed ZooKeeper
+ * transaction, so a coordinator disk that lacks that transaction is known to be old. Thread-safe.
  */
 public final class BucketWitness {
   static final String MARKER_KEY = "cluster.json";
 
+  /** The length of a table's history. */
+  static final int MAX_RESTORED_RECORD_COUNT = 250;
+
   private static final int MAX_CONCURRENT_READS = 16;
+
+  /** Bounds the snapshot of the servers, whose records are never removed from the state. */
+  private static final int MAX_ERASED_SERVER_COUNT = 200;
 
   private record Marker(String clusterId, long zxid) {}
 
-  /** {@code lastRecord} is null if the table has none or it is unreadable. */
-  private record TableRecords(
-      RecordedTable table, TableWitness.@Nullable LastRecord lastRecord, long zxid) {}
+  private record ServersSnapshot(List<ServerRecord> servers) {
+    ServersSnapshot {
+      servers = List.copyOf(servers);
+    }
+  }
+
+  private record TableRecords(RecordedTable table, CommitId commit) {}
+
+  /**
+   * What the bucket records, for the comparison with a leader's state.
+   *
+   * @param revision the highest routing revision of any snapshot
+   */
+  record RecordedState(List<RecordedTable> tables, long revision) {}
 
   @FunctionalInterface
   private interface ObjectReader<T> {
@@ -62,6 +87,7 @@ public final class BucketWitness {
   private final BlobStore store;
   private final RecordStore recordStore;
   private final BuildRepository repository;
+  private final SnapshotStore<ServersSnapshot> serverSnapshots;
   private final String clusterId;
 
   public BucketWitness(BlobStore store, String clusterId) {
@@ -69,64 +95,95 @@ public final class BucketWitness {
     this.clusterId = clusterId;
     repository = new BuildRepository(store);
     recordStore = new RecordStore(store, Json.MAPPER);
-    settings = new TableSettingsStore(recordStore);
+    settings = new TableSettingsStore(store);
+    serverSnapshots =
+        new SnapshotStore<>(store, BucketLayout.SERVERS_PREFIX, ServersSnapshot.class);
   }
 
-  /**
-   * Returns the highest transaction id in the marker and in each table's last publish and drop
-   * records.
-   */
+  /** Returns the highest transaction id in the marker and in the newest records of every kind. */
   public long readHighestZxid() throws IOException {
-    long zxid = readMarkerZxid();
+    long zxid = Math.max(readMarkerZxid(), serverSnapshots.readNewestCommit().zxid());
     for (TableRecords records : readAllRecords(repository.listTables())) {
-      zxid = Math.max(zxid, records.zxid());
+      zxid = Math.max(zxid, records.commit().zxid());
     }
     return zxid;
   }
 
-  /** Reads, for a restore, each table's last version and the builds that {@code routing} names. */
-  public List<TableWitness> readTables(Routing routing, Consumer<String> unreadableObjects)
+  /** Returns null if the bucket has no intact list of servers. */
+  public @Nullable Snapshot<List<ServerRecord>> readServers(Consumer<String> unreadableObjects)
       throws IOException {
-    Map<String, RecordedTable> recordedTables = new TreeMap<>();
-    Map<String, TableWitness.LastRecord> records = new TreeMap<>();
-    for (TableRecords table : readAllRecords(repository.listTables())) {
-      table.table().unreadableObjects().forEach(unreadableObjects);
-      recordedTables.put(table.table().name(), table.table());
-      if (table.lastRecord() != null) {
-        records.put(table.table().name(), table.lastRecord());
-      }
-    }
-    Map<String, Set<BuildId>> knownBuilds = StateRestorer.getKnownBuilds(routing, records.values());
-    knownBuilds
-        .keySet()
-        .forEach(
-            table -> recordedTables.putIfAbsent(table, new RecordedTable(table, 0, 0, List.of())));
-    List<TableWitness> witnesses = new ArrayList<>();
-    for (RecordedTable recorded : recordedTables.values()) {
-      String table = recorded.name();
-      Map<BuildId, BuildDescription> builds = new TreeMap<>();
-      for (BuildId buildId : knownBuilds.getOrDefault(table, Set.of())) {
-        readIfIntact(() -> repository.readManifest(table, buildId), unreadableObjects)
-            .map(BuildChecker::describeBuild)
-            .ifPresent(build -> builds.put(buildId, build));
-      }
-      TableSettings tableSettings = settings.readSettings(table, unreadableObjects);
-      witnesses.add(
-          new TableWitness(
-              table,
-              recorded.highestVersion(),
-              Math.max(recorded.droppedVersion(), tableSettings.droppedVersion()),
-              tableSettings,
-              records.get(table),
-              builds));
-    }
-    return witnesses;
+    readMarkerZxid(); // Refuses the bucket of another cluster.
+    return serverSnapshots
+        .readSnapshot(unreadableObjects)
+        .map(stored -> new Snapshot<>(stored.commit().revision(), stored.value().servers()))
+        .orElse(null);
   }
 
-  /** Returns each table's highest published and dropped version numbers. */
-  List<RecordedTable> readHighestVersions() throws IOException {
-    readMarkerZxid(); // Refuses the bucket of another cluster.
-    return readAllRecords(repository.listTables()).stream().map(TableRecords::table).toList();
+  /**
+   * Reads, for a restore, each table's records and the builds that they and {@code routing} name.
+   */
+  public List<TableWitness> readTables(Routing routing, Consumer<String> unreadableObjects)
+      throws IOException {
+    Set<String> errors = ConcurrentHashMap.newKeySet();
+    Map<String, TableWitness> witnesses = new TreeMap<>();
+    for (String table : repository.listTables()) {
+      witnesses.put(table, readWitness(table, errors::add));
+    }
+    for (var known : StateRestorer.getKnownBuilds(routing, witnesses.values()).entrySet()) {
+      TableWitness witness = witnesses.get(known.getKey());
+      witnesses.put(
+          known.getKey(),
+          addBuilds(
+              witness != null ? witness : readWitness(known.getKey(), errors::add),
+              known.getValue(),
+              errors::add));
+    }
+    new TreeSet<>(errors).forEach(unreadableObjects);
+    return List.copyOf(witnesses.values());
+  }
+
+  /**
+   * Records a restored state before any coordinator has it, so that no later restore issues its
+   * version numbers again.
+   */
+  public void writeRestoredState(ClusterState state, long zxid, long revision) throws IOException {
+    CommitId commit = new CommitId(zxid, revision);
+    for (TableRecord table : state.tables()) {
+      settings.writeTable(commit, table);
+    }
+    writeServers(commit, state.servers());
+  }
+
+  void writeServers(CommitId commit, List<ServerRecord> servers) throws IOException {
+    Set<ServerRecord> omitted =
+        Set.copyOf(
+            servers.reversed().stream()
+                .filter(server ->
+                    server.membership() == ServerRecord.Membership.DECOMMISSIONED
+                        && server.unerasedDiskIds().isEmpty())
+                .skip(MAX_ERASED_SERVER_COUNT)
+                .toList());
+    serverSnapshots.writeSnapshot(
+        commit,
+        new ServersSnapshot(servers.stream().filter(server -> !omitted.contains(server)).toList()));
+  }
+
+  /**
+   * Claims the bucket unless a cluster has, and reads what a leader compares its state with.
+   *
+   * @throws AdminException if the bucket belongs to another cluster
+   */
+  RecordedState readRecordedState() throws IOException {
+    if (store.get(MARKER_KEY).isEmpty()) {
+      recordStore.createRecord(MARKER_KEY, new Marker(clusterId, 0));
+    }
+    readMarkerZxid();
+    List<TableRecords> tables = readAllRecords(repository.listTables());
+    return new RecordedState(
+        tables.stream().map(TableRecords::table).toList(),
+        tables.stream()
+            .map(table -> table.commit().revision())
+            .reduce(serverSnapshots.readNewestCommit().revision(), Math::max));
   }
 
   /** Creates the record unless the version has one, and returns the build that the record names. */
@@ -181,10 +238,74 @@ public final class BucketWitness {
         readIfIntact(() -> repository.readDropRecord(table), errors::add)
             .map(RecordStore.StoredRecord::value);
     long publishZxid = last.map(PublishRecordCodec.DecodedRecord::zxid).orElse(0L);
+    CommitId snapshot = settings.readNewestCommit(table);
     return new TableRecords(
         new RecordedTable(table, version, drop.map(DropRecord::highestVersion).orElse(0L), errors),
-        last.map(PublishRecordCodec.DecodedRecord::record).orElse(null),
-        Math.max(publishZxid, drop.map(DropRecord::zxid).orElse(0L)));
+        new CommitId(
+            Math.max(Math.max(publishZxid, snapshot.zxid()), drop.map(DropRecord::zxid).orElse(0L)),
+            snapshot.revision()));
+  }
+
+  /** Returns a witness without builds. {@code unreadableObjects} must be thread-safe. */
+  private TableWitness readWitness(String table, Consumer<String> unreadableObjects)
+      throws IOException {
+    List<Long> versions = repository.listVersions(table);
+    List<TableWitness.RecordedVersion> records =
+        BucketFunction.mapConcurrently(
+                versions.subList(
+                    Math.max(0, versions.size() - MAX_RESTORED_RECORD_COUNT), versions.size()),
+                MAX_CONCURRENT_READS,
+                version ->
+                    readIfIntact(
+                        () -> PublishRecordCodec.readRecord(repository, table, version),
+                        unreadableObjects))
+            .stream()
+            .flatMap(Optional::stream)
+            .map(PublishRecordCodec.DecodedRecord::record)
+            .toList();
+    long droppedVersion =
+        readIfIntact(() -> repository.readDropRecord(table), unreadableObjects)
+            .map(drop -> drop.value().highestVersion())
+            .orElse(0L);
+    TableSettingsStore.StoredTable stored = settings.readTable(table, unreadableObjects);
+    return new TableWitness(
+        table,
+        versions.isEmpty() ? 0 : versions.getLast(),
+        Math.max(droppedVersion, stored.settings().droppedVersion()),
+        stored.settings(),
+        stored.history(),
+        records,
+        Map.of(),
+        Set.of());
+  }
+
+  private TableWitness addBuilds(
+      TableWitness witness, Set<BuildId> buildIds, Consumer<String> unreadableObjects)
+      throws IOException {
+    Set<BuildId> deletedBuilds = ConcurrentHashMap.newKeySet();
+    Map<BuildId, BuildDescription> builds = new TreeMap<>();
+    BucketFunction.mapConcurrently(
+            buildIds,
+            MAX_CONCURRENT_READS,
+            buildId ->
+                readIfIntact(
+                    () -> readPublishedBuild(witness.table(), buildId, deletedBuilds),
+                    unreadableObjects))
+        .forEach(found -> found.ifPresent(build -> builds.put(build.buildId(), build)));
+    return witness.withBuilds(builds, deletedBuilds);
+  }
+
+  private Optional<BuildDescription> readPublishedBuild(
+      String table, BuildId buildId, Set<BuildId> deletedBuilds) throws IOException {
+    Optional<Manifest> manifest = repository.readManifest(table, buildId);
+    if (manifest.isEmpty()) {
+      deletedBuilds.add(buildId);
+    } else if (!repository.matchesBinding(manifest.get())) {
+      throw new UnreadableRecordException(
+          "Object %s is not the manifest that was published under this build id"
+              .formatted(BucketLayout.getManifestKey(table, buildId)));
+    }
+    return manifest.map(BuildChecker::describeBuild);
   }
 
   /**

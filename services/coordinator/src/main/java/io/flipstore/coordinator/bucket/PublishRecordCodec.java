@@ -2,6 +2,7 @@ package io.flipstore.coordinator.bucket;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.PublishRecord;
@@ -25,12 +26,17 @@ final class PublishRecordCodec {
   private static final String DATASET = "dataset";
   private static final String DATA_TIME = "data_time_millis";
   private static final String EARLIER_DATA_TIME = "earlier_data_time_millis";
+  private static final String KIND = "kind";
+  private static final String IDEMPOTENCY_KEY = "idempotency_key";
+  private static final String IS_FORCED = "is_forced";
+  private static final String IS_CARRIED = "is_carried";
+  private static final String IS_URGENT = "is_urgent";
 
   /** Followed by the name of another table in the same version. */
   private static final String BUILD_ID_PREFIX = "build_id.";
 
   /** {@code zxid} is the ZooKeeper transaction that reserved the version. */
-  record DecodedRecord(TableWitness.LastRecord record, long zxid) {}
+  record DecodedRecord(TableWitness.RecordedVersion record, long zxid) {}
 
   private PublishRecordCodec() {}
 
@@ -41,6 +47,11 @@ final class PublishRecordCodec {
     putIfNotNull(attributes, DATASET, publication.dataset());
     putIfNotNull(attributes, DATA_TIME, publication.dataTimeMillis());
     putIfNotNull(attributes, EARLIER_DATA_TIME, publication.earlierDataTimeMillis());
+    putIfNotNull(attributes, KIND, publication.kind().name());
+    putIfNotNull(attributes, IDEMPOTENCY_KEY, publication.idempotencyKey());
+    putIfNotNull(attributes, IS_FORCED, publication.isForced());
+    putIfNotNull(attributes, IS_CARRIED, publication.isCarried());
+    putIfNotNull(attributes, IS_URGENT, publication.isUrgent());
     record
         .datasetBuilds()
         .forEach((table, buildId) -> attributes.put(BUILD_ID_PREFIX + table, buildId.toString()));
@@ -70,7 +81,7 @@ final class PublishRecordCodec {
     }
   }
 
-  private static TableWitness.LastRecord decodeRecord(PublishRecord record) {
+  private static TableWitness.RecordedVersion decodeRecord(PublishRecord record) {
     Map<String, BuildId> builds = new TreeMap<>(Map.of(record.table(), record.buildId()));
     record
         .attributes()
@@ -81,12 +92,19 @@ final class PublishRecordCodec {
                 BuildId.parse(value));
           }
         });
-    return new TableWitness.LastRecord(
+    String kind = record.attributes().get(KIND);
+    return new TableWitness.RecordedVersion(
         record.version(),
         record.attributes().get(DATASET),
         builds,
         findNumber(record, DATA_TIME),
-        findNumber(record, EARLIER_DATA_TIME));
+        findNumber(record, EARLIER_DATA_TIME),
+        record.publishTime().toEpochMilli(),
+        kind == null ? null : VersionKind.valueOf(kind),
+        record.attributes().getOrDefault(IDEMPOTENCY_KEY, ""),
+        Boolean.parseBoolean(record.attributes().get(IS_FORCED)),
+        Boolean.parseBoolean(record.attributes().get(IS_CARRIED)),
+        Boolean.parseBoolean(record.attributes().get(IS_URGENT)));
   }
 
   private static @Nullable Long findNumber(PublishRecord record, String name) {

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Writes the publish record of each committed version number, off the leader's thread. */
 public final class PublishRecordWriter implements LeaderLoop.CommitListener, AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration CHECK_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(PublishRecordWriter.class));
@@ -47,6 +48,11 @@ public final class PublishRecordWriter implements LeaderLoop.CommitListener, Aut
 
   private void writeUntilConfirmed(UnwrittenRecord record, long zxid) {
     while (unwrittenRecords.contains(record)) {
+      if (!loop.isBucketChecked()) {
+        // The bucket may belong to another cluster.
+        LockSupport.parkNanos(CHECK_POLL_INTERVAL.toNanos());
+        continue;
+      }
       try {
         BuildId storedBuildId = bucket.writePublishRecord(record, zxid);
         loop.runCommand(

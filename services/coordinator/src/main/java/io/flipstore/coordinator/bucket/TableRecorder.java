@@ -1,34 +1,51 @@
 package io.flipstore.coordinator.bucket;
 
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.coordinator.bucket.SnapshotStore.CommitId;
 import io.flipstore.coordinator.leader.LeaderLoop;
-import io.flipstore.reconciler.state.TableSettings;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records drops and table settings in the bucket during one term, so that a restore keeps them.
- * Thread-safe.
+ * Records each table's state and the list of servers in the bucket during one term, so that a
+ * restore keeps them. Thread-safe.
+ *
+ * <p>Nothing is written before the leader has compared its state with the bucket, which may be
+ * newer or belong to another cluster.
  */
 public final class TableRecorder {
-  private static final Logger LOG = LoggerFactory.getLogger(TableRecorder.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CONFIRMATION_POLL_INTERVAL = Duration.ofMillis(2);
 
-  private record Entry(String table, long droppedVersion, TableSettings settings) {}
+  /** Below the request timeout of {@code CoordinatorClient}, which repeats the request. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
-  private final Map<String, Entry> recordedEntries = new ConcurrentHashMap<>();
-  private final Map<String, Object> locksByTable = new ConcurrentHashMap<>();
-  private final BackgroundCalls<Entry, Entry> writes = new BackgroundCalls<>(Duration.ZERO);
+  private final RepeatedErrorLog errorLog =
+      new RepeatedErrorLog(LoggerFactory.getLogger(TableRecorder.class));
+  private final Map<String, SnapshotWriter<TableRecord>> writersByTable = new ConcurrentHashMap<>();
+  private final SnapshotWriter<List<ServerRecord>> serverWriter;
   private final LeaderLoop loop;
   private final BucketWitness witness;
 
   public TableRecorder(LeaderLoop loop, BucketWitness witness) {
     this.loop = loop;
     this.witness = witness;
+    serverWriter = new SnapshotWriter<>(witness::writeServers, errorLog);
+  }
+
+  public void runUntilTermEnds() {
+    while (!loop.isEnded()) {
+      startWrites();
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
   }
 
   /**
@@ -37,68 +54,60 @@ public final class TableRecorder {
    * @throws AdminException starting with {@code failureSummary}, if it is not recorded yet
    */
   public void confirmTable(String table, String failureSummary) {
-    // A term that started after the change has no committed transaction id until its first write.
+    long zxid = commitState();
+    if (loop.getCommittedState().tables().stream().anyMatch(known -> known.name().equals(table))) {
+      waitUntilRecorded(getWriter(table), zxid, failureSummary);
+    }
+  }
+
+  /** Like {@link #confirmTable}, for the list of servers. */
+  public void confirmServers(String failureSummary) {
+    waitUntilRecorded(serverWriter, commitState(), failureSummary);
+  }
+
+  /** Returns a transaction that includes every earlier change, also those of earlier terms. */
+  private long commitState() {
     loop.runCommand(_ -> {});
-    Optional<Entry> entry = findUnrecordedEntry(table);
-    try {
-      if (entry.isEmpty()
-          || writes
-              .pollResult(
-                  entry.get(),
-                  () -> {
-                    recordTable(table);
-                    return entry.get();
-                  })
-              .isPresent()) {
-        return;
-      }
-    } catch (AdminException e) {
-      throw new AdminException(e.getCode(), failureSummary + ". " + e.getMessage());
-    }
-    throw new AdminException(AdminException.Code.UNAVAILABLE, failureSummary);
+    return loop.getCommittedZxid();
   }
 
-  /**
-   * Like {@link #confirmTable}, for a change that must also succeed while the blob store is down.
-   */
-  public void tryConfirmTable(String table) {
-    try {
-      confirmTable(
-          table, "The bucket lacks the settings of table " + table + "; the write will be retried");
-    } catch (AdminException e) {
-      LOG.warn("{}", e.getMessage());
+  private void waitUntilRecorded(SnapshotWriter<?> writer, long zxid, String failureSummary) {
+    long startNanos = System.nanoTime();
+    writer.clearFailure();
+    for (startWrites(); !writer.isRecorded(zxid); startWrites()) {
+      String failure = writer.findFailure();
+      if (failure != null) {
+        throw new AdminException(
+            AdminException.Code.BLOB_STORE_ERROR, failureSummary + ". " + failure);
+      }
+      if (System.nanoTime() - startNanos >= CONFIRMATION_TIMEOUT.toNanos()) {
+        throw new AdminException(AdminException.Code.UNAVAILABLE, failureSummary);
+      }
+      LockSupport.parkNanos(CONFIRMATION_POLL_INTERVAL.toNanos());
     }
   }
 
-  void recordTables() throws IOException {
-    BucketStep.runAllSteps(
-        loop.getCommittedState().tables().stream()
-            .<BucketStep>map(table -> () -> recordTable(table.name()))
-            .toList());
-  }
-
-  private Optional<Entry> findUnrecordedEntry(String name) {
-    return loop.getCommittedState().tables().stream()
-        .filter(table -> table.name().equals(name))
-        .map(table -> new Entry(name, table.droppedVersion(), TableSettings.fromRecord(table)))
-        .filter(entry -> !entry.equals(recordedEntries.get(name)))
-        .findAny();
-  }
-
-  /** Reads the state under the table's lock, so that no write replaces a later one. */
-  private void recordTable(String table) throws IOException {
-    synchronized (locksByTable.computeIfAbsent(table, _ -> new Object())) {
-      Entry entry = findUnrecordedEntry(table).orElse(null);
-      long zxid = loop.getCommittedZxid();
-      if (entry == null || zxid == 0) {
-        return;
-      }
-      long storedDroppedVersion = witness.updateDropRecord(table, entry.droppedVersion(), zxid);
-      if (entry.droppedVersion() < storedDroppedVersion) {
-        loop.runCommand(reconciler -> reconciler.recordEarlierDrop(table, storedDroppedVersion));
-      }
-      witness.settings.writeSettings(table, entry.settings(), zxid);
-      recordedEntries.put(table, entry);
+  private void startWrites() {
+    if (loop.isBucketChecked()) {
+      LeaderLoop.Commit commit = loop.getLastCommit();
+      CommitId id = new CommitId(commit.zxid(), commit.revision());
+      commit.state().tables().forEach(table -> getWriter(table.name()).offerValue(id, table));
+      serverWriter.offerValue(id, commit.state().servers());
     }
+  }
+
+  private SnapshotWriter<TableRecord> getWriter(String table) {
+    return writersByTable.computeIfAbsent(
+        table, _ -> new SnapshotWriter<>(this::recordTable, errorLog));
+  }
+
+  private void recordTable(CommitId commit, TableRecord table) throws IOException {
+    long storedDroppedVersion =
+        witness.updateDropRecord(table.name(), table.droppedVersion(), commit.zxid());
+    if (table.droppedVersion() < storedDroppedVersion) {
+      loop.runCommand(
+          reconciler -> reconciler.recordEarlierDrop(table.name(), storedDroppedVersion));
+    }
+    witness.settings.writeTable(commit, table);
   }
 }

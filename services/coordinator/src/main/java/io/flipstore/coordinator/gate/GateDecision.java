@@ -55,7 +55,8 @@ sealed interface GateDecision {
     long emptyCount = reports.stream().filter(report -> report.disk().isEmpty()).count();
     if (reports.size() == memberCount
         && emptyCount * 2 < memberCount
-        && !witness.hasMissingServers()) {
+        && !witness.hasMissingServers()
+        && witness.bucketFailure() == null) {
       return new Join(
           newest, acceptedEpoch, "all coordinators compared their disks with the witnesses");
     }

@@ -2,9 +2,12 @@ package io.flipstore.coordinator.gate;
 
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.RestoreRequest;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.coordinator.bucket.BucketWitness;
 import io.flipstore.coordinator.ensemble.ConsensusEngine;
+import io.flipstore.coordinator.ensemble.DiskSummary;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.state.ClusterState;
@@ -13,33 +16,50 @@ import io.flipstore.reconciler.state.TableRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster state rebuilt from the witnesses.
  *
  * @param highestEpoch the highest leader or ZooKeeper epoch that any witness has seen
  */
-record RestoredState(ClusterState state, long highestEpoch, List<String> unreadableObjects) {
+record RestoredState(
+    ClusterState state,
+    long highestEpoch,
+    ServerWitnesses.Responses responses,
+    List<String> unreadableObjects,
+    List<String> warnings) {
   static RestoredState rebuildState(
       RestoreRequest request,
       BucketWitness bucket,
-      ServerWitnesses.Responses responses,
+      ServerWitnesses witnesses,
+      DiskSummary disk,
       ConsensusEngine engine)
       throws IOException {
+    List<String> unreadableObjects = new ArrayList<>();
+    Snapshot<List<ServerRecord>> fleet = bucket.readServers(unreadableObjects::add);
+    ServerWitnesses.Responses responses = witnesses.queryServers(addRecordedServers(disk, fleet));
     Routing routing = responses.routing();
     boolean hasRouting = routing.revision() > 0;
     if (!request.isForced() && !(hasRouting && responses.hasMajority())) {
       throw new AdminException(
           AdminException.Code.REJECTED,
           "A restore needs the routing of most servers, but "
-              + (hasRouting ? responses.describeAnswers() : "no bootstrap server has any")
+              + (hasRouting
+                  ? responses.describeAnswers()
+                  : "no server in bootstrap or in the bucket's list has any")
               + ". Start the servers, or make sure that they are stopped and pass --force to restore without them");
     }
-    List<String> unreadableObjects = new ArrayList<>();
+    List<String> warnings = new ArrayList<>();
+    if (!hasRouting || !responses.hasMajority()) {
+      warnings.add(
+          "Most servers did not report. Repeat any rollback that was made while the bucket was down");
+    }
     List<TableWitness> tables = bucket.readTables(routing, unreadableObjects::add);
     long bucketEpoch = engine.getEpoch(bucket.readHighestZxid());
     ClusterState state =
-        StateRestorer.restoreState(hasRouting ? routing : null, tables, System.currentTimeMillis());
+        StateRestorer.restoreState(
+            routing, tables, fleet, System.currentTimeMillis(), warnings::add);
     // Otherwise the start gate would wait for the servers that a forced restore did without.
     List<ServerRecord> servers =
         state.servers().stream()
@@ -49,7 +69,27 @@ record RestoredState(ClusterState state, long highestEpoch, List<String> unreada
     return new RestoredState(
         new ClusterState(servers, state.tables(), state.placements()),
         Math.max(Routing.getEpoch(routing.revision()), bucketEpoch),
-        unreadableObjects);
+        responses,
+        unreadableObjects,
+        warnings);
+  }
+
+  /** The bucket knows servers that neither an old disk, an old routing nor bootstrap lists. */
+  private static DiskSummary addRecordedServers(
+      DiskSummary disk, @Nullable Snapshot<List<ServerRecord>> fleet) {
+    return fleet == null || fleet.revision() <= disk.revision()
+        ? disk
+        : new DiskSummary(
+            disk.currentEpoch(),
+            disk.acceptedEpoch(),
+            disk.zxid(),
+            fleet.revision(),
+            fleet.value().stream()
+                .filter(server ->
+                    server.membership() != ServerRecord.Membership.DECOMMISSIONED
+                        && server.availability() == ServerRecord.Availability.AVAILABLE)
+                .map(ServerRecord::httpAddress)
+                .toList());
   }
 
   private static ServerRecord markUnavailable(ServerRecord server) {
@@ -58,9 +98,12 @@ record RestoredState(ClusterState state, long highestEpoch, List<String> unreada
 
   List<String> getTableNames() {
     return state.tables().stream()
-        .filter(table -> !table.isDropped())
-        // The bucket also has tables that were built but never staged or published.
-        .filter(table -> !table.versions().isEmpty() || table.stagedBuild() != null)
+        .filter(table ->
+            table.stagedBuild() != null
+                || table.versions().stream()
+                    .anyMatch(version ->
+                        version.stage() != VersionState.REMOVED
+                            && version.publication().version() > table.droppedVersion()))
         .map(TableRecord::name)
         .toList();
   }

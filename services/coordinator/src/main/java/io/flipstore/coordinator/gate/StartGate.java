@@ -149,18 +149,23 @@ public final class StartGate {
           "A restore needs a majority of the coordinators running, but only %d of %d answer"
               .formatted(reports.size(), ensemble.members().size()));
     }
-    ServerWitnesses.Responses responses =
-        servers.queryServers(GateDecision.findNewest(reports).disk());
-    RestoredState restored = RestoredState.rebuildState(request, bucket, responses, engine);
+    RestoredState restored =
+        RestoredState.rebuildState(
+            request, bucket, servers, GateDecision.findNewest(reports).disk(), engine);
+    ServerWitnesses.Responses responses = restored.responses();
     long epoch = Math.max(restored.highestEpoch(), GateDecision.getHighestEpoch(reports));
-    engine.installImage(engine.createImage(restored.state(), epoch + ConsensusEngine.EPOCH_SKIP));
+    DiskImage image = engine.createImage(restored.state(), epoch + ConsensusEngine.EPOCH_SKIP);
+    bucket.writeRestoredState(restored.state(), image.summary().zxid(), image.summary().revision());
+    engine.installImage(image);
+    restored.warnings().forEach(LOG::warn);
     LOG.warn("Restored tables {} from the bucket and the servers", restored.getTableNames());
     return new RestoreResult(
         ensemble.self().id(),
         responses.answeredIds().size(),
         responses.serverCount(),
         restored.getTableNames(),
-        restored.unreadableObjects());
+        restored.unreadableObjects(),
+        restored.warnings());
   }
 
   /** Retries, because a running member may delete a file during the read. */
@@ -223,7 +228,11 @@ public final class StartGate {
     }
     errorLog.warn("coordinator.start_without_witnesses is set, so missing witnesses are ignored");
     return new WitnessReport(
-        report.zxid(), report.revision(), null, null, report.hasMissingServers());
+        report.zxid(),
+        report.revision(),
+        null,
+        null,
+        report.hasMissingServers() || report.bucketFailure() != null);
   }
 
   private WitnessReport readWitnesses(DiskSummary newest) {

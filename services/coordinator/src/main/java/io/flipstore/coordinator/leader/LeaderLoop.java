@@ -59,6 +59,9 @@ public final class LeaderLoop {
     void onCommit(long zxid, List<UnwrittenRecord> unwrittenRecords);
   }
 
+  /** A committed state, with its ZooKeeper transaction id and its routing revision. */
+  public record Commit(ClusterState state, long zxid, long revision) {}
+
   private final BlockingQueue<PendingCall<?>> queue = new ArrayBlockingQueue<>(MAX_QUEUED_CALLS);
   private final ReconcilerClock clock = new SystemClock();
   private final RequestTickets tickets = new RequestTickets(clock);
@@ -73,7 +76,7 @@ public final class LeaderLoop {
   private final LoopMetrics metrics;
   private long loggedEventSequence;
   private volatile ClusterState committedState;
-  private volatile long committedZxid;
+  private volatile Commit lastCommit = new Commit(ClusterState.EMPTY, 0, 0);
   private volatile boolean isBucketChecked;
   private volatile boolean isEnded;
 
@@ -83,7 +86,6 @@ public final class LeaderLoop {
     this.metrics = metrics;
     this.clusterId = clusterId;
     committedState = store.getInitialState();
-    staleStateDetector.recordState(committedState);
     loggedEventSequence =
         committedState.events().isEmpty() ? 0 : committedState.events().getLast().sequence();
     reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
@@ -92,6 +94,7 @@ public final class LeaderLoop {
       reconciler.recordMissingWitnesses(gapStartRevision);
       committedState = reconciler.getState(); // A cycle that refuses its calls stores the gap too.
     }
+    staleStateDetector.recordState(committedState);
   }
 
   /** Adds the start of this term to the events. Call it before {@link #runCycles}. */
@@ -173,6 +176,14 @@ public final class LeaderLoop {
   }
 
   /**
+   * Fails, and so does every later call, if the bucket has a snapshot from a commit that the start
+   * gate skipped.
+   */
+  public void checkRecordedRevision(long revision) {
+    runCommand(_ -> staleStateDetector.checkRecordedRevision(revision));
+  }
+
+  /**
    * Fails, and so does every later call, if the state lacks a version or a drop of the bucket's
    * {@code tables}.
    */
@@ -181,6 +192,9 @@ public final class LeaderLoop {
       for (RecordedTable table : tables) {
         staleStateDetector.checkRecordedTable(table);
         table.unreadableObjects().forEach(target::addWarning);
+      }
+      if (staleStateDetector.findConflict(target.getRouting()) == null) {
+        target.recordBucketCheck();
       }
     });
     isBucketChecked = true;
@@ -203,7 +217,12 @@ public final class LeaderLoop {
 
   /** Returns the ZooKeeper transaction id of the last commit, or 0 before the first. */
   public long getCommittedZxid() {
-    return committedZxid;
+    return lastCommit.zxid();
+  }
+
+  /** Returns this term's last commit, which is empty and has transaction id 0 before the first. */
+  public Commit getLastCommit() {
+    return lastCommit;
   }
 
   public RequestTickets getTickets() {
@@ -272,7 +291,8 @@ public final class LeaderLoop {
       return;
     }
 
-    committedZxid = store.commitState(state, routing.revision());
+    lastCommit =
+        new Commit(state, store.commitState(state, routing.revision()), routing.revision());
     committedState = state;
     staleStateDetector.recordState(state);
     metrics.recordCommit(System.nanoTime() - decidedNanos);
@@ -281,7 +301,7 @@ public final class LeaderLoop {
       acknowledgements.recordRouting(routing);
     }
     batch.forEach(PendingCall::releaseResult);
-    listener.onCommit(committedZxid, reconciler.getUnwrittenPublishRecords());
+    listener.onCommit(lastCommit.zxid(), reconciler.getUnwrittenPublishRecords());
     logEvents();
   }
 

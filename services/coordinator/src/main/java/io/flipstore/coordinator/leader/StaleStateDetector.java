@@ -47,6 +47,15 @@ final class StaleStateDetector {
     }
   }
 
+  void checkRecordedRevision(long revision) {
+    if (bucketEvidence == null
+        && tables.values().stream()
+            .flatMap(table -> table.historyGaps().stream())
+            .anyMatch(gap -> gap.awaitsBucketCheck() && gap.containsRevision(revision))) {
+      bucketEvidence = "the bucket records a change at revision %d".formatted(revision);
+    }
+  }
+
   void checkHeartbeat(Heartbeat heartbeat, Routing routing) {
     String serverId = heartbeat.identity().id();
     boolean isConsistent = heartbeat.highestRevision() <= routing.revision();

@@ -35,6 +35,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,27 @@ class BucketCleanerTest {
   }
 
   @Test
+  void restartedPurgeDoesNotShareTheResultOfAnEarlierRun() throws IOException {
+    writeBuild(1);
+    CompletableFuture<Void> deletionStart = new CompletableFuture<>();
+    CompletableFuture<Void> deletionEnd = new CompletableFuture<>();
+    store.afterDelete =
+        () -> {
+          deletionStart.complete(null);
+          deletionEnd.join();
+        };
+    purger.purgeBucket(TABLE);
+    deletionStart.join();
+    writeBuild(2);
+
+    purger.restartPurge(TABLE);
+    deletionEnd.complete(null);
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> purger.purgeBucket(TABLE).isBucketPurged());
+    assertThat(listBuilds()).isEmpty();
+  }
+
+  @Test
   void purgeDeletesNoncurrentVersionsOrFails() throws IOException {
     store.permitsVersionRequests = false;
     store.hasVersioning = true;
@@ -175,9 +197,7 @@ class BucketCleanerTest {
       BucketCleaner termCleaner =
           new BucketCleaner(term.loop, store, witness, new BuildDeleter(term.loop, store));
       // With a scanInterval of zero, every pass starts with a scan.
-      Thread.startVirtualThread(() ->
-          termCleaner.runUntilTermEnds(
-              new TableRecorder(term.loop, witness), Duration.ZERO, RETENTION));
+      Thread.startVirtualThread(() -> termCleaner.runUntilTermEnds(Duration.ZERO, RETENTION));
 
       await().untilAsserted(() -> assertThat(listBuilds()).containsExactly(unpublished));
       assertThat(store.hasFailedMarkerRead).isTrue();

@@ -35,7 +35,7 @@ class ReleasedRecordsTest {
     putText(
         BucketLayout.getDropKey(TABLE), "{\"format_version\":1,\"highest_version\":3,\"zxid\":9}");
     putText(BucketWitness.MARKER_KEY, "{\"format_version\":1,\"cluster_id\":\"test\",\"zxid\":8}");
-    TableSettings settings = witness.settings.readSettings(TABLE, errors::add);
+    TableSettings settings = witness.settings.readTable(TABLE, errors::add).settings();
 
     witness.settings.writeSettings(TABLE, settings, 10);
     assertThat(witness.updateDropRecord(TABLE, 0, 10)).isEqualTo(3);
@@ -45,8 +45,8 @@ class ReleasedRecordsTest {
       assertThat(store.get(object.key()).orElseThrow()).asString(UTF_8).startsWith("{\"checksum\"");
     }
     assertThat(settings.policy().minRecordCountRatio()).isEqualTo(0.9);
-    assertThat(witness.settings.readSettings(TABLE, errors::add)).isEqualTo(settings);
-    assertThat(witness.readHighestZxid()).isEqualTo(9);
+    assertThat(witness.settings.readTable(TABLE, errors::add).settings()).isEqualTo(settings);
+    assertThat(witness.readHighestZxid()).isEqualTo(10);
     assertThat(errors).isEmpty();
   }
 
@@ -54,7 +54,7 @@ class ReleasedRecordsTest {
   void damagedFieldNameFreezesTheTable() throws IOException {
     putText(SETTINGS_KEY, SETTINGS.replace("min_record", "mio_record"));
 
-    assertThat(witness.settings.readSettings(TABLE, errors::add).isFrozen()).isTrue();
+    assertThat(witness.settings.readTable(TABLE, errors::add).settings().isFrozen()).isTrue();
     assertThat(errors).singleElement().asString().contains(SETTINGS_KEY, "mio_record");
   }
 

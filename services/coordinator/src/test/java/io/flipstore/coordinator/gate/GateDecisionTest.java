@@ -48,7 +48,10 @@ class GateDecisionTest {
   @Test
   void serversAloneAdmitIntactDisksAndExposeOldOnes() {
     WitnessReport serversOnly = new WitnessReport(0, 30, null, "the bucket is down", false);
-    assertJoins(evaluateDisks(serversOnly, OLD, LAGGING, NEWEST), NEWEST, 3);
+    assertJoins(
+        evaluateDisks(serversOnly, OLD, LAGGING, NEWEST),
+        NEWEST,
+        NEWEST.currentEpoch() + ConsensusEngine.EPOCH_SKIP);
     assertWaits(evaluateDisks(serversOnly, OLD, OLD, OLD), "has seen newer state");
     assertWaits(
         evaluateDisks(

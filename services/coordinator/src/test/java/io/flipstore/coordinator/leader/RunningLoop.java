@@ -20,6 +20,7 @@ public final class RunningLoop implements StateStore {
 
   private final AtomicLong zxid = new AtomicLong();
   private final ClusterState initialState;
+  private final Long gapStartRevision;
   private final Thread thread;
 
   public RunningLoop() {
@@ -29,6 +30,12 @@ public final class RunningLoop implements StateStore {
 
   /** Starts a leader that has not yet compared {@code initialState} with the bucket. */
   public RunningLoop(ClusterState initialState) {
+    this(initialState, null);
+  }
+
+  /** Starts a leader whose start gate skipped the revisions after {@code gapStartRevision}. */
+  public RunningLoop(ClusterState initialState, Long gapStartRevision) {
+    this.gapStartRevision = gapStartRevision;
     this.initialState = initialState;
     loop =
         new LeaderLoop(
@@ -38,7 +45,7 @@ public final class RunningLoop implements StateStore {
 
   @Override
   public Long findGapStartRevision() {
-    return null;
+    return gapStartRevision;
   }
 
   @Override

@@ -112,6 +112,9 @@ public final class Fleet {
             identity.httpAddress(),
             Availability.AVAILABLE,
             Membership.MEMBER);
+    if (previous != null) {
+      record = record.withUnerasedDisks(previous.unerasedDiskIds(), previous.unerasedTables());
+    }
     storeRecord(record);
     lastJoinMillis = nowMillis;
     return addServer(record, Liveness.JOINING, nowMillis);
@@ -120,7 +123,7 @@ public final class Fleet {
   /** Removes a server that has no assignments. Its record stays, to refuse its heartbeats. */
   void removeServer(Server server, List<String> unerasedTables) {
     server.setMembership(Membership.DECOMMISSIONED);
-    storeRecord(server.getRecord().withUnerasedTables(unerasedTables));
+    storeRecord(server.getRecord().withUnerasedDisk(unerasedTables));
     servers.remove(server.id);
     server.zone.removeServer(server);
     if (server.zone.getServers().isEmpty()) {
@@ -135,21 +138,37 @@ public final class Fleet {
     server.zone.addServer(server);
   }
 
-  /** Returns the decommissioned servers whose disks may still hold files of {@code table}. */
+  /**
+   * Returns the servers with an unerased disk that may hold files of {@code table}. Unless that is
+   * only a decommissioned server's own disk, a note in parentheses follows the id.
+   */
   public Stream<String> getUnerasedServerIds(String table) {
-    return decommissionedRecords.values().stream()
+    return records.values().stream()
         .filter(record -> record.unerasedTables().contains(table))
-        .map(ServerRecord::id);
+        .map(record -> record.id() + describeUnerasedDisks(record));
   }
 
-  /** Records an operator's statement that a decommissioned server's disk holds no more data. */
+  private String describeUnerasedDisks(ServerRecord record) {
+    int diskCount = record.unerasedDiskIds().size();
+    if (servers.containsKey(record.id())) {
+      return diskCount == 1 ? " (previous disk)" : " (" + diskCount + " previous disks)";
+    }
+    return diskCount == 1 ? "" : " (" + diskCount + " disks)";
+  }
+
+  /** Records an operator's statement that the unerased disks of {@code id} hold no more data. */
   public void markDiskErased(String id) {
-    ServerRecord record = decommissionedRecords.get(id);
-    if (record == null) {
+    Server server = servers.get(id);
+    ServerRecord record = server != null ? server.getRecord() : decommissionedRecords.get(id);
+    if (record == null || (server != null && record.unerasedDiskIds().isEmpty())) {
       throw new AdminException(
           AdminException.Code.REJECTED, "Server '" + id + "' is not decommissioned");
     }
-    storeRecord(record.withUnerasedTables(List.of()));
+    if (server != null) {
+      server.setUnerasedDiskIds(List.of());
+    } else {
+      storeRecord(record.withUnerasedDisks(List.of(), List.of()));
+    }
   }
 
   public List<ServerRecord> toRecords() {

@@ -13,6 +13,7 @@ import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.ServerRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,7 +43,7 @@ public final class HeartbeatProcessor {
     Server server = cluster.fleet.findServer(identity.id());
     if (server == null) {
       ServerRecord removed = cluster.fleet.findDecommissionedRecord(identity.id());
-      return removed != null && removed.diskId() == identity.diskId()
+      return removed != null && isSameDirectory(removed, heartbeat)
           ? "Server '%s' was decommissioned; start it with an empty data directory to add it again"
               .formatted(identity.id())
           : null;
@@ -72,6 +73,9 @@ public final class HeartbeatProcessor {
     if (previous == null) {
       if (isTakeover(server, heartbeat)) {
         server.recordPredecessor();
+      }
+      if (!isSameDirectory(server.getRecord(), heartbeat)) {
+        server.recordUnerasedDisk(List.copyOf(cluster.tables.keySet()));
       }
       cluster.historyGaps.recordRevision(heartbeat.highestRevision());
       server.setIdentity(heartbeat.identity());
@@ -133,12 +137,15 @@ public final class HeartbeatProcessor {
 
   /** Two running processes share neither an address nor a data directory. */
   private static boolean isTakeover(Server server, Heartbeat heartbeat) {
-    ServerRecord record = server.getRecord();
-    // A restored record has no diskId, so a directory that holds routing counts as the same one.
-    boolean isSameDirectory =
-        record.diskId() == heartbeat.identity().diskId()
-            || (record.diskId() == 0 && heartbeat.highestRevision() > 0);
-    return !isSameDirectory && !record.lookupAddress().equals(heartbeat.identity().lookupAddress());
+    return !isSameDirectory(server.getRecord(), heartbeat)
+        && !server.getRecord().lookupAddress().equals(heartbeat.identity().lookupAddress());
+  }
+
+  /** A restored record may have no diskId, so a directory with routing counts as the same one. */
+  private static boolean isSameDirectory(ServerRecord record, Heartbeat heartbeat) {
+    long diskId = record.diskId();
+    return diskId == heartbeat.identity().diskId()
+        || (diskId == 0 && heartbeat.highestRevision() > 0);
   }
 
   private boolean mayHoldIdentity(Server server, ServerIdentity identity) {

@@ -266,7 +266,15 @@ public final class Server {
             record.membership(),
             record.unerasedTables(),
             record.isNew(),
-            record.hasPredecessor()));
+            record.hasPredecessor(),
+            record.unerasedDiskIds()));
+    // A directory that has returned reports its own files.
+    setUnerasedDiskIds(
+        record.unerasedDiskIds().stream().filter(diskId -> diskId != identity.diskId()).toList());
+  }
+
+  void setUnerasedDiskIds(List<Long> diskIds) {
+    updateRecord(record.withUnerasedDisks(diskIds, record.unerasedTables()));
   }
 
   void setNew(boolean isNew) {
@@ -277,6 +285,11 @@ public final class Server {
   void recordPredecessor() {
     predecessorHeartbeatMillis = lastHeartbeatMillis;
     updateRecord(record.withQuorumFlags(record.isNew(), true));
+  }
+
+  /** Notes that another data directory replaces this one, which may hold {@code tables}. */
+  void recordUnerasedDisk(List<String> tables) {
+    updateRecord(record.withUnerasedDisk(tables));
   }
 
   /** Clears {@link ServerRecord#hasPredecessor()} once that process's leases have ended. */

@@ -38,6 +38,9 @@ final class BuildComparison {
       return "the record count fell from %d in version %d to %d, below the minimum of %d"
           .formatted(previous.recordCount(), reference.number, build.recordCount(), minRecordCount);
     }
+    if (previous.keyColumn().isEmpty()) {
+      return null; // A restore found no manifest, so the columns are unknown.
+    }
     if (!ColumnNames.areEquivalent(List.of(previous.keyColumn()), List.of(build.keyColumn()))) {
       return "the key column changed from '%s' in version %d to '%s'"
           .formatted(

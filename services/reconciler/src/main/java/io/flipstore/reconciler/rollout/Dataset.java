@@ -6,6 +6,7 @@ import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;
+import io.flipstore.reconciler.state.HistoryGap;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
@@ -250,7 +251,11 @@ public final class Dataset {
 
   /** Adds a reserved version. Each publication has the dataset's next number. */
   DatasetVersion reserveVersion(List<Publication> publications) {
-    tables.values().forEach(table -> table.setHistoryGaps(List.of()));
+    tables
+        .values()
+        .forEach(table ->
+            table.setHistoryGaps(
+                table.getHistoryGaps().stream().filter(HistoryGap::awaitsBucketCheck).toList()));
     List<VersionRecord> records =
         publications.stream()
             .sorted(Comparator.comparing(Publication::table))

@@ -115,7 +115,12 @@ public final class DownloadPhase {
   private boolean isFlipPremature(DatasetVersion version) {
     DatasetVersion previous = version.getDataset().findNewest(VersionState.ACTIVE);
     DatasetVersion successor = version.getDataset().findNewest(VersionState.RESERVED);
-    return (previous != null && previous.isPending() && Rollout.isObserving(cluster, previous))
+    // A RESTORE repeats the builds of an interrupted swap, whose later zones are checked too.
+    return (previous != null
+            && previous.isPending()
+            && (version.kind == VersionKind.RESTORE
+                ? !Rollout.waitsOnlyForUnreachableZones(cluster, previous)
+                : Rollout.isObserving(cluster, previous)))
         || (successor != null
             && successor.getTableVersions().stream()
                 .flatMap(table -> cluster.getPlacement(table).getAllocations().stream())
@@ -146,7 +151,10 @@ public final class DownloadPhase {
   private void handleDeadline(
       DatasetVersion version, @Nullable DatasetVersion live, long remainingMillis) {
     Dataset dataset = version.getDataset();
-    if (live == null) {
+    if (live == null && version.kind != VersionKind.PUBLISH) {
+      // After a restore, no older version is served, so the deadline protects nothing.
+      version.initialDeadlineMillis = cluster.nowMillis + cluster.timing.leaseMillis;
+    } else if (live == null) {
       String reason = describeFailure(version);
       version.abortSwap(SwapOutcome.REJECTED, reason, cluster.clock.getEpochMillis());
       cluster.events.addWarning("Rejected %s: %s", version, reason);

@@ -7,6 +7,7 @@ import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
@@ -113,12 +114,26 @@ public final class Retention {
   /** Throws if the build that was to replace the served data did not go live. */
   public void checkLastPublish(Table table) {
     PublishRejection failure = table.toRecord().findFailedPublish();
+    if (failure != null && table.findCurrentVersion() == null && hasFormerlyLiveBuild(table)) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "Cannot purge table %s: the publish of build %s failed (%s) and no version is served, so every build would be deleted. Publish a build, roll back, drop the table or use --force"
+              .formatted(table.name, failure.buildId(), failure.reason()));
+    }
     if (failure != null && table.findCurrentVersion() != null) {
       throw new AdminException(
           AdminException.Code.REJECTED,
           "Cannot purge table %s: the publish of build %s failed (%s), so the data that it was to replace is still served. Publish a build, or use --force to purge the builds that are not served"
               .formatted(table.name, failure.buildId(), failure.reason()));
     }
+  }
+
+  /** A version that a restore knows only from its publish record may have been live too. */
+  private static boolean hasFormerlyLiveBuild(Table table) {
+    return table.getVersions().stream()
+        .filter(version -> !version.isDropped() && !version.hasFlag(Flag.PURGED))
+        .map(version -> version.toRecord().outcome())
+        .anyMatch(outcome -> outcome == SwapOutcome.LIVE || outcome == SwapOutcome.SUPERSEDED);
   }
 
   /** Returns the builds that no earlier purge had marked. */

@@ -35,13 +35,21 @@ public record Publication(
     return withBuild(build.withColumnsOf(complete));
   }
 
-  Publication withBuild(BuildSummary newBuild) {
+  public Publication withBuild(BuildSummary newBuild) {
+    return createCopy(newBuild, idempotencyKey);
+  }
+
+  public Publication withIdempotencyKey(String newIdempotencyKey) {
+    return createCopy(build, newIdempotencyKey);
+  }
+
+  private Publication createCopy(BuildSummary newBuild, String newIdempotencyKey) {
     return new Publication(
         table,
         version,
         newBuild,
         kind,
-        idempotencyKey,
+        newIdempotencyKey,
         isForced,
         dataTimeMillis,
         requestedAtMillis,

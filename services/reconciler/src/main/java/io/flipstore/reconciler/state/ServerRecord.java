@@ -2,14 +2,17 @@ package io.flipstore.reconciler.state;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The durable facts of one server.
  *
  * @param diskId identifies its data directory
- * @param unerasedTables the tables whose files a decommissioned server's disk may still hold
+ * @param unerasedTables the tables whose files the disks in {@code unerasedDiskIds} may still hold
  * @param isNew whether another server may still hold leases under a routing that lacks this one
  * @param hasPredecessor whether a process that had this id on another host may still hold leases
+ * @param unerasedDiskIds the data directories that had this server id, report no more and are not
+ *     known to be erased, oldest first
  */
 public record ServerRecord(
     int number,
@@ -23,10 +26,16 @@ public record ServerRecord(
     Membership membership,
     List<String> unerasedTables,
     boolean isNew,
-    boolean hasPredecessor) {
+    boolean hasPredecessor,
+    List<Long> unerasedDiskIds) {
   public ServerRecord {
     // Records of release 0.1.0 lack the field.
     unerasedTables = List.copyOf(Objects.requireNonNullElse(unerasedTables, List.of()));
+    // Releases up to 0.3.0 record only the tables of a decommissioned server's own disk.
+    unerasedDiskIds =
+        List.copyOf(
+            Objects.requireNonNullElse(
+                unerasedDiskIds, unerasedTables.isEmpty() ? List.of() : List.of(diskId)));
   }
 
   /** The record of a server that is not decommissioned. */
@@ -52,7 +61,8 @@ public record ServerRecord(
         membership,
         List.of(),
         false,
-        false);
+        false,
+        List.of());
   }
 
   /** The failure detector's last decision, kept so that a new leader starts from it. */
@@ -81,9 +91,27 @@ public record ServerRecord(
         httpAddress,
         newAvailability,
         newMembership,
-        List.of(),
+        unerasedTables,
         isNew,
-        hasPredecessor);
+        hasPredecessor,
+        unerasedDiskIds);
+  }
+
+  public ServerRecord withNumber(int newNumber) {
+    return new ServerRecord(
+        newNumber,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        unerasedTables,
+        isNew,
+        hasPredecessor,
+        unerasedDiskIds);
   }
 
   public ServerRecord withGroup(int newGroup) {
@@ -97,25 +125,27 @@ public record ServerRecord(
         httpAddress,
         availability,
         membership,
-        List.of(),
+        unerasedTables,
         isNew,
-        hasPredecessor);
+        hasPredecessor,
+        unerasedDiskIds);
   }
 
-  public ServerRecord withUnerasedTables(List<String> tables) {
+  public ServerRecord withDiskId(long newDiskId) {
     return new ServerRecord(
         number,
         id,
         zone,
         group,
-        diskId,
+        newDiskId,
         lookupAddress,
         httpAddress,
         availability,
         membership,
-        tables,
+        unerasedTables,
         isNew,
-        hasPredecessor);
+        hasPredecessor,
+        unerasedDiskIds);
   }
 
   public ServerRecord withQuorumFlags(boolean newIsNew, boolean newHasPredecessor) {
@@ -131,6 +161,33 @@ public record ServerRecord(
         membership,
         unerasedTables,
         newIsNew,
-        newHasPredecessor);
+        newHasPredecessor,
+        unerasedDiskIds);
+  }
+
+  public ServerRecord withUnerasedDisks(List<Long> diskIds, List<String> tables) {
+    return new ServerRecord(
+        number,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        diskIds.isEmpty() ? List.of() : tables,
+        isNew,
+        hasPredecessor,
+        diskIds);
+  }
+
+  /** Adds the server's own data directory, which may hold {@code tables}, to the unerased ones. */
+  public ServerRecord withUnerasedDisk(List<String> tables) {
+    return tables.isEmpty()
+        ? this
+        : withUnerasedDisks(
+            Stream.concat(unerasedDiskIds.stream(), Stream.of(diskId)).toList(),
+            Stream.concat(unerasedTables.stream(), tables.stream()).distinct().sorted().toList());
   }
 }

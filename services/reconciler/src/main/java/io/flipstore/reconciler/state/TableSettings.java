@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a {@link TableRecord} that neither publish records nor the routing give to a restore.
+ * The part of a {@link TableRecord} that every release stores in the bucket for a restore.
  *
  * @param abandonedVersions the versions that servers hold and that a rollback has left
  * @param failedPublish what makes a purge refuse; absent in records of release 0.2.0
@@ -30,6 +30,7 @@ public record TableSettings(
   }
 
   public static TableSettings fromRecord(TableRecord table) {
+    PublishRejection failure = table.findFailedPublish();
     return new TableSettings(
         table.dataset(),
         table.isFrozen(),
@@ -40,7 +41,12 @@ public record TableSettings(
                     && version.flags().contains(VersionRecord.Flag.ABANDONED))
             .map(version -> version.publication().version())
             .toList(),
-        table.findFailedPublish(),
+        failure == null
+            ? null
+            : new PublishRejection(
+                failure.buildId(),
+                TableHistory.truncateReason(failure.reason()),
+                failure.rejectedAtMillis()),
         table.droppedVersion());
   }
 }

@@ -53,10 +53,10 @@ class DatasetCommandsTest {
         .contains("cookies (dataset identity) (frozen)", "staged build " + stagedBuild);
     assertThat(runCommand("policy segments")).containsPattern("soak-time +2s");
     assertError("publish segments " + stagedBuild, 1, "also has the live tables [cookies]");
-    assertError("publish segments --if-version 5 " + stagedBuild, 1, "newest version is 1006");
-    runCommand("publish segments --wait --if-version 1006", stagedBuild);
+    assertError("publish segments --if-version 5 " + stagedBuild, 1, "newest version is 1000006");
+    runCommand("publish segments --wait --if-version 1000006", stagedBuild);
     assertThat(readValues("cookies", "segments"))
-        .containsExactly("1007:person-1", "1007:segment-3");
+        .containsExactly("1000007:person-1", "1000007:segment-3");
   }
 
   @Test

@@ -92,13 +92,11 @@ final class PurgeCommand extends TableOrDatasetCommand {
     boolean isTableKnown = isTableKnown(client, table);
     Set<BuildId> servedBuildIds =
         isTableKnown ? purgeVersions(client, waiter, table, buildIds) : Set.of();
-    PurgeResult bucket =
-        waiter.pollUntil(
-            () -> client.purgeBucket(table),
-            result -> {
-              buildIds.addAll(result.buildIds());
-              return checkBucket(result);
-            });
+    PurgeResult bucket = purgeBucket(client, waiter, table, buildIds);
+    if (!isTableKnown && bucket.isBucketPurged()) {
+      // Without purgeVersions, the result may be that of an earlier command's run.
+      bucket = purgeBucket(client, waiter, table, buildIds);
+    }
     boolean isBucketPurged = bucket.isBucketPurged() && servedBuildIds.isEmpty();
     boolean hasBuilds =
         !buildIds.isEmpty()
@@ -119,6 +117,17 @@ final class PurgeCommand extends TableOrDatasetCommand {
         bucket.unfinishedBuildIds(),
         bucket.keptBuildIds(),
         pendingServerIds);
+  }
+
+  /** Adds the deleted builds to {@code buildIds}. */
+  private PurgeResult purgeBucket(
+      CoordinatorClient client, SwapWaiter waiter, String table, Set<BuildId> buildIds) {
+    return waiter.pollUntil(
+        () -> client.purgeBucket(table),
+        result -> {
+          buildIds.addAll(result.buildIds());
+          return checkBucket(result);
+        });
   }
 
   private boolean isTableKnown(CoordinatorClient client, String table) {
@@ -144,7 +153,7 @@ final class PurgeCommand extends TableOrDatasetCommand {
       throw createFailure(
           "Files may remain on "
               + formatList(report.pendingServerIds())
-              + "; run the command again. For a decommissioned server, first erase its disk and run 'flipstore decommission ID --disk-erased'."
+              + "; run the command again. For a decommissioned server or a previous disk, first erase that disk and run 'flipstore decommission ID --disk-erased'."
               + " For a missing disk, first erase or destroy it, run 'flipstore forget-disk PATH --data-dir DIR' on the server's host and restart the server");
     }
     if (!report.isBucketPurged()) {

@@ -33,10 +33,13 @@ final class RestoreCommand extends AdminCommand {
     output.printResult(
         result,
         () ->
-            "Restored tables %s from the bucket and %d of %d servers. Apply drains again, and any policy or freeze that was set while the bucket was down"
+            "Restored tables %s from the bucket and %d of %d servers"
                     .formatted(result.tables(), result.witnessCount(), result.serverCount())
                 + result.unreadableObjects().stream()
                     .map(error -> "\nSkipped: " + error)
+                    .collect(Collectors.joining())
+                + result.warnings().stream()
+                    .map(warning -> "\nWarning: " + warning)
                     .collect(Collectors.joining()));
   }
 }

@@ -1,0 +1,17 @@
+# `purge --wait` succeeded while disks held purged data
+
+**Found by.** A model testing the operator's tools (operator-5, operator-6, and later tools-3 and tools-8).
+
+**How it showed.** The command exited with 0 after a server's id had been reused, with or without a `decommission`, and after a restore. A
+decommissioned server could also rejoin on its old directory after a restore.
+
+**Cause.** A server's record had room for one disk, which a successor overwrote. A restore lost decommissioned servers, disk ids and the
+purge itself.
+
+**Fix and cost.** A record lists all unerased data directories of its id, and the bucket has a snapshot of the records. Servers that a
+forced restore does without count as unerased until they return. `decommission --disk-erased` clears previous directories without removing
+the server that now has the id. The cost is that command after each replacement of a data directory, even an erased one: the leader cannot
+tell it from an unmounted one.
+
+**Test.** `RestoreScenarioTest.purgeWaitsForThePreviousDiskOfAReusedId`, `purgeStillWaitsForDownAndDecommissionedServers`,
+`purgeWaitsForTheDisksThatAForcedRestoreDidWithout` and `serverThatWasDownDuringTheRestoreCannotRejoinAfterItsDecommission`.

@@ -1,0 +1,338 @@
+package io.flipstore.reconciler;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.flipstore.adminapi.status.PublishRejection;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.StagedBuildRecord;
+import io.flipstore.reconciler.state.TableHistory;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.VersionRecord;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the records of one dataset's tables.
+ *
+ * <p>The newest version is published again as {@code restoredNumber}. A swap that has flipped some
+ * zone stays pending below it, so that its canary check keeps its baseline.
+ */
+final class DatasetRestorer {
+  private record VersionKey(long number, @Nullable String loneTable) {}
+
+  private final List<WitnessedTable> tables;
+  private final Routing routing;
+  private final long restoredNumber;
+  private final long epochMillis;
+  private final Consumer<String> warnings;
+  private final List<WitnessedVersion> versions;
+  private final Map<String, PublishRejection> failuresByTable = new HashMap<>();
+
+  /** By table, the version whose build is published again. */
+  private final Map<String, WitnessedVersion> sources;
+
+  private final VersionKind restoredKind;
+
+  DatasetRestorer(
+      List<WitnessedTable> tables,
+      Routing routing,
+      long restoredNumber,
+      long epochMillis,
+      Consumer<String> warnings) {
+    this.tables = tables;
+    this.routing = routing;
+    this.restoredNumber = restoredNumber;
+    this.epochMillis = epochMillis;
+    this.warnings = warnings;
+    versions = groupVersions();
+    versions.forEach(this::replayRollback);
+    sources = selectSources();
+    restoredKind = selectKind();
+  }
+
+  List<TableRecord> restoreTables() {
+    return tables.stream().map(this::restoreTable).toList();
+  }
+
+  /** Returns the versions in ascending order. */
+  private List<WitnessedVersion> groupVersions() {
+    Map<VersionKey, List<WitnessedTable>> tablesByKey = new LinkedHashMap<>();
+    for (WitnessedTable table : tables) {
+      table.publications.forEach((number, publication) ->
+          tablesByKey
+              .computeIfAbsent(
+                  new VersionKey(number, publication.dataset() == null ? table.name : null),
+                  _ -> new ArrayList<>())
+              .add(table));
+    }
+    // Only a drop, which the bucket may lack, removes one table from a routed version.
+    tablesByKey.forEach((key, members) -> {
+      if (members.stream().anyMatch(table -> table.findPhase(key.number()) != null)) {
+        members.stream()
+            .filter(table -> table.findPhase(key.number()) == null)
+            .forEach(table -> table.droppedVersion = Math.max(table.droppedVersion, key.number()));
+      }
+    });
+    return tablesByKey.entrySet().stream()
+        .map(entry -> new WitnessedVersion(entry.getKey().number(), entry.getValue(), routing))
+        .sorted(Comparator.comparingLong(version -> version.number))
+        .toList();
+  }
+
+  /** Marks the versions that {@code rollback} left, if it is newer than the bucket's history. */
+  private void replayRollback(WitnessedVersion rollback) {
+    VersionKind kind = rollback.findKind();
+    if (rollback.isInHistory()
+        || (kind != VersionKind.ROLLBACK && kind != VersionKind.AUTOMATIC_ROLLBACK)) {
+      return;
+    }
+    for (WitnessedVersion earlier : versions.subList(0, versions.indexOf(rollback)).reversed()) {
+      if (!rollback.getBuildIds().containsAll(earlier.getBuildIds())) {
+        if (earlier.wasActivated()
+            || (kind == VersionKind.ROLLBACK && earlier.getOutcome() == SwapOutcome.PENDING)) {
+          earlier.markAbandoned();
+        }
+      } else if (!earlier.getBuildIds().isEmpty()) {
+        return;
+      }
+    }
+  }
+
+  private Map<String, WitnessedVersion> selectSources() {
+    Map<String, WitnessedVersion> newest = findNewestVersions(WitnessedVersion::mayBePublished);
+    boolean isComplete = true;
+    for (WitnessedTable table : tables) {
+      isComplete &= checkNewestVersion(table, newest.get(table.name));
+    }
+    newest.values().removeIf(version -> version.getOutcome() == SwapOutcome.REJECTED);
+    if (!isComplete || newest.isEmpty()) {
+      // An older build may have been replaced for a reason, so only what is served stays served.
+      return findNewestVersions(version -> version.state == VersionState.ACTIVE);
+    }
+    return newest;
+  }
+
+  /** Returns false, after a warning, if the newest build of {@code table} cannot be served. */
+  private boolean checkNewestVersion(WitnessedTable table, @Nullable WitnessedVersion newest) {
+    boolean isExpected = newest != null && newest.getOutcome() != SwapOutcome.REJECTED;
+    BuildId buildId = isExpected ? table.getBuildId(requireNonNull(newest).number) : null;
+    String problem;
+    if (table.isNewestRecordUnreadable()) {
+      problem =
+          "the publish record of version %d is unreadable"
+              .formatted(table.witness.highestVersion());
+    } else if (buildId != null && table.getPurgedBuilds().contains(buildId)) {
+      problem = "its newest build %s was purged".formatted(buildId);
+    } else if (buildId != null && table.findBuild(buildId) == null) {
+      problem = "its newest build %s has no intact manifest".formatted(buildId);
+      failuresByTable.put(
+          table.name, new PublishRejection(buildId, "a restore found no manifest", epochMillis));
+    } else {
+      if (buildId != null && !table.witness.builds().containsKey(buildId)) {
+        warnings.accept(
+            "Build %s of table %s has no intact manifest, so only the servers' copies are served, and the columns of the next publish are not checked"
+                .formatted(buildId, table.name));
+      }
+      return true;
+    }
+    warnings.accept(
+        "The newest version of table %s is not restored, because %s. Only a version that servers still have active is served. Publish a build or roll back"
+            .formatted(table.name, problem));
+    return false;
+  }
+
+  /** Returns, by table, the newest of the versions that satisfy {@code isEligible}. */
+  private Map<String, WitnessedVersion> findNewestVersions(Predicate<WitnessedVersion> isEligible) {
+    Map<String, WitnessedVersion> newest = new TreeMap<>();
+    for (WitnessedVersion version : versions) {
+      if (isEligible.test(version)) {
+        if (version.hasDataset()) {
+          // A later version of the dataset lacks a table if its first build was rolled back.
+          newest.values().removeIf(WitnessedVersion::hasDataset);
+        }
+        version.getUndroppedTables().forEach(table -> newest.put(table.name, version));
+      }
+    }
+    return newest;
+  }
+
+  /**
+   * An interrupted swap keeps its kind, which decides how it is checked. A version that is all that
+   * its tables can serve is a RESTORE, which no deadline cancels.
+   */
+  private VersionKind selectKind() {
+    Set<WitnessedVersion> distinct = Set.copyOf(sources.values());
+    WitnessedVersion source = distinct.size() == 1 ? distinct.iterator().next() : null;
+    if (source == null
+        || source.state == VersionState.ACTIVE
+        || source.getOutcome() != SwapOutcome.PENDING) {
+      return VersionKind.RESTORE;
+    }
+    VersionKind kind = source.findKind();
+    List<WitnessedVersion> active =
+        versions.stream().filter(version -> version.state == VersionState.ACTIVE).toList();
+    if (active.isEmpty()) {
+      boolean isFirstPublish =
+          kind == VersionKind.PUBLISH
+              && routing.revision() > 0
+              && (source.isDownloading()
+                  || versions.stream()
+                      .allMatch(version ->
+                          version.equals(source)
+                              || version.getUndroppedTables().isEmpty()
+                              || (version.isInHistory() && !version.wasActivated())));
+      return isFirstPublish ? VersionKind.PUBLISH : VersionKind.RESTORE;
+    }
+    if (kind == null && active.getLast().isAbandoned()) {
+      return VersionKind.ROLLBACK;
+    }
+    return requireNonNullElse(kind, VersionKind.RESTORE);
+  }
+
+  private TableRecord restoreTable(WitnessedTable table) {
+    WitnessedVersion source = sources.get(table.name);
+    Set<BuildId> purgedBuilds = table.getPurgedBuilds();
+    List<VersionRecord> records = new ArrayList<>();
+    Map<String, Long> activeVersions = new TreeMap<>();
+    for (WitnessedVersion version : versions) {
+      if (version.tables.contains(table)) {
+        Publication publication = version.getPublication(table);
+        records.add(
+            version.createRecord(
+                version.equals(source) && restoredKind != VersionKind.RESTORE
+                    ? publication.withIdempotencyKey("")
+                    : publication,
+                getTableFlags(table, version, purgedBuilds),
+                epochMillis));
+        table
+            .getRouting()
+            .activeVersions()
+            .forEach((zone, number) -> {
+              if (number == version.number && version.state == VersionState.ACTIVE) {
+                activeVersions.put(zone, number);
+              }
+            });
+      }
+    }
+    if (source != null) {
+      records.add(republishVersion(table, source.getPublication(table)));
+    }
+    StagedBuildRecord staged = findStagedBuild(table, source, purgedBuilds);
+    Snapshot<TableHistory> history = table.witness.history();
+    StagedBuildRecord storedStaged = history == null ? null : history.value().stagedBuild();
+    long highestVersion = table.getHighestVersion();
+    if (history == null && highestVersion > 0) {
+      warnings.accept(
+          "The bucket has no history of table %s, which releases up to 0.3.0 do not write. Its idempotency keys are lost, and versions that no server holds are no rollback targets; 'flipstore publish --force' serves their builds"
+              .formatted(table.name));
+    }
+    return new TableRecord(
+        table.name,
+        source != null ? restoredNumber : highestVersion == 0 ? 0 : restoredNumber - 1,
+        table.witness.settings().isFrozen(),
+        table.droppedVersion > 0
+            && table.publications.higherKey(table.droppedVersion) == null
+            && !table.isNewestRecordUnreadable()
+            && staged == null,
+        table.witness.settings().policy(),
+        activeVersions,
+        List.copyOf(records),
+        table.dataset,
+        table.droppedVersion,
+        staged,
+        history == null
+            || history.value().hasDiscardedStagedBuild()
+            || (storedStaged != null && !storedStaged.equals(staged)),
+        failuresByTable.containsKey(table.name)
+            ? failuresByTable.get(table.name)
+            : table.witness.settings().failedPublish(),
+        List.of());
+  }
+
+  private @Nullable StagedBuildRecord findStagedBuild(
+      WitnessedTable table, @Nullable WitnessedVersion source, Set<BuildId> purgedBuilds) {
+    StagedBuildRecord staged = table.findStagedBuild();
+    if (staged == null) {
+      return null;
+    }
+    BuildId buildId = staged.build().buildId();
+    if (table.findBuild(buildId) == null) {
+      warnings.accept(
+          "Build %s of table %s is no longer staged, because it has no intact manifest"
+              .formatted(buildId, table.name));
+      return null;
+    }
+    return purgedBuilds.contains(buildId)
+            || (source != null && table.getBuildId(source.number).equals(buildId))
+        ? null
+        : staged;
+  }
+
+  private List<Flag> getTableFlags(
+      WitnessedTable table, WitnessedVersion version, Set<BuildId> purgedBuilds) {
+    List<Flag> flags = new ArrayList<>();
+    BuildId buildId = table.getBuildId(version.number);
+    VersionRecord stored = table.storedVersions.get(version.number);
+    List<Flag> storedFlags = stored == null ? List.of() : stored.flags();
+    if (storedFlags.contains(Flag.RECORDED) || table.hasPublishRecord(version.number)) {
+      flags.add(Flag.RECORDED);
+    }
+    // Without the flag, the cleanup deletes what is left of an expired build and sets it again.
+    if (storedFlags.contains(Flag.BUILD_DELETED)
+        || (stored == null
+            && version.number < table.publications.lastKey()
+            && table.witness.deletedBuilds().contains(buildId)
+            && table.findBuild(buildId) == null
+            && !table.getBuildId(table.publications.lastKey()).equals(buildId))) {
+      flags.add(Flag.BUILD_DELETED);
+    }
+    if (purgedBuilds.contains(buildId)) {
+      flags.add(Flag.PURGED);
+    }
+    return flags;
+  }
+
+  /** An interrupted swap hands its idempotency key on, so that a retry reports the new outcome. */
+  private VersionRecord republishVersion(WitnessedTable table, Publication source) {
+    boolean isResumed = restoredKind != VersionKind.RESTORE;
+    return new VersionRecord(
+        new Publication(
+            table.name,
+            restoredNumber,
+            source.build(),
+            restoredKind,
+            isResumed ? source.idempotencyKey() : "",
+            source.isForced(),
+            source.dataTimeMillis(),
+            epochMillis,
+            table.dataset,
+            isResumed && source.isCarried(),
+            null,
+            source.earlierDataTimeMillis(),
+            isResumed && source.isUrgent()),
+        VersionState.STAGING,
+        SwapOutcome.PENDING,
+        null,
+        List.of(),
+        epochMillis,
+        Map.of(),
+        null,
+        null);
+  }
+}

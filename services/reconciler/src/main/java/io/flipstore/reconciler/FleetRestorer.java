@@ -1,0 +1,137 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.ServerRecord.Availability;
+import io.flipstore.reconciler.state.ServerRecord.Membership;
+import io.flipstore.reconciler.state.TableRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the servers' records. The routing gives the members, and the bucket's list adds drains,
+ * decommissions and unerased disks.
+ */
+final class FleetRestorer {
+  /** Lets a server that no operator has decommissioned rejoin with any data directory. */
+  private static final long NO_REFUSED_DISK = -1;
+
+  private FleetRestorer() {}
+
+  /** Returns {@code state}, which has tables and placements, with the servers added. */
+  static ClusterState addServers(
+      ClusterState state,
+      Routing routing,
+      @Nullable Snapshot<List<ServerRecord>> fleet,
+      Consumer<String> warnings) {
+    List<ServerRecord> storedRecords = fleet == null ? List.of() : fleet.value();
+    if (fleet == null) {
+      warnings.accept(
+          "The bucket has no list of servers, which releases up to 0.3.0 do not write. Apply drains again. No purge waits for the disks of servers that were decommissioned");
+    }
+    Map<String, ServerRecord> storedById = new HashMap<>();
+    storedRecords.forEach(record -> storedById.put(record.id(), record));
+    NavigableMap<Integer, ServerRecord> records = new TreeMap<>();
+    List<ServerRecord> laterDecommissions = new ArrayList<>();
+    for (ServerInfo server : routing.servers().values()) {
+      ServerRecord stored = storedById.remove(server.id());
+      ServerRecord record = restoreMember(server, stored);
+      if (stored != null
+          && stored.membership() == Membership.DECOMMISSIONED
+          && fleet != null
+          && fleet.revision() > routing.revision()) {
+        laterDecommissions.add(stored.withNumber(server.number()));
+        record = record.withStatus(Availability.LOST, Membership.MEMBER);
+      }
+      records.put(server.number(), record);
+    }
+    ClusterState restored =
+        decommissionServers(
+            new ClusterState(List.copyOf(records.values()), state.tables(), state.placements()),
+            laterDecommissions);
+    laterDecommissions.forEach(record -> records.put(record.number(), record));
+
+    List<String> tables = state.tables().stream().map(TableRecord::name).toList();
+    List<String> omittedIds = new ArrayList<>();
+    for (ServerRecord stored : storedRecords) {
+      if (storedById.containsKey(stored.id())) {
+        ServerRecord record = stored;
+        if (stored.membership() != Membership.DECOMMISSIONED) {
+          omittedIds.add(stored.id());
+          record =
+              stored
+                  .withUnerasedDisk(tables)
+                  .withDiskId(NO_REFUSED_DISK)
+                  .withStatus(Availability.LOST, Membership.DECOMMISSIONED);
+        }
+        int number = records.containsKey(record.number()) ? records.lastKey() + 1 : record.number();
+        records.put(number, record.withNumber(number));
+      }
+    }
+    if (!omittedIds.isEmpty()) {
+      warnings.accept(
+          "Servers %s are in no routing that was found. Purges wait until each has rejoined with its data directory, or until 'flipstore decommission ID --disk-erased'"
+              .formatted(omittedIds));
+    }
+    return new ClusterState(List.copyOf(records.values()), state.tables(), restored.placements());
+  }
+
+  private static ServerRecord restoreMember(ServerInfo server, @Nullable ServerRecord stored) {
+    ServerRecord record =
+        new ServerRecord(
+                server.number(),
+                server.id(),
+                server.zone(),
+                server.group(),
+                0,
+                server.lookupAddress(),
+                server.httpAddress(),
+                Availability.AVAILABLE,
+                stored != null && stored.membership() == Membership.DRAINING
+                    ? Membership.DRAINING
+                    : Membership.MEMBER)
+            .withQuorumFlags(
+                server.fields().getValue(ServerInfo.IS_NEW),
+                server.fields().getValue(ServerInfo.HAS_PREDECESSOR));
+    if (stored == null) {
+      return record;
+    }
+    boolean isSameProcess =
+        stored.membership() != Membership.DECOMMISSIONED
+            && stored.lookupAddress().equals(server.lookupAddress());
+    return record
+        .withDiskId(isSameProcess ? stored.diskId() : 0)
+        .withUnerasedDisks(stored.unerasedDiskIds(), stored.unerasedTables());
+  }
+
+  /** Moves the assignments of {@code servers} to others, as the original commands did. */
+  private static ClusterState decommissionServers(ClusterState state, List<ServerRecord> servers) {
+    if (servers.isEmpty()) {
+      return state;
+    }
+    ReconcilerClock stoppedClock =
+        new ReconcilerClock() {
+          @Override
+          public long getMonotonicMillis() {
+            return 0;
+          }
+
+          @Override
+          public long getEpochMillis() {
+            return 0;
+          }
+        };
+    Reconciler reconciler =
+        new Reconciler("restore", 1, SwapSettings.DEFAULTS, stoppedClock, state);
+    servers.forEach(server -> reconciler.decommissionServer(server.id()));
+    return reconciler.getState();
+  }
+}

@@ -1,0 +1,73 @@
+package io.flipstore.integration.coordinator;
+
+import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.status.ServerHealth;
+import io.flipstore.integration.support.TestCluster;
+import io.flipstore.localcluster.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks on real processes that the changes which commands acknowledge reach a restore. */
+class RestoreCommandTest {
+  private static final String COORDINATOR_ID = "coordinator-0";
+  private static final String BLOB_SERVICE_ID = "blob-service";
+
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(_ -> {});
+
+  private final LocalCluster nodes = CLUSTER.getLocalCluster();
+  private final CoordinatorClient client =
+      CoordinatorClient.create(nodes.loadConfiguration(), Duration.ZERO);
+
+  @Test
+  void oldDiskIsDetectedAndTheRestoreKeepsEveryChange(@TempDir Path oldDisk) throws Exception {
+    Path firstInput = CLUSTER.writeCsv(Map.of("key", "first"));
+    CLUSTER.runInProcess("push scores --wait --idempotency-key run-1", firstInput).assertSuccess();
+    CLUSTER.pushTable("scores", Map.of("key", "second"));
+    Path disk = nodes.getDataDirectory(COORDINATOR_ID);
+    nodes.pauseNode(COORDINATOR_ID);
+    FileUtils.copyDirectory(disk.toFile(), oldDisk.toFile());
+    nodes.resumeNode(COORDINATOR_ID);
+    CLUSTER.runInProcess("purge scores --yes").assertSuccess();
+    CLUSTER.runInProcess("drain server-a-1 --wait").assertSuccess();
+    CLUSTER.runInProcess("freeze scores").assertSuccess();
+
+    nodes.killNode(COORDINATOR_ID);
+    PathUtils.deleteDirectory(disk);
+    FileUtils.copyDirectory(oldDisk.toFile(), disk.toFile());
+    // No bootstrap address is needed: the bucket lists the servers.
+    nodes.launchNode(COORDINATOR_ID, "bootstrap=[]");
+    prepareWait()
+        .untilAsserted(() ->
+            assertThat(client.getCoordinators().getFirst().reason()).contains("seen newer state"));
+    nodes.killNode(COORDINATOR_ID);
+    PathUtils.deleteDirectory(disk);
+    nodes.launchNode(COORDINATOR_ID, "bootstrap=[]");
+    prepareWait().until(() -> CLUSTER.runInProcess("coordinator restore").exitCode() == 0);
+
+    prepareWait()
+        .ignoreExceptions()
+        .until(() -> client.getServerStatus("server-a-1").health() == ServerHealth.DRAINED);
+    assertThat(client.getTableStatus("scores").isFrozen()).isTrue();
+    assertThat(CLUSTER.runInProcess("rollback scores --to 1").assertExitCode(1).stderr())
+        .contains("was purged");
+    CLUSTER.runInProcess("unfreeze scores").assertSuccess();
+    CLUSTER.runInProcess("push scores --wait --idempotency-key run-1", firstInput).assertSuccess();
+    CLUSTER.runInProcess("wait scores").assertSuccess();
+    assertThat(CLUSTER.runInProcess("get scores key").stdout()).contains("second");
+
+    CLUSTER.pushTable("other", Map.of("key", "value"));
+    nodes.killNode(BLOB_SERVICE_ID);
+    assertThat(CLUSTER.runInProcess("freeze").assertExitCode(1).stderr())
+        .contains("Table 'other' is frozen, but", "Table 'scores' is frozen, but");
+    assertThat(client.getStatus().tables()).hasSize(2).allMatch(table -> table.isFrozen());
+  }
+}

@@ -255,8 +255,11 @@ public final class CoordinatorClient {
 
   /** Bars rollback to the builds that are not served, and starts deleting them everywhere. */
   public PurgeResult purgeTable(String table, boolean isForced) {
-    return callWithChange(
-        getTablePath(table) + "/purge", new PurgeRequest(isForced), PurgeResult.class);
+    return purgeTable(table, new PurgeRequest(isForced));
+  }
+
+  public PurgeResult purgeTable(String table, PurgeRequest request) {
+    return callWithChange(getTablePath(table) + "/purge", request, PurgeResult.class);
   }
 
   /**

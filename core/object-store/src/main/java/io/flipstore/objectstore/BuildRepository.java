@@ -33,6 +33,9 @@ public final class BuildRepository {
   private static final Pattern BUILD_OBJECT = Pattern.compile("([0-9a-f]{16})/.+");
   private static final Pattern PUBLISH_RECORD = Pattern.compile("([1-9][0-9]{0,17})\\.json");
 
+  /** How many of a table's newest versions the coordinators remember. */
+  public static final int MAX_HISTORY_LENGTH = 250;
+
   private static final int MAX_ATTEMPTS_PER_KEY = 100;
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
@@ -87,8 +90,8 @@ public final class BuildRepository {
   }
 
   /**
-   * Derives a build id from {@code idempotencyKey}: that of the finished build with this key, or
-   * else one that no earlier attempt has used.
+   * Derives a build id from {@code idempotencyKey}: that of the finished or published build with
+   * this key, or else one that no earlier attempt has used.
    */
   public BuildId deriveBuildId(String table, String idempotencyKey) throws IOException {
     Map<BuildId, Boolean> isFinishedById =
@@ -105,7 +108,7 @@ public final class BuildRepository {
       }
     }
     for (BuildId buildId : candidates) {
-      if (!isFinishedById.containsKey(buildId) && !isBound(buildId)) {
+      if (isBound(buildId) ? wasPublished(table, buildId) : !isFinishedById.containsKey(buildId)) {
         return buildId;
       }
     }
@@ -115,6 +118,24 @@ public final class BuildRepository {
             + " has "
             + MAX_ATTEMPTS_PER_KEY
             + " earlier builds with this idempotency key; use a new key");
+  }
+
+  /** Returns whether one of the versions that a table's history can hold names {@code buildId}. */
+  public boolean wasPublished(String table, BuildId buildId) throws IOException {
+    if (!isBound(buildId)) {
+      return false;
+    }
+    List<Long> versions = listVersions(table);
+    for (int index = versions.size() - 1;
+        index >= Math.max(0, versions.size() - MAX_HISTORY_LENGTH);
+        index--) {
+      if (readPublishRecord(table, versions.get(index))
+          .filter(record -> record.buildId().equals(buildId))
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isBound(BuildId buildId) throws IOException {

@@ -229,6 +229,11 @@ public final class Reconciler {
     publisher.recordRejection(request.builds(), reason);
   }
 
+  /** Records that {@code request} has no decision, because the bucket is slow or has failed. */
+  public void recordUnfinishedPublish(DatasetPublishRequest request) {
+    publisher.recordUnfinishedPublish(request);
+  }
+
   /** Puts a build on the servers without publishing it. Repeat the request while it is WAITING. */
   public PublishResult stageBuild(String table, BuildDescription build) {
     cluster.readClock();
@@ -347,6 +352,11 @@ public final class Reconciler {
     }
     cluster.requestRevision();
     return retention.purgeTable(cluster.getTable(table));
+  }
+
+  /** Throws if an unforced purge of any table in the dataset of {@code table} would be refused. */
+  public void checkDatasetPurge(String table) {
+    cluster.getTable(table).getDataset().getTables().forEach(retention::checkLastPublish);
   }
 
   /** Starts moving a server's partitions away, unless its zone would lose coverage. */

@@ -8,6 +8,7 @@ import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionStatus;
@@ -359,6 +360,22 @@ class RestoreScenarioTest extends ScenarioFixture {
     assertThat(getTableStatus().purgePendingServerIds()).isEmpty();
     assertThat(getReconciler().getServerStatus(previous.id).health())
         .isEqualTo(ServerHealth.SERVING);
+  }
+
+  @Test
+  void purgeIsRefusedAfterAWaitingPublishIsLostWithItsLeader() {
+    swapToBuilds(2);
+    cluster.isolatedZones.addAll(ZONES);
+    cluster.scheduler.runFor(10_000);
+    assertThat(requestPublish(TABLE, createSmallBuild()).state())
+        .isEqualTo(PublishResult.State.WAITING);
+    cluster.scheduler.runFor(1_000);
+    assertThat(getTableStatus().lastRejection()).isNull();
+
+    cluster.electLeader();
+
+    assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, false))
+        .hasMessageContaining("is still served");
   }
 
   private void decommissionServer(SimulatedServer server) {

@@ -1,4 +1,13 @@
 package io.flipstore.adminapi.admin;
 
-/** {@code isForced} purges a table although its last publish failed. */
-public record PurgeRequest(boolean isForced) {}
+/**
+ * The options of a purge.
+ *
+ * @param isForced whether to purge a table although its last publish failed
+ * @param checksDataset whether a failed publish of any table in its dataset refuses the purge too
+ */
+public record PurgeRequest(boolean isForced, boolean checksDataset) {
+  public PurgeRequest(boolean isForced) {
+    this(isForced, false);
+  }
+}

@@ -190,8 +190,12 @@ final class AdminRoutes {
         callReconciler(
             exchange,
             change,
-            reconciler ->
-                new PurgeResult(reconciler.purgeTable(change.target(), request.isForced())),
+            reconciler -> {
+              if (request.checksDataset() && !request.isForced()) {
+                reconciler.checkDatasetPurge(change.target());
+              }
+              return new PurgeResult(reconciler.purgeTable(change.target(), request.isForced()));
+            },
             _ -> new PurgeResult(List.of()));
     leader.requireTerm().purger().restartPurge(change.target());
     confirmTable(change, "has barred its old builds");

@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -49,9 +50,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BucketWitness {
   static final String MARKER_KEY = "cluster.json";
-
-  /** The length of a table's history. */
-  static final int MAX_RESTORED_RECORD_COUNT = 250;
 
   private static final int MAX_CONCURRENT_READS = 16;
 
@@ -117,6 +115,15 @@ public final class BucketWitness {
         .readSnapshot(unreadableObjects)
         .map(stored -> new Snapshot<>(stored.commit().revision(), stored.value().servers()))
         .orElse(null);
+  }
+
+  /** Returns the HTTP addresses of the servers that are not decommissioned. */
+  public List<String> readServerAddresses() throws IOException {
+    return Stream.ofNullable(readServers(errorLog::warn))
+        .flatMap(snapshot -> snapshot.value().stream())
+        .filter(server -> server.membership() != ServerRecord.Membership.DECOMMISSIONED)
+        .map(ServerRecord::httpAddress)
+        .toList();
   }
 
   /**
@@ -253,7 +260,8 @@ public final class BucketWitness {
     List<TableWitness.RecordedVersion> records =
         BucketFunction.mapConcurrently(
                 versions.subList(
-                    Math.max(0, versions.size() - MAX_RESTORED_RECORD_COUNT), versions.size()),
+                    Math.max(0, versions.size() - BuildRepository.MAX_HISTORY_LENGTH),
+                    versions.size()),
                 MAX_CONCURRENT_READS,
                 version ->
                     readIfIntact(

@@ -58,6 +58,22 @@ public final class PublishService {
   }
 
   public PublishResult publishBuilds(DatasetPublishRequest request) {
+    PublishResult result;
+    try {
+      result = decidePublish(request);
+    } catch (AdminException e) {
+      if (e.getCode() == AdminException.Code.BLOB_STORE_ERROR) {
+        loop.runCommand(reconciler -> reconciler.recordUnfinishedPublish(request));
+      }
+      throw e;
+    }
+    if (result.state() == PublishResult.State.WAITING) {
+      loop.runCommand(reconciler -> reconciler.recordUnfinishedPublish(request));
+    }
+    return result;
+  }
+
+  private PublishResult decidePublish(DatasetPublishRequest request) {
     CheckKey key = new CheckKey(request.builds(), request.idempotencyKey(), true);
     return findDecision(request.builds().keySet(), request.idempotencyKey())
         .or(() ->

@@ -7,6 +7,7 @@ import io.flipstore.coordinator.bucket.SnapshotStore.CommitId;
 import io.flipstore.coordinator.bucket.SnapshotStore.StoredSnapshot;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.RecordStore;
 import io.flipstore.objectstore.RecordStore.StoredRecord;
 import io.flipstore.objectstore.UnreadableRecordException;
@@ -150,7 +151,7 @@ final class TableSettingsStore {
         defaults.maxErrorRateIncrease(),
         defaults.minHitRateRatio(),
         defaults.prefersErrorsToStaleData(),
-        BucketWitness.MAX_RESTORED_RECORD_COUNT,
+        BuildRepository.MAX_HISTORY_LENGTH,
         Duration.ofDays(36_500).toMillis());
   }
 }

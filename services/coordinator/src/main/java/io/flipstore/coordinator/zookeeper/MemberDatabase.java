@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A ZooKeeper database in memory, outside a running member. */
 final class MemberDatabase {
-  private final DataTree tree = new DataTree();
+  final DataTree tree = new DataTree();
   private final ConcurrentHashMap<Long, Integer> sessions = new ConcurrentHashMap<>();
 
   private MemberDatabase() {}

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits the changed documents and the header in one version-checked ZooKeeper transaction. */
 final class ZooKeeperStateStore implements StateStore {
+  private static final int ANY_VERSION = -1;
   private static final int DOCUMENTS_PER_READ = 100;
 
   private final ZooKeeper session;
@@ -59,7 +60,8 @@ final class ZooKeeperStateStore implements StateStore {
                 clusterId,
                 Routing.createRevision(epoch, 0),
                 gapStartRevision));
-    headerVersion = session.setData(StateCodec.ROOT_PATH, claim, stat.getVersion()).getVersion();
+    headerVersion = stat.getVersion();
+    writeHeader(claim, List.of());
 
     storedDocuments = readDocuments(session);
     initialState = StateCodec.joinDocuments(storedDocuments);
@@ -86,20 +88,35 @@ final class ZooKeeperStateStore implements StateStore {
     boolean isChanged = !state.equals(storedState);
     Map<String, Object> documents = isChanged ? StateCodec.splitState(state) : storedDocuments;
     List<Op> operations = new ArrayList<>();
-    operations.add(
-        Op.setData(StateCodec.ROOT_PATH, StateHeader.encode(clusterId, revision), headerVersion));
     if (isChanged) {
       addDocumentChanges(documents, operations);
     }
     try {
-      Stat stat = ((OpResult.SetDataResult) session.multi(operations).getFirst()).getStat();
-      headerVersion = stat.getVersion();
+      Stat stat = writeHeader(StateHeader.encode(clusterId, revision), operations);
       storedDocuments = documents;
       storedState = state;
       return stat.getMzxid();
     } catch (KeeperException e) {
       throw new IOException("ZooKeeper did not confirm the write: " + e.code(), e);
     }
+  }
+
+  /**
+   * Writes the header, on the condition of its version, in one transaction with {@code changes}.
+   */
+  private Stat writeHeader(byte[] header, List<Op> changes)
+      throws InterruptedException, KeeperException {
+    List<Op> operations = new ArrayList<>();
+    operations.add(Op.setData(StateCodec.ROOT_PATH, header, headerVersion));
+    if (headerVersion + 1 == ANY_VERSION) {
+      // The version wraps. A second write skips the value that would fence no earlier leader.
+      operations.add(Op.setData(StateCodec.ROOT_PATH, header, ANY_VERSION));
+    }
+    int headerIndex = operations.size() - 1;
+    operations.addAll(changes);
+    Stat stat = ((OpResult.SetDataResult) session.multi(operations).get(headerIndex)).getStat();
+    headerVersion = stat.getVersion();
+    return stat;
   }
 
   @Override

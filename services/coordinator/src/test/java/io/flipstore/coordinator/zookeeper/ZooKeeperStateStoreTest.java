@@ -60,6 +60,10 @@ class ZooKeeperStateStoreTest {
 
   @Test
   void laterTermHasHigherEpochAndFencesTheEarlierOne() throws Exception {
+    assertThatLaterTermFencesEarlierOne();
+  }
+
+  private void assertThatLaterTermFencesEarlierOne() throws Exception {
     try (StateStore first = member.startTerm()) {
       ClusterState state = createState(2, 4);
       first.commitState(state, Routing.createRevision(first.getEpoch(), 5));
@@ -70,6 +74,17 @@ class ZooKeeperStateStoreTest {
         assertThatThrownBy(() -> first.commitState(state, 0)).hasMessageContaining("BADVERSION");
       }
     }
+  }
+
+  @Test
+  void earlierTermIsFencedWhenTheHeaderVersionWraps() throws Exception {
+    member.close();
+    MemberDatabase database = MemberDatabase.createFromState(CLUSTER_ID, 0, ClusterState.EMPTY);
+    database.tree.setData(StateCodec.ROOT_PATH, StateHeader.encode(CLUSTER_ID, 0), -3, 0, 0);
+    disk.installImage(database.encodeImage(CLUSTER_ID, 0, 0));
+    startMember();
+
+    assertThatLaterTermFencesEarlierOne();
   }
 
   @Test

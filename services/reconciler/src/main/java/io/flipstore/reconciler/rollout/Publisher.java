@@ -17,6 +17,7 @@ import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,6 +86,7 @@ public final class Publisher {
     if (result.state() == State.WAITING) {
       queue.put(
           key, new WaitingRequest(result, request.builds(), requestedAtMillis, cluster.nowMillis));
+      recordUnfinishedPublish(request);
       return result;
     }
     queue.remove(key);
@@ -162,6 +164,22 @@ public final class Publisher {
             new PublishRejection(buildId, reason, cluster.clock.getEpochMillis()));
       }
     });
+  }
+
+  /** Lets a publish without a decision count as failed, also for a later leader. */
+  public void recordUnfinishedPublish(DatasetPublishRequest request) {
+    request
+        .builds()
+        .forEach((name, buildId) -> {
+          Table table = cluster.tables.get(name);
+          if (table != null
+              && table.findByIdempotencyKey(VersionKind.PUBLISH, request.idempotencyKey()) == null
+              && table.toRecord().findFailedPublish() == null) {
+            table.setLastRejection(
+                new PublishRejection(
+                    buildId, TableRecord.UNFINISHED_REASON, cluster.clock.getEpochMillis()));
+          }
+        });
   }
 
   private List<Publication> createPublications(

@@ -14,6 +14,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.state.StagedBuildRecord;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,6 +115,11 @@ public final class Retention {
   /** Throws if the build that was to replace the served data did not go live. */
   public void checkLastPublish(Table table) {
     PublishRejection failure = table.toRecord().findFailedPublish();
+    if (failure != null
+        && failure.reason().equals(TableRecord.UNFINISHED_REASON)
+        && getWaitingBuilds(table.name).contains(failure.buildId())) {
+      return;
+    }
     if (failure != null && table.findCurrentVersion() == null && hasFormerlyLiveBuild(table)) {
       throw new AdminException(
           AdminException.Code.REJECTED,

@@ -244,8 +244,11 @@ public final class Table {
     return hasDiscardedStagedBuild;
   }
 
+  /** Does not return a publish that is only unfinished. */
   public @Nullable PublishRejection findLastRejection() {
-    return lastRejection;
+    return lastRejection == null || lastRejection.reason().equals(TableRecord.UNFINISHED_REASON)
+        ? null
+        : lastRejection;
   }
 
   void setLastRejection(@Nullable PublishRejection rejection) {

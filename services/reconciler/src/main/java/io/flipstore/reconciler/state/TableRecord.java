@@ -37,6 +37,12 @@ public record TableRecord(
     boolean hasDiscardedStagedBuild,
     @Nullable PublishRejection lastRejection,
     List<HistoryGap> historyGaps) {
+  /**
+   * The reason of a {@code lastRejection} that stands for a publish without a decision. It is
+   * replaced once the publish commits or is refused.
+   */
+  public static final String UNFINISHED_REASON = "its request has not finished";
+
   public TableRecord {
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
     historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.

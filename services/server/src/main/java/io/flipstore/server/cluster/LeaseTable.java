@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.flipstore.adminapi.heartbeat.Lease;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.VersionPhase;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +71,20 @@ public final class LeaseTable {
    */
   public LeaseTable withOverride(long expiryNanos) {
     return new LeaseTable(termsByTable, expiryNanos);
+  }
+
+  /**
+   * Returns these leases with the override of {@code previous}, if they omit a version that clients
+   * read. A new leader omits one while it cannot prove when that version's leases must end.
+   */
+  LeaseTable keepOverride(LeaseTable previous, Routing routing) {
+    boolean isComplete =
+        routing.tables().values().stream()
+            .allMatch(table ->
+                table.versions().stream()
+                    .filter(version -> version.phase() == VersionPhase.ACTIVATED)
+                    .allMatch(version -> getTerms(table.name()).containsKey(version.version())));
+    return isComplete ? this : withOverride(previous.overrideExpiryNanos);
   }
 
   /** Returns the time from which the server must not answer from the version. */

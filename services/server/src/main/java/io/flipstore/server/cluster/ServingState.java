@@ -73,22 +73,24 @@ public final class ServingState {
     if (response.rejection() != null) {
       installView(new ClusterView(view.assignment(), LeaseTable.EMPTY, false, null), List.of());
     } else {
+      ServerAssignment assignment = applyRouting(response.routingUpdates(), sentNanos);
+      LeaseTable leases = LeaseTable.fromLeases(response.leases(), sentNanos);
       installView(
           new ClusterView(
-              applyRouting(response.routingUpdates(), sentNanos),
-              LeaseTable.fromLeases(response.leases(), sentNanos),
+              assignment,
+              hadOverride ? leases.keepOverride(view.leases(), assignment.getRouting()) : leases,
               response.usesTransferTurns(),
               sentNanos),
           response.routingUpdates());
     }
-    if (hadOverride) {
+    if (hadOverride && view.leases().getOverrideRemainingMillis(sentNanos) == 0) {
       LOG.warn("Lease override ended: the coordinators answered a heartbeat");
     }
   }
 
   /**
    * Answers from every version that is not retired until {@code expiryNanos}, or until the
-   * coordinators answer a heartbeat.
+   * coordinators reject this server or decide the lease of every active version.
    *
    * @param routingSnapshot used if it is newer than this server's own routing; may be empty
    */

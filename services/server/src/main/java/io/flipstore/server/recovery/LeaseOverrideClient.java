@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +49,20 @@ public final class LeaseOverrideClient {
    * @param duration 0 cancels an override
    */
   public List<ServerOutcome> overrideLeases(Duration duration, String reason) throws IOException {
+    return overrideLeases(duration, reason, List::of);
+  }
+
+  /** Also asks the HTTP addresses in {@code otherAddresses}, if no bootstrap server has routing. */
+  public List<ServerOutcome> overrideLeases(
+      Duration duration, String reason, Supplier<List<String>> otherAddresses) throws IOException {
     LeaseOverride.checkArguments(duration, reason);
     List<Optional<String>> bootstrapErrors =
         callServers(
             configuration.getBootstrap().stream().map(Addresses::getNextPortAddress).toList(),
             this::readWitness);
+    if (newestRouting.getRouting().revision() == 0) {
+      callServers(otherAddresses.get(), this::readWitness);
+    }
     if (newestRouting.getRouting().revision() == 0) {
       throw new IOException(
           "No bootstrap server returned any routing: "

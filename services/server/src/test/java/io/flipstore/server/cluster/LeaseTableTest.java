@@ -4,7 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.adminapi.heartbeat.Lease;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LeaseTableTest {
@@ -16,6 +22,27 @@ class LeaseTableTest {
 
   private static long addSeconds(long seconds) {
     return SENT_NANOS + SECONDS.toNanos(seconds);
+  }
+
+  @Test
+  void overrideLastsUntilTheLeaderDecidesTheLeaseOfEveryActiveVersion() {
+    VersionRouting active =
+        new VersionRouting(1, new BuildId(1), 0, VersionPhase.ACTIVATED, List.of(List.of()));
+    Routing routing =
+        new Routing(
+            "test",
+            1,
+            Map.of(),
+            Map.of(),
+            Map.of("t", new TableRouting("t", Map.of("a", 1L), List.of(active))));
+    LeaseTable overridden = LeaseTable.EMPTY.withOverride(addSeconds(100));
+
+    LeaseTable undecided = createTable(new Lease("t", 2, 10_000, null));
+    LeaseTable expired = createTable(new Lease("t", 1, 0, null), new Lease("t", 2, 10_000, null));
+
+    assertThat(undecided.keepOverride(overridden, routing).isValid("t", 1, addSeconds(99)))
+        .isTrue();
+    assertThat(expired.keepOverride(overridden, routing).isValid("t", 1, SENT_NANOS)).isFalse();
   }
 
   @Test

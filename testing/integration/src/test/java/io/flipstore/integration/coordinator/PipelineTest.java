@@ -46,6 +46,17 @@ class PipelineTest {
     JsonNode status = runCommand("versions cookies");
     assertThat(status.get("versions")).hasSize(1);
     assertThat(status.at("/staged_build/build_id").asText()).isEqualTo(otherBuildId);
+
+    // The retry of a run whose builds are purged reads no input, and so uploads nothing.
+    runRefresh(
+            config,
+            "run-2",
+            Files.writeString(directory.resolve("cookies-2.csv"), "cookie,person\nxyz,18\n"),
+            Files.writeString(directory.resolve("segments-2.csv"), "person,value\n18,chess\n"))
+        .assertSuccess();
+    runCommand("purge identity --yes --wait");
+    runRefresh(config, "run-1", cookies, segments).assertSuccess();
+    assertThat(runCommand("purge segments --yes --wait").get("kept_build_ids")).hasSize(1);
   }
 
   @Test
@@ -79,6 +90,22 @@ class PipelineTest {
                 .assertExitCode(1)
                 .stderr())
         .contains("table 'right'");
+  }
+
+  @Test
+  void refusedPurgeOfADatasetBarsNoBuildOfAnyTable() throws Exception {
+    runCommand("dataset create both first second");
+    for (int version = 1; version <= 2; version++) {
+      runCommand(
+          "dataset publish both --wait",
+          "first=" + buildTable("first"),
+          "second=" + buildTable("second"));
+    }
+    CLUSTER.runInProcess("publish second", buildTable("second")).assertExitCode(1);
+
+    CLUSTER.runInProcess("purge both --yes").assertExitCode(1);
+
+    runCommand("rollback both --to 1");
   }
 
   static CommandResult runRefresh(Path config, String runId, Path cookies, Path segments)

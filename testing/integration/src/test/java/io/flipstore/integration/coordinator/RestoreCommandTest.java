@@ -7,6 +7,7 @@ import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.runtime.Json;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -50,6 +51,9 @@ class RestoreCommandTest {
             assertThat(client.getCoordinators().getFirst().reason()).contains("seen newer state"));
     nodes.killNode(COORDINATOR_ID);
     PathUtils.deleteDirectory(disk);
+    CLUSTER
+        .runInProcess("override-leases --duration 1h --reason test --set bootstrap=[]")
+        .assertSuccess();
     nodes.launchNode(COORDINATOR_ID, "bootstrap=[]");
     prepareWait().until(() -> CLUSTER.runInProcess("coordinator restore").exitCode() == 0);
 
@@ -64,8 +68,17 @@ class RestoreCommandTest {
     CLUSTER.runInProcess("wait scores").assertSuccess();
     assertThat(CLUSTER.runInProcess("get scores key").stdout()).contains("second");
 
-    CLUSTER.pushTable("other", Map.of("key", "value"));
+    CLUSTER.pushTable("other", Map.of("key", "other"));
+    String buildId =
+        Json.MAPPER
+            .readTree(
+                CLUSTER.runInProcess("build other --json", firstInput).assertSuccess().stdout())
+            .get("build_id")
+            .asText();
     nodes.killNode(BLOB_SERVICE_ID);
+    CLUSTER.runInProcess("publish other --timeout 2s", buildId).assertExitCode(1);
+    assertThat(CLUSTER.runInProcess("purge other --yes").assertExitCode(1).stderr())
+        .contains("is still served");
     assertThat(CLUSTER.runInProcess("freeze").assertExitCode(1).stderr())
         .contains("Table 'other' is frozen, but", "Table 'scores' is frozen, but");
     assertThat(client.getStatus().tables()).hasSize(2).allMatch(table -> table.isFrozen());

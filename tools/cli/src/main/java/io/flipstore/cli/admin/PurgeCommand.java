@@ -3,6 +3,7 @@ package io.flipstore.cli.admin;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.SwapWaiter;
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.PurgeRequest;
 import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.ServerStatus;
@@ -167,9 +168,10 @@ final class PurgeCommand extends TableOrDatasetCommand {
    */
   private Set<BuildId> purgeVersions(
       CoordinatorClient client, SwapWaiter waiter, String table, Set<BuildId> purgedBuildIds) {
+    PurgeRequest request = new PurgeRequest(isForced, /* checksDataset= */ !table.equals(name));
     // The status is read first, so that a swap that ends between the two calls is not missed.
     List<BuildId> initialBuildIds = getServedBuildIds(client, table);
-    purgedBuildIds.addAll(client.purgeTable(table, isForced).buildIds());
+    purgedBuildIds.addAll(client.purgeTable(table, request).buildIds());
     Set<BuildId> replacedBuildIds = getReplacedBuildIds(initialBuildIds);
     if (!waitsForCompletion || replacedBuildIds.isEmpty()) {
       return replacedBuildIds;
@@ -185,7 +187,7 @@ final class PurgeCommand extends TableOrDatasetCommand {
     replacedBuildIds.retainAll(servedBuildIds);
     // After a failed swap, another purge would delete the new build instead of the old one.
     if (replacedBuildIds.isEmpty()) {
-      purgedBuildIds.addAll(client.purgeTable(table, isForced).buildIds());
+      purgedBuildIds.addAll(client.purgeTable(table, request).buildIds());
     }
     return replacedBuildIds;
   }

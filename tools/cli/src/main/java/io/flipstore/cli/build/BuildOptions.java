@@ -14,6 +14,7 @@ import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -94,8 +95,11 @@ public final class BuildOptions {
     }
   }
 
-  /** Returns the finished build with {@code idempotencyKey}, or else builds the table under it. */
-  Manifest findOrRunBuild(BlobStoreSettings storeSettings, String idempotencyKey)
+  /**
+   * Returns the finished build with {@code idempotencyKey}, or else builds the table under it.
+   * Returns empty if that build was published and deleted: a retry must not upload purged data.
+   */
+  Optional<Manifest> findOrRunBuild(BlobStoreSettings storeSettings, String idempotencyKey)
       throws IOException {
     if (buildId != null || idempotencyKey.isEmpty()) {
       throw new UsageException(
@@ -105,15 +109,20 @@ public final class BuildOptions {
       BuildRepository repository = new BuildRepository(store);
       buildId = repository.deriveBuildId(table.getName(), idempotencyKey);
       Optional<Manifest> earlier = repository.readManifest(table.getName(), buildId);
-      if (earlier.isPresent()) {
+      if (earlier.isPresent() || repository.wasPublished(table.getName(), buildId)) {
         command
             .commandLine()
             .getErr()
             .println("Skipped the build: the idempotency key belongs to build " + buildId);
-        return earlier.get();
+        return earlier;
       }
     }
-    return runBuild(storeSettings);
+    return Optional.of(runBuild(storeSettings));
+  }
+
+  /** Returns the id that {@link #findOrRunBuild} has derived. */
+  BuildId getDerivedBuildId() {
+    return Objects.requireNonNull(buildId);
   }
 
   private BuildSettings createSettings() {

@@ -3,7 +3,10 @@ package io.flipstore.cli.server;
 import io.flipstore.cli.ConfigOptions;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
+import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.Durations;
+import io.flipstore.runtime.Errors;
 import io.flipstore.server.recovery.LeaseOverride;
 import io.flipstore.server.recovery.LeaseOverrideClient;
 import io.flipstore.server.recovery.LeaseOverrideClient.ServerOutcome;
@@ -49,7 +52,8 @@ final class OverrideLeasesCommand implements Callable<Integer> {
       throw new UsageException(e);
     }
     List<ServerOutcome> servers =
-        new LeaseOverrideClient(configOptions.loadConfiguration()).overrideLeases(duration, reason);
+        new LeaseOverrideClient(configOptions.loadConfiguration())
+            .overrideLeases(duration, reason, this::readRecordedAddresses);
     List<ServerOutcome> failed = servers.stream().filter(server -> server.error() != null).toList();
     failed.forEach(
         server -> output.printProgress("error: " + server.serverId() + ": " + server.error()));
@@ -62,5 +66,16 @@ final class OverrideLeasesCommand implements Callable<Integer> {
                     servers.size() - failed.size(),
                     servers.size()));
     return failed.isEmpty() ? 0 : 1;
+  }
+
+  /** Returns the servers in the bucket's list, which follows replacements that bootstrap misses. */
+  private List<String> readRecordedAddresses() {
+    try (BlobStore store = BlobStore.open(configOptions.loadStoreSettings())) {
+      return new BucketWitness(store, configOptions.loadConfiguration().getClusterId())
+          .readServerAddresses();
+    } catch (IOException | RuntimeException e) {
+      output.printProgress("Cannot read the list of servers in the bucket: " + Errors.describe(e));
+      return List.of();
+    }
   }
 }

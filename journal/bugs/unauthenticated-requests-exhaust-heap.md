@@ -19,4 +19,4 @@ the oldest such request's virtual thread is interrupted, which closes its socket
 **Cost.** A health probe over TLS makes a new connection each time. The JDK server cannot close a connection that has sent nothing before its timeout,
 so 30,000 of those still keep new connections out for about a minute. They hold no buffers, and open connections go on.
 
-**Tests.** `RequestLimitsTest`.
+**Tests.** `RequestLimitsTest`. `SilentConnectionsTest` is expected to fail.

@@ -7,6 +7,7 @@ import io.flipstore.runtime.http.HttpException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class AuditLog {
       @Nullable Object result,
       @Nullable String error) {}
 
+  private final AuditThrottle throttle = new AuditThrottle();
   private final AuditFiles files;
   private final BooleanSupplier isFollower;
 
@@ -79,7 +81,16 @@ final class AuditLog {
 
   private void appendEntry(
       Exchange exchange, Change change, @Nullable Object result, @Nullable String error) {
-    files.appendLine(formatEntry(exchange, change, result, error));
+    String line = formatEntry(exchange, change, result, error);
+    files.appendLine(line);
+    long delayNanos =
+        throttle.reserveDelayNanos(
+            exchange.authenticate().name(), line.length(), System.nanoTime());
+    try {
+      TimeUnit.NANOSECONDS.sleep(delayNanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static String formatEntry(

@@ -1,0 +1,31 @@
+package io.flipstore.coordinator.api;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the rate at which one token makes the audit log grow, which shares a disk with the state.
+ * No line is dropped: responses are delayed, and a token has a limited number of running requests.
+ * Thread-safe.
+ */
+final class AuditThrottle {
+  static final long BYTES_PER_SECOND = 4 << 10;
+  static final long BURST_BYTES = 4 << 20;
+
+  /** When each token's lines would all have been written at {@link #BYTES_PER_SECOND}. */
+  private final Map<String, Long> endNanosByToken = new HashMap<>();
+
+  /** Counts a line, and returns how long its response must wait. */
+  synchronized long reserveDelayNanos(String tokenName, long byteCount, long nowNanos) {
+    long backlogNanos =
+        Math.max(0, endNanosByToken.getOrDefault(tokenName, nowNanos) - nowNanos)
+            + toNanos(byteCount);
+    endNanosByToken.put(tokenName, nowNanos + backlogNanos);
+    return Math.max(0, backlogNanos - toNanos(BURST_BYTES));
+  }
+
+  private static long toNanos(long byteCount) {
+    return TimeUnit.SECONDS.toNanos(byteCount) / BYTES_PER_SECOND;
+  }
+}

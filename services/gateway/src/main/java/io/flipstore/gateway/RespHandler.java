@@ -1,5 +1,6 @@
 package io.flipstore.gateway;
 
+import io.flipstore.client.FlipstoreClient;
 import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -91,7 +92,15 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
   }
 
   private Reply createReply(String name, RespCommand command) {
-    Reply reply = new Reply(command.countBytes(), writer::writeError);
+    // After a reconnect, Lettuce sends the rest of an open transaction without MULTI. Each command
+    // that gets no element of EXEC's reply then completes with null. Surplus elements are harmless.
+    boolean needsErrorArray = name.equals("EXEC") && connectionCommands.isLettuce();
+    Reply reply =
+        new Reply(
+            command.countBytes(),
+            needsErrorArray
+                ? error -> writer.writeErrorArray(error, FlipstoreClient.MAX_BATCH_KEYS)
+                : writer::writeError);
     try {
       if (!UNAUTHENTICATED_COMMANDS.contains(name)) {
         session.requireAuthentication();

@@ -1,0 +1,16 @@
+# After `swap.deadline` was shortened, old leases were taken for expired
+
+**Found by** a model following up known issues (`followup-7`, `followup-k14`).
+
+**How it showed.** A zone flipped while most servers were cut off with 30-minute leases, so a restarted sidecar went backward. A cut-off server also served version 1 after the reported deadline of version 2.
+
+**Cause.** The leader judged its predecessors' leases by its own setting.
+
+**Fix.** The state stores the longest lease that may be running. A new leader uses it until every server has its routing, or that time has passed. Swaps in between get the longer deadline, and `status` reports it.
+
+Both scripts assume what no correct leader can do. `followup-7` waits for the flip that must not happen, and so ends in a harness error. `followup-k14` expects a cut-off server to stop before its lease ends; nothing can reach that server.
+The tests check what its report expects instead: the swap stays pending, and the reported deadline is true.
+
+**Cost.** The events document has a new optional field. A 0.3.0 leader and a restore erase it, so shorten the deadline in a restart of its own.
+
+**Tests.** `LeaseScenarioTest`.

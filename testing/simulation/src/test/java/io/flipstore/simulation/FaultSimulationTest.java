@@ -79,6 +79,11 @@ class FaultSimulationTest {
   }
 
   @Test
+  void zoneOnACancelledVersionWaitsUntilItCoversTheRollback() {
+    assertThat(new FaultSimulation().apply(3_016_434)).isEmpty();
+  }
+
+  @Test
   void sameSeedGivesSameHistory() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordRoutings(seed)).hasSizeGreaterThan(10).isEqualTo(recordRoutings(seed));

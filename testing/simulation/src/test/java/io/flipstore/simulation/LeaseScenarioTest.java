@@ -63,6 +63,18 @@ class LeaseScenarioTest extends ScenarioFixture {
     assertThat(isolated.findServedVersion(TABLE, 1)).isNull();
   }
 
+  @Test
+  void serversThatJoinAfterADropDoNotOutvoteThoseThatStillServeTheTable() {
+    swapTo(createSmallBuild());
+    cluster.servers.forEach(server -> server.dropsRequests = true);
+    getReconciler().dropTable(TABLE);
+    cluster.addServers(ZONES, 5);
+    cluster.scheduler.runFor(20_000);
+    cluster.startSwap(TABLE, createSmallBuild());
+    cluster.scheduler.runFor(10 * MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions()).isEmpty();
+  }
+
   /** The checker, which knows only one deadline, keeps applying the longer one. */
   private void shortenDeadline() {
     SwapSettings settings = cluster.settings;

@@ -10,7 +10,9 @@ import io.flipstore.reconciler.state.VersionRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Checks why versions are rolled back, and to what, from the sequence of committed states. */
@@ -21,7 +23,7 @@ final class RollbackInvariantChecker {
   private final SimulatedCluster cluster;
   private final String trafficTable;
   private final Set<BuildId> badBuilds;
-  private final Map<String, Long> publishMillisByVersion = new HashMap<>();
+  private final Map<String, NavigableMap<Long, Long>> publishMillisByTable = new HashMap<>();
   private final Map<CanaryResult, Long> failureMillis = new HashMap<>();
   private Map<String, TableRecord> previousTables = Map.of();
   private long restoreCount;
@@ -42,7 +44,9 @@ final class RollbackInvariantChecker {
         table.versions().stream()
             .filter(version -> version.publishedAtMillis() != null)
             .forEach(version ->
-                publishMillisByVersion.putIfAbsent(getName(version), cluster.getNowMillis()));
+                publishMillisByTable
+                    .computeIfAbsent(table.name(), _ -> new TreeMap<>())
+                    .putIfAbsent(getNumber(version), cluster.getNowMillis()));
         for (VersionRecord version : table.versions()) {
           if (previous != null
               && restoreCount == cluster.restoreCount
@@ -142,11 +146,9 @@ final class RollbackInvariantChecker {
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);
-    return table.versions().stream()
-        .filter(later -> getNumber(later) > servedNumber && later.publishedAtMillis() != null)
-        .anyMatch(later ->
-            cluster.getNowMillis() - publishMillisByVersion.get(getName(later))
-                > cluster.settings.deadline().toMillis() / 2);
+    long publishMillis =
+        publishMillisByTable.get(table.name()).higherEntry(servedNumber).getValue();
+    return cluster.getNowMillis() - publishMillis > cluster.settings.deadline().toMillis() / 2;
   }
 
   /**

@@ -77,6 +77,15 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void zoneThatJoinsDuringADownloadDoesNotHoldBackTheOthers() {
+    swapTo(createLargeBuild(60));
+    long version = cluster.startSwap(TABLE, createLargeBuild(60));
+    cluster.scheduler.runFor(10_000);
+    cluster.addServer("d").downloadRateFactor = 0.01;
+    assertOutcome(version, SwapOutcome.LIVE);
+  }
+
+  @Test
   void retainedFilesYieldToADrain() {
     fillDisksWithARetainedVersion();
     swapTo(createEvenBuild(80, PARTITION_BYTES / 100));

@@ -168,7 +168,10 @@ public final class HeartbeatProcessor {
           cluster.fleet.registerServer(
               identity, cluster.settings.groupsPerZone(), cluster.nowMillis);
       server.registeredRevision = cluster.revision + 1;
-      server.setNew(!cluster.placements.isEmpty());
+      // A server that is cut off may still hold leases on a dropped table.
+      server.setNew(
+          !cluster.placements.isEmpty()
+              || cluster.tables.values().stream().anyMatch(table -> table.getHighestVersion() > 0));
       cluster.events.addInfo("Server %s joined %s", server.id, server.group);
     }
     return server;

@@ -193,6 +193,11 @@ public final class DatasetVersion {
     return tableVersions.stream().anyMatch(version -> version.table.isActiveIn(version, zone));
   }
 
+  /** Returns false for a zone that was added after the version had flipped. */
+  boolean wasActivatedIn(Zone zone) {
+    return activatedAtMillis.containsKey(zone.name);
+  }
+
   boolean isActiveInAnyZone() {
     return getTableVersions().stream()
         .anyMatch(version -> version.table.getActiveVersions().containsValue(number));

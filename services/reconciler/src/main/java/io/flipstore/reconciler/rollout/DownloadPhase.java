@@ -50,7 +50,7 @@ public final class DownloadPhase {
         !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
     if (mayWaitForCopies
         && (isFlipPremature(version)
-            || getReachableZones()
+            || getEstablishedZones(version)
                 .anyMatch(zone ->
                     Coverage.streamTables(cluster, version, zone).anyMatch(Coverage::isGrowing)))) {
       return;
@@ -60,7 +60,7 @@ public final class DownloadPhase {
     boolean isLate = remainingMillis <= cluster.timing.rollbackMarginMillis;
     if (!coveredZones.isEmpty()
         && ((version.isRollback() && (coveredZones.size() >= MIN_ROLLBACK_ZONE_COUNT || isLate))
-            || getReachableZones().noneMatch(zone -> isBlocking(zone, version)))) {
+            || getEstablishedZones(version).noneMatch(zone -> isBlocking(zone, version)))) {
       Zone firstZone = coveredZones.getFirst();
       if (remainingMillis > cluster.timing.downloadMarginMillis
           && CacheWarmUp.delaysFlip(cluster, version, firstZone)) {
@@ -165,8 +165,8 @@ public final class DownloadPhase {
           isDeadlineUnknown(version) ? version : null);
     } else if (remainingMillis <= cluster.timing.flipMarginMillis) {
       // Without leases on the live version, a partly covered successor is all that can be served.
-      getReachableZones()
-          .filter(zone -> rollout.isExpiring(live) || !mayHoldLeases(dataset, zone))
+      cluster.fleet.getZones().stream()
+          .filter(zone -> mustLeaveVersion(zone, live))
           .max(
               Comparator.comparingInt(zone ->
                   Coverage.streamTables(cluster, version, zone)
@@ -174,6 +174,21 @@ public final class DownloadPhase {
                       .sum()))
           .ifPresent(zone -> flipFirstZones(version, List.of(zone)));
     }
+  }
+
+  /**
+   * A zone that is on a cancelled successor of {@code live} has longer leases, so it can wait until
+   * it is covered. The first flip then goes to a zone that cannot wait, even an unreachable one.
+   */
+  private boolean mustLeaveVersion(Zone zone, DatasetVersion live) {
+    Dataset dataset = live.getDataset();
+    boolean isExpiring =
+        rollout.isExpiring(live)
+            && dataset.getActiveVersions(zone).stream()
+                .allMatch(active -> active.number <= live.number);
+    return zone.isReachable
+        ? isExpiring || !mayHoldLeases(dataset, zone)
+        : isExpiring && !live.equals(dataset.findNewest(VersionState.ACTIVE));
   }
 
   /** A server that this leader cannot hear may still answer under a lease from an earlier one. */
@@ -198,6 +213,16 @@ public final class DownloadPhase {
             ? "it was not downloaded when a new leader found no lease that proves time is left before its deadline"
             : "it was not downloaded before its deadline";
     return cause + " (" + progress.describeWait(version) + ")";
+  }
+
+  /** Returns the reachable zones, except new ones that are still downloading their first copy. */
+  private Stream<Zone> getEstablishedZones(DatasetVersion version) {
+    return getReachableZones()
+        .filter(zone ->
+            version.getDataset().getActiveVersions(zone).stream()
+                .allMatch(current ->
+                    current.datasetVersion.wasActivatedIn(zone)
+                        || new Coverage(cluster, current, zone).isComplete()));
   }
 
   private Stream<Zone> getReachableZones() {

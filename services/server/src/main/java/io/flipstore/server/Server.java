@@ -37,6 +37,7 @@ import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.FileReconciler;
 import io.flipstore.server.transfer.TransferContext;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -220,9 +221,9 @@ public final class Server implements AutoCloseable {
             .toList());
   }
 
-  private OpenPartition openPartition(Volume volume, FileKey file) throws IOException {
+  private OpenPartition openPartition(Volume volume, FileKey file, Path path) throws IOException {
     return lookupServer.openPartition(
-        volume.getDirectory().getFile(file),
+        path,
         file.build().buildId(),
         file.partition(),
         volume.getDisk(),

@@ -2,6 +2,7 @@ package io.flipstore.server.source;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PatchSpec;
 import io.flipstore.objectstore.BlobStore;
@@ -23,6 +24,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +47,13 @@ public final class FileSources implements AutoCloseable {
   @FunctionalInterface
   public interface StreamReader {
     void readStream(ReadableByteChannel stream) throws IOException;
+  }
+
+  /** What a wrong checksum says about a source's copy of a file, from best to worst. */
+  private enum Suspicion {
+    NONE,
+    POSSIBLY_CORRUPT,
+    CORRUPT
   }
 
   private record Penalty(long startNanos, long durationNanos) {}
@@ -121,7 +130,18 @@ public final class FileSources implements AutoCloseable {
    */
   public final class RemoteFile {
     private final Map<String, Integer> failureCounts = new HashMap<>();
+
+    /** The sources of the bytes since offset 0. */
+    private final Set<String> suppliers = new HashSet<>();
+
+    /** Sources that may have caused a wrong checksum. They go last while another one progresses. */
+    private final Map<String, Suspicion> suspects = new HashMap<>();
+
     private final FileKey file;
+
+    /** An attempt that starts at or before this offset follows one without useful progress. */
+    private long stalledOffset = -1;
+
     private long peerWaitEndNanos = System.nanoTime();
 
     private RemoteFile(FileKey file) {
@@ -147,16 +167,30 @@ public final class FileSources implements AutoCloseable {
 
     /** Passes the best source's bytes from {@code offset} to {@code reader}. */
     public void readFrom(long offset, StreamReader reader) throws IOException {
+      if (offset == 0) {
+        suppliers.clear();
+      }
+      if (offset <= stalledOffset) {
+        suspects.clear();
+      }
+      stalledOffset = -1;
       for (PartitionSource source : rankSources()) {
         long startNanos = System.nanoTime();
         try (ReadableByteChannel stream = source.openFile(file, offset)) {
           if (stream != null) {
+            suppliers.add(source.getName());
             reader.readStream(stream);
             penaltiesBySource.remove(source.getName());
             return;
           }
         } catch (SourceException e) {
-          recordFailure(source);
+          if (e.getCause() instanceof CorruptFileException) {
+            recordCorruption(source);
+          } else {
+            recordFailure(source);
+            boolean isSlow = System.nanoTime() - startNanos >= settings.progressTimeout().toNanos();
+            stalledOffset = isSlow ? Long.MAX_VALUE : offset;
+          }
           if (source.equals(bucket)) {
             startPeerWaitIfSlow(startNanos);
           }
@@ -175,8 +209,9 @@ public final class FileSources implements AutoCloseable {
       sources.add(settings.preferPeers() ? sources.size() : 0, bucket);
       Set<String> penalized = findPenalizedSources();
       sources.sort(
-          Comparator.comparing(
-                  (PartitionSource source) -> failureCounts.getOrDefault(source.getName(), 0))
+          Comparator.comparing((PartitionSource source) ->
+                  suspects.getOrDefault(source.getName(), Suspicion.NONE))
+              .thenComparing(source -> failureCounts.getOrDefault(source.getName(), 0))
               .thenComparing(source -> penalized.contains(source.getName())));
       return sources;
     }
@@ -185,6 +220,17 @@ public final class FileSources implements AutoCloseable {
       long timeoutNanos = settings.progressTimeout().toNanos();
       if (System.nanoTime() - attemptStartNanos >= timeoutNanos) {
         peerWaitEndNanos = System.nanoTime() + PEER_WAIT_TIMEOUT_COUNT * timeoutNanos;
+      }
+    }
+
+    /** Bytes from several sources prove nothing about the last one, so it starts again alone. */
+    private void recordCorruption(PartitionSource lastSource) {
+      if (suppliers.size() > 1) {
+        suppliers.remove(lastSource.getName());
+        suppliers.forEach(name -> suspects.putIfAbsent(name, Suspicion.POSSIBLY_CORRUPT));
+      } else {
+        suspects.put(lastSource.getName(), Suspicion.CORRUPT);
+        recordFailure(lastSource);
       }
     }
 

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * staging-rate.json                          see DownloadCapacity
  * tables/TABLE/BUILD_ID/manifest.json
  * tables/TABLE/BUILD_ID/00000.partition      verified and synced before it got this name
+ * tables/TABLE/BUILD_ID/*.replacement        the same, if the usual name cannot be replaced
  * tables/TABLE/BUILD_ID/*.partial, *.deleted being downloaded or deleted
  * </pre>
  */
@@ -146,14 +147,23 @@ public final class DataDirectory {
     createDirectory(getBuildDirectory(build));
   }
 
-  void syncBuildDirectory(BuildKey build) throws IOException {
+  public void syncBuildDirectory(BuildKey build) throws IOException {
     AtomicFiles.syncPath(getBuildDirectory(build));
   }
 
   /** Deletes the directory of a build, with its remaining files, and that of its table if empty. */
   public synchronized void deleteBuildDirectory(BuildKey build) throws IOException {
+    IOException failure = null;
     for (Path file : listFiles(build)) {
-      Files.deleteIfExists(file);
+      try {
+        Files.deleteIfExists(file);
+      } catch (IOException e) {
+        // A corrupt inode must not keep the other files.
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
     Files.deleteIfExists(getBuildDirectory(build));
     Path tableDirectory = getTablesDirectory().resolve(build.table());

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 public record FileKey(BuildKey build, int partition) {
   public static final int MANIFEST = -1;
 
-  private static final Pattern PARTITION_NAME = Pattern.compile("([0-9]{5})\\.partition");
+  /** Ends the name of a partition file whose usual name belongs to a corrupt inode. */
+  static final String REPLACEMENT_SUFFIX = ".replacement";
 
-  /**
-   * Returns the file whose {@link #getFileName()} is {@code fileName}, or null if there is none.
-   */
+  private static final Pattern PARTITION_NAME =
+      Pattern.compile("([0-9]{5})\\.partition(?:" + Pattern.quote(REPLACEMENT_SUFFIX) + ")?");
+
+  /** Returns the file that is stored as {@code fileName}, or null if there is none. */
   public static @Nullable FileKey parseFileName(BuildKey build, String fileName) {
     Matcher matcher = PARTITION_NAME.matcher(fileName);
     if (matcher.matches()) {

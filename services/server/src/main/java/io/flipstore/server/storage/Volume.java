@@ -15,6 +15,7 @@ import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -177,12 +179,27 @@ public final class Volume implements AutoCloseable {
     return openFile(file, pacer, sizeBytes, StandardOpenOption.WRITE);
   }
 
-  /** Gives a verified and synced file its final name, durably. */
-  public void commitFile(Path partialFile, FileKey file) throws IOException {
-    awaitOperation(
-        submitChange(() ->
-            Files.move(partialFile, directory.getFile(file), StandardCopyOption.ATOMIC_MOVE)));
-    directory.syncBuildDirectory(file.build());
+  /**
+   * Gives a verified and synced file its final name, and returns it. The caller syncs the
+   * directory.
+   */
+  public Path commitFile(Path partialFile, FileKey file) throws IOException {
+    Path path = directory.getFile(file);
+    try {
+      return renameFile(partialFile, path);
+    } catch (FileSystemException e) {
+      // Only fsck can free the name of a corrupt inode. A fault of the disk fails this rename too.
+      Path replacement =
+          renameFile(
+              partialFile, path.resolveSibling(file.getFileName() + FileKey.REPLACEMENT_SUFFIX));
+      ERRORS.warn("A file on " + this + " cannot be replaced, so its file system needs fsck", e);
+      return replacement;
+    }
+  }
+
+  /** Returns whether both volumes may be one directory. A copy of a disk has the same id too. */
+  public boolean hasSameDiskId(Volume other) {
+    return Objects.equals(findDiskId(), other.findDiskId());
   }
 
   /** Runs a change of names on the volume's thread, after all earlier ones. */
@@ -249,6 +266,11 @@ public final class Volume implements AutoCloseable {
   @Override
   public String toString() {
     return directory.getRoot().toString();
+  }
+
+  private Path renameFile(Path source, Path target) throws IOException {
+    awaitOperation(submitChange(() -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE)));
+    return target;
   }
 
   private PacedFile openFile(

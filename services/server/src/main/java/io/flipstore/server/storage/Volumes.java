@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -51,24 +52,29 @@ public final class Volumes implements AutoCloseable {
     budget = serverBudget;
     maxUsedBytes =
         settings.maxDiskUsage() == null ? Long.MAX_VALUE : settings.maxDiskUsage().bytes();
-    Map<Path, Volume> volumesByRoot = new LinkedHashMap<>();
+    List<Path> roots =
+        Stream.concat(Stream.of(dataDirectory.getRoot()), settings.disks().stream())
+            .map(path -> path.toAbsolutePath().normalize())
+            .toList();
+    Map<Path, DirectoryLocation> locations =
+        DirectoryLocation.locatePaths(roots, startNanos + START_TIMEOUT_NANOS);
+    Map<DirectoryLocation, Volume> volumesByLocation = new LinkedHashMap<>();
     List<Volume> listed = new ArrayList<>();
-    for (Path path :
-        Stream.concat(Stream.of(dataDirectory.getRoot()), settings.disks().stream()).toList()) {
+    for (Path root : roots) {
       listed.add(
-          volumesByRoot.computeIfAbsent(
-              path.toAbsolutePath().normalize(),
-              root ->
+          volumesByLocation.computeIfAbsent(
+              Objects.requireNonNull(locations.get(root)),
+              _ ->
                   new Volume(
                       dataDirectory.withRoot(root),
-                      volumesByRoot.isEmpty()
+                      volumesByLocation.isEmpty()
                           ? DataDirectory::initializeDirectory
                           : this::registerDisk,
-                      new Disk(volumesByRoot.size()),
+                      new Disk(volumesByLocation.size()),
                       settings,
                       serverBudget)));
     }
-    all = List.copyOf(volumesByRoot.values());
+    all = List.copyOf(volumesByLocation.values());
     targets = settings.disks().isEmpty() ? all : listed.stream().skip(1).distinct().toList();
     registry =
         new DiskRegistry(
@@ -205,6 +211,7 @@ public final class Volumes implements AutoCloseable {
   @SuppressWarnings(
       "FutureReturnValueIgnored") // Probes report to DiskHealth, and end with the timer.
   private void startProbes() throws IOException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT_NANOS;
     List<Future<?>> firstProbes = all.stream().<Future<?>>map(Volume::startProbes).toList();
     timer.scheduleWithFixedDelay(
         Shutdown.reportFailures(() -> {
@@ -218,7 +225,7 @@ public final class Volumes implements AutoCloseable {
         SECONDS);
     for (Future<?> probe : firstProbes) {
       try {
-        probe.get(startNanos + START_TIMEOUT_NANOS - System.nanoTime(), NANOSECONDS);
+        probe.get(deadlineNanos - System.nanoTime(), NANOSECONDS);
       } catch (TimeoutException e) {
         return;
       } catch (InterruptedException | ExecutionException e) {

@@ -15,6 +15,7 @@ import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.SourceException;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,7 +31,10 @@ import org.slf4j.LoggerFactory;
  * Owned by the reconciler's thread.
  */
 final class DownloadScheduler {
-  /** Bounds the request rate when every file fails at once. */
+  /** After this many failed attempts in a row, a build goes behind all others. */
+  private static final int FAILING_BUILD_FAILURE_COUNT = 3;
+
+  /** Bounds the request rate of a build whose files all fail at once. */
   private static final long FAILURE_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   private final RepeatedErrorLog errorLog =
@@ -45,7 +49,7 @@ final class DownloadScheduler {
   private Set<Transfer> selected = new HashSet<>();
   private List<Volume> targets = List.of();
   private List<Volume> healthyVolumes = List.of();
-  private long nextStartNanos = Long.MIN_VALUE;
+  private int maxSelectedCount;
   private boolean hasUrgentDownload;
 
   DownloadScheduler(
@@ -70,21 +74,29 @@ final class DownloadScheduler {
     Set<Transfer> previous = selected;
     selected = new HashSet<>();
     hasUrgentDownload = false;
-    plan.downloads()
-        .forEach((key, missing) -> {
-          LocalBuild build = files.getOrCreateBuild(key);
-          if (build.isBeingRemoved()) {
-            return;
-          }
-          if (build.manifest == null) {
-            selectManifest(build, nowNanos);
-          } else {
-            int previousCount = selected.size();
-            selectPartitions(build, (BitSet) missing.clone(), nowNanos);
-            hasUrgentDownload |=
-                selected.size() > previousCount && plan.urgentBuilds().contains(key);
-          }
-        });
+    int threadCount = context.settings().downloadThreads() * targets.size();
+    List<LocalBuild> builds =
+        plan.downloads().keySet().stream()
+            .map(files::getOrCreateBuild)
+            .filter(build -> !build.isBeingRemoved())
+            .sorted(Comparator.comparing(DownloadScheduler::isFailing))
+            .toList();
+    for (LocalBuild build : builds) {
+      // A failing build gets the threads that the others leave, or one more to detect its recovery.
+      maxSelectedCount =
+          isFailing(build) && threadCount > 0
+              ? Math.max(threadCount, selected.size() + 1)
+              : threadCount;
+      if (build.manifest == null) {
+        selectManifest(build, nowNanos);
+      } else {
+        int previousCount = selected.size();
+        selectPartitions(
+            build, (BitSet) requireNonNull(plan.downloads().get(build.key)).clone(), nowNanos);
+        hasUrgentDownload |=
+            selected.size() > previousCount && plan.urgentBuilds().contains(build.key);
+      }
+    }
     previous.removeAll(selected);
     previous.forEach(Transfer::requestPause);
   }
@@ -92,6 +104,10 @@ final class DownloadScheduler {
   /** An urgent build whose downloads all wait for a retry does not speed up the other builds. */
   boolean hasUrgentDownload() {
     return hasUrgentDownload;
+  }
+
+  private static boolean isFailing(LocalBuild build) {
+    return build.consecutiveFailureCount >= FAILING_BUILD_FAILURE_COUNT;
   }
 
   /** When a disk stops being healthy, the downloads that may hang on it start again elsewhere. */
@@ -129,18 +145,33 @@ final class DownloadScheduler {
           build.setManifest(download.getResult(), download.getStoredAtMillis());
           build.volumes.add(context.volumes().getPrimary());
           build.manifestDownload = null;
+          build.consecutiveFailureCount = 0;
           build.clearProblem(FileKey.MANIFEST);
         });
   }
 
-  /** Prefers running downloads to paused or failed ones, and those to new ones. */
+  /**
+   * Selects running downloads, then paused ones, then new ones, and then the failed ones in the
+   * order of their failures. So files that always fail delay no other file.
+   */
   private void selectPartitions(LocalBuild build, BitSet missing, long nowNanos) {
     build.abandonDownloads((partition, _) -> !missing.get(partition));
     build.downloads.entrySet().stream()
-        .filter(entry -> missing.get(entry.getKey()))
+        .filter(entry ->
+            entry.getValue().isRunning() || entry.getValue().getFailureAgeNanos(nowNanos) < 0)
         .sorted(Comparator.comparing(entry -> !entry.getValue().isRunning()))
         .forEach(entry -> selectPartition(build, entry.getKey(), entry.getValue(), nowNanos));
     build.downloads.keySet().forEach(missing::clear);
+    selectNewPartitions(build, missing, nowNanos);
+    if (hasFreeThread()) {
+      build.downloads.entrySet().stream()
+          .filter(entry -> !selected.contains(entry.getValue()))
+          .sorted(Comparator.comparingLong(entry -> -entry.getValue().getFailureAgeNanos(nowNanos)))
+          .forEach(entry -> selectPartition(build, entry.getKey(), entry.getValue(), nowNanos));
+    }
+  }
+
+  private void selectNewPartitions(LocalBuild build, BitSet missing, long nowNanos) {
     while (hasFreeThread() && !missing.isEmpty()) {
       int partition = choosePartition(missing);
       missing.clear(partition);
@@ -234,8 +265,21 @@ final class DownloadScheduler {
       if (file != null) {
         file.close();
       }
-    } else if (file != null) {
+      return;
+    }
+    Path committedPath = download.findCommittedPath();
+    if (file == null && committedPath != null) {
+      files.addUnreadableFile(
+          build,
+          download.volume,
+          partition,
+          committedPath,
+          download.getSizeBytes(),
+          OpenPartition.Range.EMPTY);
+    }
+    if (file != null) {
       build.downloads.remove(partition, download);
+      build.consecutiveFailureCount = 0;
       files.addFile(build, file, System.currentTimeMillis());
     } else if (isAbandoned) {
       build.deletions.add(download.createDeletion());
@@ -258,7 +302,7 @@ final class DownloadScheduler {
       return;
     }
     selected.add(download);
-    if (download.isRunning() || nowNanos < nextStartNanos) {
+    if (download.isRunning() || nowNanos < build.nextDownloadStartNanos) {
       return;
     }
     pool.startAttempt(
@@ -275,10 +319,11 @@ final class DownloadScheduler {
     context.statistics().downloadFailures.increment();
     files.recordProblem(build, partition, Errors.describe(failure));
     errorLog.warn("Cannot download a file of table " + build.key.table(), failure);
-    nextStartNanos = BootClock.readNanos() + FAILURE_DELAY_NANOS;
+    build.consecutiveFailureCount++;
+    build.nextDownloadStartNanos = BootClock.readNanos() + FAILURE_DELAY_NANOS;
   }
 
   private boolean hasFreeThread() {
-    return selected.size() < context.settings().downloadThreads() * targets.size();
+    return selected.size() < maxSelectedCount;
   }
 }

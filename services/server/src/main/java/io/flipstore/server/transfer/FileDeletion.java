@@ -44,10 +44,10 @@ final class FileDeletion extends Transfer {
   }
 
   /** Renames the file at once, so that a restart does not find it half truncated. */
-  FileDeletion(Volume volume, FileKey file, long sizeBytes) {
+  FileDeletion(Volume volume, FileKey file, Path originalPath, long sizeBytes) {
     this(
         volume,
-        volume.getDirectory().getFile(file),
+        originalPath,
         volume.getDirectory().createTemporaryPath(file, "deleted"),
         sizeBytes);
   }

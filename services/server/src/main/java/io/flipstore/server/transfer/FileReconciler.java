@@ -52,6 +52,7 @@ public final class FileReconciler implements AutoCloseable {
   private final DownloadScheduler downloads;
   private final DeletionScheduler deletions;
   private final ScrubScheduler scrubs;
+  private final RereadScheduler rereads;
   private Runnable reportListener = () -> {};
   private Set<BuildKey> pendingBuilds = Set.of();
   private long publishedAtNanos = BootClock.readNanos();
@@ -69,12 +70,13 @@ public final class FileReconciler implements AutoCloseable {
     this.context = context;
     this.state = state;
 
-    files = new LocalFiles(context, state);
+    files = new LocalFiles(context, state, opener);
     pool = new TransferPool(context.settings().transferPriority(), events::add);
     volumes = new VolumeTracker(context.volumes(), files, opener, pool);
     downloads = new DownloadScheduler(context, state, files, sources, opener, pool);
     deletions = new DeletionScheduler(files, pool);
     scrubs = new ScrubScheduler(context, files, pool);
+    rereads = new RereadScheduler(files, pool);
   }
 
   /**
@@ -105,7 +107,7 @@ public final class FileReconciler implements AutoCloseable {
     events.add(() -> {});
   }
 
-  /** Replaces a file that failed a lookup's read. Does not block. */
+  /** Rereads or replaces a file that failed a lookup's read. Does not block. */
   public void reportDamage(OpenPartition file, IOException failure) {
     events.add(() -> files.discardDamagedFile(file, failure));
   }
@@ -176,6 +178,7 @@ public final class FileReconciler implements AutoCloseable {
     // This closes the discarded files, so it must precede their truncation.
     publishInventory(nowNanos);
 
+    rereads.scheduleRereads(nowNanos);
     List<Volume> targets = volumes.findTargets();
     downloads.scheduleDownloads(plan, targets, nowNanos);
     context.pacer().sampleLookups(lookupCount.getAsLong(), System.nanoTime());

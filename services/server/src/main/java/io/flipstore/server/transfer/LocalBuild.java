@@ -11,6 +11,7 @@ import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.PartitionMap;
 import io.flipstore.server.storage.Volume;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -59,6 +60,7 @@ final class LocalBuild implements BuildProgress {
   final Set<PartitionDownload> abandonedDownloads = new HashSet<>();
 
   final Set<FileDeletion> deletions = new LinkedHashSet<>();
+  final Map<Path, UnreadableFile> unreadableFiles = new LinkedHashMap<>();
 
   /** The volumes that may have a directory of this build, failed ones included. */
   final Set<Volume> volumes = new HashSet<>();
@@ -66,6 +68,11 @@ final class LocalBuild implements BuildProgress {
   final Map<Volume, Future<?>> directoryRemovals = new HashMap<>();
   @Nullable Manifest manifest;
   @Nullable ManifestDownload manifestDownload;
+
+  /** The number of download attempts that have failed since a file was last completed. */
+  int consecutiveFailureCount;
+
+  long nextDownloadStartNanos = Long.MIN_VALUE;
 
   private final Map<Integer, HeldFile> heldFiles = new HashMap<>();
   private final NavigableSet<HeldFile> scrubOrder =
@@ -162,6 +169,10 @@ final class LocalBuild implements BuildProgress {
     return held != null && held.file().equals(file);
   }
 
+  @Nullable HeldFile findFile(int partition) {
+    return heldFiles.get(partition);
+  }
+
   boolean holdsPartition(int partition) {
     return heldPartitions.get(partition);
   }
@@ -223,6 +234,16 @@ final class LocalBuild implements BuildProgress {
         .anyMatch(download -> download.volume.equals(volume) && download.isCommitting(partition));
   }
 
+  /** Returns whether a running attempt may create the file of {@code partition}. */
+  boolean isDownloading(int partition, Volume volume) {
+    if (partition == FileKey.MANIFEST) {
+      return manifestDownload != null && manifestDownload.isRunning();
+    }
+    PartitionDownload download = downloads.get(partition);
+    return (download != null && download.isRunning() && download.volume.equals(volume))
+        || isCommitPending(partition, volume);
+  }
+
   /** Records a problem, and returns whether the build had none before. */
   boolean putProblem(int partition, String problem) {
     boolean isFirst = problemsByPartition.isEmpty();
@@ -250,6 +271,7 @@ final class LocalBuild implements BuildProgress {
         && downloads.isEmpty()
         && abandonedDownloads.isEmpty()
         && deletions.isEmpty()
+        && unreadableFiles.isEmpty()
         && (manifestDownload == null || !manifestDownload.isRunning());
   }
 

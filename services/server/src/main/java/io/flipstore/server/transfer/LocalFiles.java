@@ -1,5 +1,6 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.format.CorruptFileException;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ServerAssignment;
@@ -13,8 +14,10 @@ import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.Volume;
 import io.flipstore.server.storage.Volumes;
 import io.flipstore.server.transfer.VolumeScan.FoundFile;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,10 +44,12 @@ final class LocalFiles {
   private final Volumes volumes;
   private final TransferStatistics statistics;
   private final ServingState state;
+  private final PartitionOpener opener;
   private boolean isReportUrgent;
 
-  LocalFiles(TransferContext context, ServingState state) {
+  LocalFiles(TransferContext context, ServingState state, PartitionOpener opener) {
     this.state = state;
+    this.opener = opener;
     volumes = context.volumes();
     statistics = context.statistics();
   }
@@ -71,12 +76,10 @@ final class LocalFiles {
     foundBuilds.forEach((key, foundFiles) -> {
       LocalBuild build = getOrCreateBuild(key);
       build.volumes.add(volume);
-      for (FoundFile found : foundFiles) {
-        if (found.manifest() != null && volume.equals(volumes.getPrimary())) {
-          build.setManifest(found.manifest(), found.modifiedAtMillis());
-        }
-      }
-      foundFiles.forEach(found -> addFoundFile(build, volume, found));
+      // The manifest decides which of the other files count as verified.
+      foundFiles.stream()
+          .sorted(Comparator.comparing(found -> found.manifest() == null))
+          .forEach(found -> addFoundFile(build, volume, found));
     });
     requestReport();
   }
@@ -96,18 +99,68 @@ final class LocalFiles {
       build.abandonDownloads((_, download) -> download.volume.equals(volume));
       build.abandonedDownloads.removeIf(download -> download.volume.equals(volume));
       build.deletions.removeIf(deletion -> deletion.volume.equals(volume));
+      build.unreadableFiles.values().removeIf(file -> file.volume.equals(volume));
       build.directoryRemovals.keySet().remove(volume);
     }
     requestReport();
   }
 
-  /** Adds {@code file}, or deletes it if another disk has its partition. */
+  /** Adds {@code file}. Of two distinct files of one partition, one is deleted. */
   void addFile(LocalBuild build, OpenPartition file, long verifiedAtMillis) {
-    if (build.holdsPartition(file.getIndex().getSpec().partition())) {
-      scheduleDeletion(build, file);
-    } else {
+    build.unreadableFiles.remove(file.getPath());
+    LocalBuild.HeldFile held = build.findFile(file.getIndex().getSpec().partition());
+    if (held == null) {
+      build.putFile(file, verifiedAtMillis);
+      return;
+    }
+    boolean isSameFile =
+        file.hasSameInode(held.file())
+            || mayNameFile(volumes.getVolume(file), file.getPath(), held.file());
+    OpenPartition redundant = file;
+    if (verifiedAtMillis != LocalBuild.NEVER_VERIFIED && (isSameFile || !held.isVerified())) {
+      redundant = held.file();
+      build.removeFile(redundant);
       build.putFile(file, verifiedAtMillis);
     }
+    if (isSameFile) {
+      filesToClose.add(redundant);
+    } else {
+      scheduleDeletion(build, redundant);
+    }
+  }
+
+  /** Keeps a file that could not be read or opened, for the {@link RereadScheduler}. */
+  void addUnreadableFile(
+      LocalBuild build,
+      Volume volume,
+      int partition,
+      Path path,
+      long sizeBytes,
+      OpenPartition.Range failedRange) {
+    build.unreadableFiles.put(
+        path,
+        new UnreadableFile(
+            volume, new FileKey(build.key, partition), path, sizeBytes, failedRange, opener));
+  }
+
+  /** Deletes the unreadable files whose partitions have another verified file. */
+  void discardReplacedFiles(LocalBuild build) {
+    build
+        .unreadableFiles
+        .values()
+        .removeIf(file -> {
+          if (file.key.isManifest()) {
+            return build.manifest != null;
+          }
+          LocalBuild.HeldFile held = build.findFile(file.key.partition());
+          if (held == null || !held.isVerified()) {
+            return false;
+          }
+          if (!mayNameFile(file.volume, file.path, held.file())) {
+            scheduleDeletion(build, file);
+          }
+          return true;
+        });
   }
 
   void recordProblem(LocalBuild build, int partition, String problem) {
@@ -124,13 +177,28 @@ final class LocalFiles {
     return isReportUrgent || !filesToClose.isEmpty();
   }
 
-  /** Takes a damaged file out of service, unless it has been removed or replaced already. */
+  /**
+   * Takes a damaged file out of service, unless it has been removed or replaced already. It is
+   * deleted only if {@code failure} proves that its content is wrong.
+   */
   void discardDamagedFile(OpenPartition file, Throwable failure) {
     for (LocalBuild build : builds.values()) {
       if (build.holdsFile(file)) {
         build.removeFile(file);
-        scheduleDeletion(build, file);
-        recordDamage(build, file.getIndex().getSpec().partition(), failure);
+        int partition = file.getIndex().getSpec().partition();
+        if (failure instanceof CorruptFileException) {
+          scheduleDeletion(build, file);
+        } else {
+          filesToClose.add(file);
+          addUnreadableFile(
+              build,
+              volumes.getVolume(file),
+              partition,
+              file.getPath(),
+              file.getIndex().getFileBytes(),
+              file.getFailedRange());
+        }
+        recordDamage(build, partition, failure);
       }
     }
   }
@@ -150,12 +218,25 @@ final class LocalFiles {
               }
             }
           }
+          BitSet kept = assignment.getKeptPartitions(key, build.findIdentity());
+          build
+              .unreadableFiles
+              .values()
+              .removeIf(file -> {
+                boolean isUnassigned =
+                    file.key.isManifest() ? kept.isEmpty() : !kept.get(file.key.partition());
+                if (isUnassigned) {
+                  scheduleDeletion(build, file);
+                }
+                return isUnassigned;
+              });
           BitSet required = assignment.getRequiredPartitions(key, build.findIdentity());
           build.abandonDownloads(
               (partition, _) -> !required.get(partition) || build.holdsPartition(partition));
           build.retainProblems(required);
           finishDirectoryRemovals(build);
-          if (required.isEmpty() && build.isEmpty()) {
+          // The files of a retained build may be on a disk that is out of service.
+          if (kept.isEmpty() && build.isEmpty()) {
             removeBuild(build);
           }
         });
@@ -209,12 +290,25 @@ final class LocalFiles {
     return null;
   }
 
-  private void addFoundFile(LocalBuild build, Volume volume, FoundFile found) {
+  void addFoundFile(LocalBuild build, Volume volume, FoundFile found) {
     if (found.key() == null) {
       build.deletions.add(new FileDeletion(volume, found.path(), found.sizeBytes()));
     } else if (found.damage() != null) {
-      build.deletions.add(new FileDeletion(volume, found.key(), found.sizeBytes()));
+      if (found.damage() instanceof CorruptFileException) {
+        build.deletions.add(new FileDeletion(volume, found.key(), found.path(), found.sizeBytes()));
+      } else {
+        addUnreadableFile(
+            build,
+            volume,
+            found.key().partition(),
+            found.path(),
+            found.sizeBytes(),
+            OpenPartition.Range.EMPTY);
+      }
       recordDamage(build, found.key().partition(), found.damage());
+    } else if (found.manifest() != null && volume.equals(volumes.getPrimary())) {
+      build.setManifest(found.manifest(), found.modifiedAtMillis());
+      build.clearProblem(FileKey.MANIFEST);
     } else if (found.partition() != null) {
       addFile(
           build,
@@ -226,9 +320,16 @@ final class LocalFiles {
   }
 
   private void recordDamage(LocalBuild build, int partition, Throwable failure) {
-    errorLog.warn("Discarding a damaged file of table " + build.key.table(), failure);
+    boolean isCorrupt = failure instanceof CorruptFileException;
+    errorLog.warn(
+        (isCorrupt ? "Discarding a damaged file of table " : "Cannot read a file of table ")
+            + build.key.table(),
+        failure);
     statistics.damagedFiles.increment();
-    recordProblem(build, partition, "Damaged on disk: " + Errors.describe(failure));
+    recordProblem(
+        build,
+        partition,
+        (isCorrupt ? "Damaged on disk: " : "Unreadable on disk: ") + Errors.describe(failure));
     requestReport();
   }
 
@@ -238,7 +339,18 @@ final class LocalFiles {
         new FileDeletion(
             volumes.getVolume(file),
             new FileKey(build.key, file.getIndex().getSpec().partition()),
+            file.getPath(),
             file.getIndex().getFileBytes()));
+  }
+
+  private static void scheduleDeletion(LocalBuild build, UnreadableFile file) {
+    build.deletions.add(new FileDeletion(file.volume, file.key, file.path, file.sizeBytes));
+  }
+
+  /** Returns whether {@code path} on {@code volume} may be the directory entry of {@code file}. */
+  private boolean mayNameFile(Volume volume, Path path, OpenPartition file) {
+    return volume.hasSameDiskId(volumes.getVolume(file))
+        && path.endsWith(file.getPath().getFileName());
   }
 
   /** A build stays, and is reported, while a failed disk may have files of it. */

@@ -1,5 +1,6 @@
 package io.flipstore.server.transfer;
 
+import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
 import io.flipstore.runtime.AtomicFiles;
@@ -39,7 +40,7 @@ final class ManifestDownload extends Transfer {
     Manifest manifest = ManifestCodec.decode(content, file.toString());
     BuildKey actual = new BuildKey(manifest.table(), manifest.buildId());
     if (!actual.equals(file.build())) {
-      throw new IOException(file + " describes build " + actual);
+      throw new CorruptFileException(file.toString(), "it describes build " + actual);
     }
     return manifest;
   }

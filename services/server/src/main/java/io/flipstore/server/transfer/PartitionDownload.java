@@ -56,6 +56,7 @@ final class PartitionDownload extends Transfer {
   private volatile long writtenBytes;
   private volatile boolean isAllocated;
   private long attemptStartBytes;
+  private @Nullable Path committedPath;
   private @Nullable OpenPartition result;
 
   PartitionDownload(
@@ -114,6 +115,11 @@ final class PartitionDownload extends Transfer {
     return result;
   }
 
+  /** Returns the final path that the last attempt gave the file, even if it then failed. */
+  @Nullable Path findCommittedPath() {
+    return committedPath;
+  }
+
   @Override
   boolean hasMadeProgress() {
     return writtenBytes > attemptStartBytes;
@@ -130,6 +136,7 @@ final class PartitionDownload extends Transfer {
       resetProgress();
     }
     attemptStartBytes = writtenBytes;
+    committedPath = null;
     statistics.beginDownload();
     try {
       if (!tryApplyPatch()) {
@@ -221,14 +228,10 @@ final class PartitionDownload extends Transfer {
   }
 
   private void commitFile() throws IOException {
-    try {
-      volume.commitFile(partialFile, file);
-      result = opener.openPartition(volume, file);
-    } finally {
-      if (result == null) {
-        Files.deleteIfExists(volume.getDirectory().getFile(file));
-      }
-    }
+    Path path = volume.commitFile(partialFile, file);
+    committedPath = path;
+    volume.getDirectory().syncBuildDirectory(file.build());
+    result = opener.openPartition(volume, file, path);
   }
 
   private void resetProgress() {

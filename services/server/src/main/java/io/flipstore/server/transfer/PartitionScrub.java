@@ -51,6 +51,11 @@ final class PartitionScrub extends Transfer {
           recordVerificationTime();
         }
       }
+    } catch (IOException e) {
+      if (OpenPartition.isDamage(e)) {
+        file.markDamaged(offset, (int) context.settings().writeSize().bytes());
+      }
+      throw e;
     }
   }
 

@@ -31,6 +31,15 @@ abstract class Transfer {
     return false;
   }
 
+  long getMaxRetryDelayNanos() {
+    return MAX_RETRY_DELAY_NANOS;
+  }
+
+  /** Returns the time since the last attempt failed, or -1 if it has not failed. */
+  final long getFailureAgeNanos(long nowNanos) {
+    return retryDelayNanos > 0 ? Math.max(0, nowNanos - failedAtNanos) : -1;
+  }
+
   final void requestPause() {
     isPauseRequested = true;
   }
@@ -62,7 +71,7 @@ abstract class Transfer {
             ? Math.clamp(
                 hasMadeProgress() ? 0 : retryDelayNanos * 2,
                 MIN_RETRY_DELAY_NANOS,
-                MAX_RETRY_DELAY_NANOS)
+                getMaxRetryDelayNanos())
             : 0;
   }
 }

@@ -69,7 +69,7 @@ final class VolumeScan extends Transfer {
           Queue<FoundFile> files = new ConcurrentLinkedQueue<>();
           result.put(build, files);
           for (Path path : volume.getDirectory().listFiles(build)) {
-            loads.add(threads.submit(() -> files.add(loadFile(build, path))));
+            loads.add(threads.submit(() -> files.add(loadFile(volume, opener, build, path))));
           }
         }
       }
@@ -88,7 +88,8 @@ final class VolumeScan extends Transfer {
     }
   }
 
-  private FoundFile loadFile(BuildKey build, Path path) throws IOException {
+  static FoundFile loadFile(Volume volume, PartitionOpener opener, BuildKey build, Path path)
+      throws IOException {
     FileKey key = FileKey.parseFileName(build, path.getFileName().toString());
     long sizeBytes = 0;
     long modifiedAtMillis = 0;
@@ -103,7 +104,7 @@ final class VolumeScan extends Transfer {
         manifest = ManifestDownload.decodeManifest(Files.readAllBytes(path), key);
       } else if (key != null) {
         FilePermissions.restrictAccess(path);
-        partition = opener.openPartition(volume, key);
+        partition = opener.openPartition(volume, key, path);
       }
     } catch (IOException e) {
       if (!OpenPartition.isDamage(e)) {

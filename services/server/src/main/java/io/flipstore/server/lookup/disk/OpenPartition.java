@@ -13,9 +13,11 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -34,21 +36,33 @@ public final class OpenPartition implements AutoCloseable {
   public record Access(
       Disk disk, boolean isDirect, boolean needsDescriptor, DescriptorCache cache) {}
 
+  /** The bytes of one read. */
+  public record Range(long offset, int length) {
+    public static final Range EMPTY = new Range(0, 0);
+  }
+
   private final long fileId = LAST_FILE_ID.incrementAndGet();
   private final Path path;
+  private final @Nullable Object inodeKey;
   private final PartitionIndex index;
   private final Access access;
 
   /** The count of running reads, plus {@link #CLOSED_BIT}. */
   private final AtomicInteger state = new AtomicInteger();
 
-  private final AtomicBoolean isDamaged = new AtomicBoolean();
+  private final AtomicReference<@Nullable Range> failedRange = new AtomicReference<>();
   private volatile @Nullable FileHandle handle;
 
   /** A hint for eviction, so a lost update is harmless. */
   private boolean wasRead;
 
-  private OpenPartition(Path path, PartitionIndex index, Access access, FileHandle handle) {
+  private OpenPartition(
+      Path path,
+      @Nullable Object inodeKey,
+      PartitionIndex index,
+      Access access,
+      FileHandle handle) {
+    this.inodeKey = inodeKey;
     this.path = path;
     this.index = index;
     this.access = access;
@@ -59,25 +73,27 @@ public final class OpenPartition implements AutoCloseable {
       throws IOException {
     FileHandle handle = FileHandle.open(path, access.isDirect(), access.needsDescriptor());
     try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       PartitionIndex index =
           PartitionIndex.load(
               (offset, destination) -> readIntoHeap(handle, offset, destination),
-              Files.size(path),
+              attributes.size(),
               path.toString(),
               buildId,
               partition);
-      OpenPartition file = new OpenPartition(path, index, access, handle);
+      OpenPartition file = new OpenPartition(path, attributes.fileKey(), index, access, handle);
       access.cache().addFile(file);
       return file;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       handle.close();
       throw e;
     }
   }
 
   /**
-   * Returns whether {@code failure} shows that a file is damaged or missing. A lack of descriptors,
-   * memory or permissions says nothing about its content.
+   * Returns whether {@code failure} shows that a file is corrupt, unreadable or missing. A lack of
+   * descriptors, memory or permissions says nothing about the file. Only a {@link
+   * io.flipstore.format.CorruptFileException} proves that its content is wrong.
    */
   public static boolean isDamage(Throwable failure) {
     return switch (failure) {
@@ -109,6 +125,10 @@ public final class OpenPartition implements AutoCloseable {
 
   public Path getPath() {
     return path;
+  }
+
+  public boolean hasSameInode(OpenPartition other) {
+    return inodeKey != null && inodeKey.equals(other.inodeKey);
   }
 
   public PartitionIndex getIndex() {
@@ -151,9 +171,13 @@ public final class OpenPartition implements AutoCloseable {
     return state.get() == CLOSED_BIT;
   }
 
-  /** Returns true for the first call only. */
-  public boolean markDamaged() {
-    return !isDamaged.getAndSet(true);
+  /** Records a failed read. Returns true for the first call only. */
+  public boolean markDamaged(long offset, int length) {
+    return failedRange.compareAndSet(null, new Range(offset, length));
+  }
+
+  public Range getFailedRange() {
+    return Objects.requireNonNullElse(failedRange.get(), Range.EMPTY);
   }
 
   /** Closes the descriptor, unless a read is running or began since the last call. */

@@ -220,7 +220,8 @@ public final class LookupWorker implements ReadScheduler.Listener {
   private void failRead(DiskRead read, IOException failure) {
 
     refuseRead(read, ErrorCode.READ_FAILED);
-    if (OpenPartition.isDamage(failure) && read.partition.markDamaged()) {
+    if (OpenPartition.isDamage(failure)
+        && read.partition.markDamaged(read.fileOffset, read.length)) {
       shared.damageListener.accept(read.partition, failure);
     }
   }

@@ -13,6 +13,7 @@ import java.util.Locale;
  * tables/TABLE/builds/BUILD_ID/00000.patch        optional
  * tables/TABLE/builds/BUILD_ID/manifest.json      written last
  * tables/TABLE/versions/N.json                    publish record
+ * tables/TABLE/versions/N.lost.json               an operator accepted the loss of that record
  * build-ids/BUILD_ID.json                         the one manifest that the id may name
  * tables/TABLE/versions/dropped.json              drop record
  * tables/TABLE/versions/settings.json            freeze, policy and dataset
@@ -68,6 +69,10 @@ public final class BucketLayout {
 
   public static String getPublishRecordKey(String table, long version) {
     return getVersionsPrefix(table) + version + ".json";
+  }
+
+  public static String getAcceptedLossKey(String table, long version) {
+    return getVersionsPrefix(table) + version + ".lost.json";
   }
 
   public static String getDropKey(String table) {

@@ -260,6 +260,17 @@ public final class BuildRepository {
         .orElseThrow(() -> new BlobNotFoundException(key));
   }
 
+  /** Records that the bucket has permanently lost the publish record of {@code version}. */
+  public void acceptRecordLoss(String table, long version) throws IOException {
+    String recordKey = BucketLayout.getPublishRecordKey(table, version);
+    if (store.head(recordKey).isPresent()) {
+      throw new IOException("The publish record " + recordKey + " is not lost");
+    }
+    store.put(
+        BucketLayout.getAcceptedLossKey(table, version),
+        "{\"format_version\": 1}\n".getBytes(UTF_8));
+  }
+
   public Optional<PublishRecord> readPublishRecord(String table, long version) throws IOException {
     String key = BucketLayout.getPublishRecordKey(table, version);
     var stored = records.readRecord(key, PublishRecord.Fields.class);

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one object periodically during a term, so that an outage is known before a swap needs the
- * bucket.
+ * Reads a few objects periodically during a term, so that an outage is known before a swap needs
+ * the bucket.
  */
 public record BucketProbe(LeaderLoop loop, BlobStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(BucketProbe.class);
@@ -27,7 +27,11 @@ public record BucketProbe(LeaderLoop loop, BlobStore store) {
     try {
       while (!loop.isEnded()) {
         Thread.sleep(INTERVAL);
-        FutureTask<?> read = new FutureTask<>(() -> store.get(BucketWitness.MARKER_KEY));
+        FutureTask<?> read =
+            new FutureTask<>(() -> {
+              BucketLossDetector.checkRecords(store, loop.getCommittedState());
+              return store.get(BucketWitness.MARKER_KEY);
+            });
         Thread.ofVirtual().name("bucket-probe-read").start(read);
         reportProblem(waitForProblem(read));
         read.cancel(/* mayInterruptIfRunning= */ true);

@@ -96,6 +96,7 @@ public final class BucketPurger {
             .toList();
     deleteOrphanedPatches(table, keptBuilds);
     deleter.deleteNoncurrentVersions(table);
+    witness.checkForLoss(loop.getCommittedState());
     return new PurgeResult(deletedBuilds, unfinishedBuilds.isEmpty(), unfinishedBuilds, keptBuilds);
   }
 

@@ -193,6 +193,11 @@ public final class BucketWitness {
             .reduce(serverSnapshots.readNewestCommit().revision(), Math::max));
   }
 
+  /** Fails if the bucket has lost a publish record of {@code state}. */
+  void checkForLoss(ClusterState state) throws IOException {
+    BucketLossDetector.checkRecords(store, state);
+  }
+
   /** Creates the record unless the version has one, and returns the build that the record names. */
   BuildId writePublishRecord(UnwrittenRecord record, long zxid) throws IOException {
     return repository.createPublishRecord(PublishRecordCodec.encodeRecord(record, zxid)).buildId();

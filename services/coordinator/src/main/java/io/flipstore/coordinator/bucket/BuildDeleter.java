@@ -67,6 +67,7 @@ public final class BuildDeleter {
       repository.bindBuildId(manifest.get());
     }
     if (deleteBuild(table, buildId)) {
+      BucketLossDetector.checkRecords(store, loop.getCommittedState());
       loop.runCommand(reconciler -> reconciler.markBuildsDeleted(table, Set.of(buildId)));
     }
   }

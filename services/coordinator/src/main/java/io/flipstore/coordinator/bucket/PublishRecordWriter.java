@@ -55,6 +55,7 @@ public final class PublishRecordWriter implements LeaderLoop.CommitListener, Aut
       }
       try {
         BuildId storedBuildId = bucket.writePublishRecord(record, zxid);
+        bucket.checkForLoss(loop.getCommittedState());
         loop.runCommand(
             reconciler -> reportRecord(reconciler, record.publication(), storedBuildId));
         return;

@@ -44,11 +44,13 @@ public final class PublishService {
   private final BackgroundCalls<CheckKey, CheckedBuilds> checks =
       new BackgroundCalls<>(CHECK_LIFETIME);
   private final LeaderLoop loop;
+  private final BlobStore store;
   private final BuildChecker checker;
   private final DeletionClaims claims;
 
   public PublishService(LeaderLoop loop, BlobStore store, BuildDeleter deleter) {
     this.loop = loop;
+    this.store = store;
     claims = deleter.getClaims();
     checker = new BuildChecker(store);
   }
@@ -205,7 +207,12 @@ public final class PublishService {
 
   private CheckedBuilds checkBuilds(CheckKey key) throws IOException {
     long claimSequence = claims.getSequence();
-    return new CheckedBuilds(claimSequence, checker.checkBuilds(key.builds()));
+    try {
+      return new CheckedBuilds(claimSequence, checker.checkBuilds(key.builds()));
+    } finally {
+      // Also after a failed check, because the loss may be why the build is missing.
+      BucketLossDetector.checkRecords(store, loop.getCommittedState());
+    }
   }
 
   private Optional<PublishResult> decideAfterCheck(

@@ -38,7 +38,7 @@ public final class TableRecorder {
   public TableRecorder(LeaderLoop loop, BucketWitness witness) {
     this.loop = loop;
     this.witness = witness;
-    serverWriter = new SnapshotWriter<>(witness::writeServers, errorLog);
+    serverWriter = new SnapshotWriter<>(this::recordServers, errorLog);
   }
 
   public void runUntilTermEnds() {
@@ -109,5 +109,11 @@ public final class TableRecorder {
           reconciler -> reconciler.recordEarlierDrop(table.name(), storedDroppedVersion));
     }
     witness.settings.writeTable(commit, table);
+    witness.checkForLoss(loop.getCommittedState());
+  }
+
+  private void recordServers(CommitId commit, List<ServerRecord> servers) throws IOException {
+    witness.writeServers(commit, servers);
+    witness.checkForLoss(loop.getCommittedState());
   }
 }

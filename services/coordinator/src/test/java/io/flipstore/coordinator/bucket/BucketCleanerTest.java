@@ -279,6 +279,7 @@ class BucketCleanerTest {
 
   private ClusterState createStateWithExpiredVersion(BuildId buildId) throws IOException {
     BuildSummary build = new BuildChecker(store).checkBuild(TABLE, buildId).toSummary();
+    new BuildRepository(store).acceptRecordLoss(TABLE, 1); // The test writes no publish record.
     Publication publication =
         new Publication(
             TABLE,

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "coordinator",
     description = "Run a coordinator.",
-    subcommands = RestoreCommand.class,
+    subcommands = {RestoreCommand.class, AcceptBucketLossCommand.class},
     preprocessor = CoordinatorCommand.SubcommandPreprocessor.class)
 final class CoordinatorCommand implements Callable<Integer> {
   /** Keeps picocli from requiring this command's options when a subcommand is invoked. */

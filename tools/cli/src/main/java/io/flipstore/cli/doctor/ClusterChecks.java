@@ -119,6 +119,9 @@ final class ClusterChecks {
       findings.addError(
           "cluster_id is " + expectedId + ", but the coordinators belong to " + status.clusterId());
     }
+    if (status.bucketProblem() != null) {
+      findings.addError("The leader cannot use the bucket: " + status.bucketProblem());
+    }
     Map<String, List<String>> serversByProblem = new TreeMap<>();
     for (ServerStatus server : status.servers()) {
       List<String> problems = new ArrayList<>(server.fallbacks());

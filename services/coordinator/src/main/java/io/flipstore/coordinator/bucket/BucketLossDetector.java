@@ -1,0 +1,67 @@
+package io.flipstore.coordinator.bucket;
+
+import static java.util.Objects.requireNonNull;
+
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.VersionRecord;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Detects a bucket that is older than the coordinators' state, such as an empty directory in place
+ * of an unmounted disk. Publish records are never deleted, so the newest ones must exist.
+ *
+ * <p>A request can be retried across a restart of the store. So callers check after a write or a
+ * deletion, and before they acknowledge it.
+ */
+final class BucketLossDetector {
+  /** More than one, because each of several endpoints stores only some of the records. */
+  private static final int CHECKED_RECORD_COUNT = 8;
+
+  private BucketLossDetector() {}
+
+  /** Fails if one of the newest publish records of {@code state} is missing from {@code store}. */
+  static void checkRecords(BlobStore store, ClusterState state) throws IOException {
+    List<Publication> newest = findNewestRecords(state);
+    List<Boolean> isStored =
+        BucketFunction.mapConcurrently(
+            newest, CHECKED_RECORD_COUNT, record -> store.head(getKey(record)).isPresent());
+    int index = isStored.indexOf(false);
+    if (index < 0) {
+      return;
+    }
+    Publication lost = newest.get(index);
+    if (store.head(BucketLayout.getAcceptedLossKey(lost.table(), lost.version())).isEmpty()) {
+      throw new IOException(
+          ("The bucket has lost the publish record %s. Check that its disk is mounted and that"
+                  + " blob_store is unchanged. If the loss is permanent, run"
+                  + " 'flipstore coordinator accept-bucket-loss %s %d'")
+              .formatted(getKey(lost), lost.table(), lost.version()));
+    }
+  }
+
+  private static List<Publication> findNewestRecords(ClusterState state) {
+    return state.tables().stream()
+        .flatMap(table -> table.versions().stream())
+        // A version that was never published can have the flag without a record.
+        .filter(version -> version.publishedAtMillis() != null)
+        .filter(version -> version.flags().contains(VersionRecord.Flag.RECORDED))
+        .sorted(
+            Comparator.comparing(
+                    (VersionRecord version) -> requireNonNull(version.publishedAtMillis()))
+                .thenComparing(version -> version.publication().version())
+                .thenComparing(version -> version.publication().table())
+                .reversed())
+        .limit(CHECKED_RECORD_COUNT)
+        .map(VersionRecord::publication)
+        .toList();
+  }
+
+  private static String getKey(Publication record) {
+    return BucketLayout.getPublishRecordKey(record.table(), record.version());
+  }
+}

@@ -55,6 +55,14 @@ public interface BlobStore extends AutoCloseable {
    */
   boolean putIfAbsent(String key, byte[] content) throws IOException;
 
+  /**
+   * Returns, for each endpoint that does not store {@code key}, an unused key that starts with
+   * {@code key} and that this endpoint stores.
+   */
+  default List<String> createKeysOnOtherEndpoints(String key) {
+    return List.of();
+  }
+
   /** Combines {@link #putIfAbsent} and {@link #putWithLongRetries}. */
   default boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
     return putIfAbsent(key, content);

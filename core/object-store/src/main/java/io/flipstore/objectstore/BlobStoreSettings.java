@@ -41,6 +41,18 @@ public record BlobStoreSettings(
     return new BlobStoreSettings(otherBucket, "", region, endpoints, accessKey, secretKey, caFile);
   }
 
+  /** Returns settings for each server alone. */
+  public List<BlobStoreSettings> splitByEndpoint() {
+    return endpoints.isEmpty()
+        ? List.of(this)
+        : endpoints.stream()
+            .distinct()
+            .map(endpoint ->
+                new BlobStoreSettings(
+                    bucket, prefix, region, List.of(endpoint), accessKey, secretKey, caFile))
+            .toList();
+  }
+
   /** Omits the credentials. */
   @Override
   public String toString() {

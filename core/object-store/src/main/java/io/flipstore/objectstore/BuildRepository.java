@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.format.Sha256;
+import io.flipstore.format.UnsupportedFormatException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Digests;
 import io.flipstore.protocol.Limits;
@@ -18,6 +20,8 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -138,7 +142,7 @@ public final class BuildRepository {
     return false;
   }
 
-  private boolean isBound(BuildId buildId) throws IOException {
+  public boolean isBound(BuildId buildId) throws IOException {
     return !store.list(BucketLayout.getBuildIdKey(buildId)).isEmpty();
   }
 
@@ -340,6 +344,39 @@ public final class BuildRepository {
     return objectsByBuild.entrySet().stream()
         .map(entry -> summarizeBuild(table, entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  /**
+   * Returns the finished builds among {@code builds}, newest first by their manifests. Modification
+   * times change when objects are copied, so one counts only for an unreadable manifest.
+   */
+  public List<StoredBuild> sortFinishedBuilds(String table, List<StoredBuild> builds)
+      throws IOException {
+    List<StoredBuild> finished = builds.stream().filter(StoredBuild::hasManifest).toList();
+    Map<StoredBuild, Instant> creationTimes = new HashMap<>();
+    for (StoredBuild build : finished) {
+      creationTimes.put(build, readCreationTime(table, build));
+    }
+    return finished.stream()
+        .sorted(
+            Comparator.comparing(
+                    (StoredBuild build) -> creationTimes.getOrDefault(build, Instant.MIN))
+                .thenComparing(StoredBuild::lastModified)
+                .reversed())
+        .toList();
+  }
+
+  /**
+   * Returns the time in the build's manifest, or that of the last write if it has no intact one.
+   */
+  public Instant readCreationTime(String table, StoredBuild build) throws IOException {
+    try {
+      return readManifest(table, build.buildId())
+          .map(Manifest::createdAt)
+          .orElse(build.lastModified());
+    } catch (CorruptFileException | UnsupportedFormatException | UnreadableRecordException e) {
+      return build.lastModified();
+    }
   }
 
   /** Deletes a build, manifest first, so that a partly deleted build cannot be published. */

@@ -22,9 +22,23 @@ final class ExclusiveObjects {
     if (stored.isEmpty() || !Arrays.equals(stored.get(), content)) {
       return false;
     }
-    if (store.putIfAbsent(key, content)) {
-      throw new ConditionalWriteIgnoredException(key);
+    checkCondition(store, key, content);
+    // The owner's later conditional writes go to every endpoint.
+    for (String probeKey : store.createKeysOnOtherEndpoints(key)) {
+      try {
+        store.put(probeKey, content);
+        checkCondition(store, probeKey, content);
+      } finally {
+        store.delete(probeKey);
+      }
     }
     return true;
+  }
+
+  private static void checkCondition(BlobStore store, String existingKey, byte[] content)
+      throws IOException {
+    if (store.putIfAbsent(existingKey, content)) {
+      throw new ConditionalWriteIgnoredException(existingKey);
+    }
   }
 }

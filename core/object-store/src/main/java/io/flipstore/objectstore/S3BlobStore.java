@@ -99,6 +99,11 @@ final class S3BlobStore implements BlobStore {
     return createObject(key, content, Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
   }
 
+  @Override
+  public List<String> createKeysOnOtherEndpoints(String key) {
+    return bucket.createKeysOnOtherEndpoints(key);
+  }
+
   private boolean createObject(String key, byte[] content, Set<PutOption> options)
       throws IOException {
     try {

@@ -6,7 +6,10 @@ import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -64,11 +67,27 @@ final class S3Bucket implements AutoCloseable {
   }
 
   S3Location locateObject(String key) {
-    if (endpoints.isEmpty()) {
-      return createLocation(null, key);
+    return createLocation(endpoints.isEmpty() ? null : endpoints.get(getEndpointIndex(key)), key);
+  }
+
+  List<String> createKeysOnOtherEndpoints(String key) {
+    List<String> keys = new ArrayList<>();
+    Set<Integer> coveredIndexes = new HashSet<>();
+    if (!endpoints.isEmpty()) {
+      coveredIndexes.add(getEndpointIndex(key));
     }
+    while (coveredIndexes.size() < endpoints.size()) {
+      String candidate = key + "." + UUID.randomUUID();
+      if (coveredIndexes.add(getEndpointIndex(candidate))) {
+        keys.add(candidate);
+      }
+    }
+    return keys;
+  }
+
+  private int getEndpointIndex(String key) {
     long hash = ENDPOINT_HASHER.hashKey((prefix + key).getBytes(UTF_8));
-    return createLocation(endpoints.get(KeyHasher.getPartition(hash, endpoints.size())), key);
+    return KeyHasher.getPartition(hash, endpoints.size());
   }
 
   /** Returns the location of {@code keyPrefix} on every server. */

@@ -1,6 +1,8 @@
 package io.flipstore.blobservice;
 
 import io.flipstore.format.Sha256;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.runtime.Errors;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -13,7 +15,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.gaul.s3proxy.blobstore.ForwardingBlobStore;
+import org.gaul.s3proxy.blobstore.S3Exceptions;
 import org.gaul.s3proxy.blobstore.domain.MultipartUpload;
 import org.gaul.s3proxy.checksum.FlexChecksum;
 import org.gaul.s3proxy.nio2blob.AbstractNio2BlobStore;
@@ -36,8 +40,11 @@ import software.amazon.awssdk.services.s3.model.PutObjectResponse;
  * it is acknowledged. {@link SyncingFileSystemProvider} syncs contents; this class syncs names.
  */
 final class DurableBackend extends ForwardingBlobStore {
+  private static final Pattern BUILD_OBJECT = Pattern.compile("/builds/[0-9a-f]{16}/");
+
   private final Path rootDirectory;
   private final PathSyncer syncer;
+  private final DiskReserve reserve;
   private final Counter requestCount;
   private final Counter requestedBytes;
 
@@ -48,6 +55,9 @@ final class DurableBackend extends ForwardingBlobStore {
     super(new FileSystemBackend(syncingRoot));
     this.rootDirectory = rootDirectory;
     this.syncer = syncer;
+    reserve =
+        new DiskReserve(
+            rootDirectory.resolveSibling("reserve"), rootDirectory.toFile()::getUsableSpace);
     requestCount =
         Counter.builder()
             .name("flipstore_blob_requests_total")
@@ -71,6 +81,10 @@ final class DurableBackend extends ForwardingBlobStore {
 
   @Override
   public PutObjectResponse putBlob(PutObjectRequest request, InputStream payload) {
+    if (!BUILD_OBJECT.matcher(request.key()).find()) {
+      long length = Objects.requireNonNullElse(request.contentLength(), 0L);
+      reserve.adjustReserve(Math.min(length, BlobStore.MAX_RECORD_BYTES));
+    }
     PutObjectResponse response =
         applyDurably("put", request.bucket(), request.key(), () -> super.putBlob(request, payload));
     ModificationStamps.stampFile(getFile(request.bucket(), request.key()));
@@ -125,6 +139,14 @@ final class DurableBackend extends ForwardingBlobStore {
     requestCount.labelValues(operation).inc();
     try {
       return change.get();
+    } catch (RuntimeException e) {
+      String reason = Errors.describe(e);
+      if (!reason.contains("No space left on device")) {
+        throw e;
+      }
+      // S3Proxy would reply only "An internal error occurred".
+      throw S3Exceptions.withCode(
+          500, "InternalError", "The blob service's disk is full: " + reason, e);
     } finally {
       // Also after a failure, because status 412 tells a conditional writer that the object exists.
       syncAncestors(getFile(bucket, key));

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -102,12 +101,12 @@ public final class BucketCleaner {
   private void deleteUnpublishedBuilds(String table, Duration retention, Instant now)
       throws IOException {
     List<StoredBuild> builds = repository.listBuilds(table);
+    int retainedCount =
+        TablePolicies.getPolicy(loop.getCommittedState(), table).retainedBuildCount();
     List<StoredBuild> newestBuilds =
-        builds.stream()
-            .filter(StoredBuild::hasManifest)
-            .sorted(Comparator.comparing(StoredBuild::lastModified).reversed())
-            .limit(TablePolicies.getPolicy(loop.getCommittedState(), table).retainedBuildCount())
-            .toList();
+        builds.size() <= retainedCount
+            ? builds
+            : repository.sortFinishedBuilds(table, builds).stream().limit(retainedCount).toList();
     Predicate<StoredBuild> isOld =
         build ->
             build.lastModified().plus(retention).isBefore(now)

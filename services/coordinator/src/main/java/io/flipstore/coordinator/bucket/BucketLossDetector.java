@@ -53,7 +53,7 @@ final class BucketLossDetector {
         .sorted(
             Comparator.comparing(
                     (VersionRecord version) -> requireNonNull(version.publishedAtMillis()))
-                .thenComparing(version -> version.publication().version())
+                .thenComparingLong(version -> version.publication().version())
                 .thenComparing(version -> version.publication().table())
                 .reversed())
         .limit(CHECKED_RECORD_COUNT)

@@ -64,12 +64,7 @@ public final class BucketPurger {
         loop.callReconciler(reconciler -> reconciler.getBuildsToKeep(table));
     Map<BuildId, Instant> creationTimes = new HashMap<>();
     for (StoredBuild build : builds) {
-      creationTimes.put(
-          build.buildId(),
-          deleter
-              .readIntactManifest(table, build.buildId())
-              .map(Manifest::createdAt)
-              .orElse(build.lastModified()));
+      creationTimes.put(build.buildId(), repository.readCreationTime(table, build));
     }
     // An unpublished build that is newer than every served one is about to be published.
     Instant cutoff =

@@ -63,7 +63,8 @@ public final class BuildDeleter {
   private void deleteExpiredBuild(String table, BuildId buildId) throws IOException {
     // Release 0.1.0 published builds without binding their ids.
     Optional<Manifest> manifest = readIntactManifest(table, buildId);
-    if (manifest.isPresent()) {
+    // Binding writes even to a bound id, which a full store refuses.
+    if (manifest.isPresent() && !repository.isBound(buildId)) {
       repository.bindBuildId(manifest.get());
     }
     if (deleteBuild(table, buildId)) {

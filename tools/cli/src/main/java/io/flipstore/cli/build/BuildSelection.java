@@ -5,10 +5,8 @@ import io.flipstore.cli.UsageException;
 import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
-import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,9 +52,10 @@ final class BuildSelection {
               () -> new IOException("Table " + table.getName() + " has no version " + version))
           .buildId();
     }
-    return repository.listBuilds(table.getName()).stream()
-        .filter(StoredBuild::hasManifest)
-        .max(Comparator.comparing(StoredBuild::lastModified))
+    return repository
+        .sortFinishedBuilds(table.getName(), repository.listBuilds(table.getName()))
+        .stream()
+        .findFirst()
         .orElseThrow(() -> new IOException("Table " + table.getName() + " has no finished build"))
         .buildId();
   }

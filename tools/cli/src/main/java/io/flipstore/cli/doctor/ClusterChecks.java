@@ -36,6 +36,13 @@ final class ClusterChecks {
   static void checkBucket(Configuration configuration, Findings findings) throws IOException {
     BlobStoreSettings settings =
         configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
+    for (BlobStoreSettings endpointSettings : settings.splitByEndpoint()) {
+      checkEndpoint(endpointSettings, findings);
+    }
+  }
+
+  private static void checkEndpoint(BlobStoreSettings settings, Findings findings)
+      throws IOException {
     String key = "doctor/" + UUID.randomUUID();
     try (BlobStore store = BlobStore.open(settings)) {
       store.put(key, new byte[] {1, 2, 3});

@@ -67,7 +67,19 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     Configuration configuration = context.getConfiguration();
     GatewaySettings settings = configuration.getSection("gateway", GatewaySettings.DEFAULTS);
-    ClientSettings clientSettings = ClientConfigurations.createSettings(configuration, zone);
+    KnownServers knownServers =
+        settings.shared()
+            ? null
+            : new KnownServers(
+                context.getDataDirectory(),
+                configuration.getBootstrap(),
+                Thread::startVirtualThread);
+    ClientSettings clientSettings =
+        ClientConfigurations.createSettings(
+            knownServers == null
+                ? configuration
+                : configuration.withSetting("bootstrap", knownServers.getBootstrap()),
+            zone);
     SslContext sslContext = createSslContext(context, httpAddress);
     if (sslContext == null && settings.requireCallerToken()) {
       throw new ConfigurationException(
@@ -78,7 +90,7 @@ public final class Gateway implements AutoCloseable {
         BusyPollStrategy.createEventLoops(clientSettings.ioThreads(), settings.busyPoll());
     closeActions.push(
         () -> eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
-    EmbeddedClient client = startClient(clientSettings, eventLoops, floors);
+    EmbeddedClient client = startClient(clientSettings, eventLoops, floors, knownServers);
     MemoryBudget budget = MemoryBudget.createForHeap(Runtime.getRuntime().maxMemory());
     client.setTransferBudget(budget);
     Backend backend =
@@ -126,7 +138,10 @@ public final class Gateway implements AutoCloseable {
   }
 
   private EmbeddedClient startClient(
-      ClientSettings settings, EventLoopGroup eventLoops, @Nullable FloorStore floors)
+      ClientSettings settings,
+      EventLoopGroup eventLoops,
+      @Nullable FloorStore floors,
+      @Nullable KnownServers knownServers)
       throws IOException {
     EmbeddedClient client =
         EmbeddedClient.startOnEventLoops(
@@ -134,9 +149,12 @@ public final class Gateway implements AutoCloseable {
             Stream.generate(eventLoops::next).limit(settings.ioThreads()).toList(),
             floors != null);
     closeActions.push(client::close);
-    if (floors != null) {
+    if (floors != null && knownServers != null) {
       floors.getSavedFloors().forEach(client::raiseFloor);
-      client.setRoutingPreparer(floors::saveActivatedVersions);
+      client.setRoutingPreparer(routing -> {
+        floors.saveActivatedVersions(routing);
+        knownServers.recordRouting(routing);
+      });
     }
     try {
       client.awaitStartup();

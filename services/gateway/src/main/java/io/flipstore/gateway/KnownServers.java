@@ -1,0 +1,83 @@
+package io.flipstore.gateway;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.Errors;
+import io.flipstore.runtime.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves some servers' addresses once the cluster has none of those in {@code bootstrap}, so that a
+ * sidecar can restart after they were replaced. The file is only a hint. Thread-safe.
+ */
+final class KnownServers {
+  static final String FILE_NAME = "known-servers.json";
+
+  private static final Logger LOG = LoggerFactory.getLogger(KnownServers.class);
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_ADDRESS_COUNT = 12;
+
+  record Document(int formatVersion, List<String> addresses) {
+    Document {
+      addresses = List.copyOf(addresses);
+    }
+  }
+
+  private final Path file;
+  private final List<String> configuredAddresses;
+  private final Executor writer;
+  private volatile List<String> addresses = List.of();
+
+  /** {@code writer} runs the file writes, so that no routing update waits for the disk. */
+  KnownServers(Path directory, List<String> configuredAddresses, Executor writer) {
+    file = directory.resolve(FILE_NAME);
+    this.configuredAddresses = configuredAddresses;
+    this.writer = writer;
+    try {
+      if (Files.exists(file)) {
+        addresses = Json.parse(Files.readAllBytes(file), Document.class).addresses();
+      }
+    } catch (IOException e) {
+      LOG.warn("Ignoring {}: {}", file, Errors.describe(e));
+    }
+  }
+
+  /** Returns the configured addresses, followed by the saved ones. */
+  List<String> getBootstrap() {
+    return Stream.concat(configuredAddresses.stream(), addresses.stream()).distinct().toList();
+  }
+
+  void recordRouting(Routing routing) {
+    List<String> current =
+        routing.servers().values().stream()
+            .sorted(Comparator.comparingInt(ServerInfo::number).reversed())
+            .map(ServerInfo::lookupAddress)
+            .toList();
+    List<String> next =
+        Collections.disjoint(current, configuredAddresses)
+            ? current.stream().limit(MAX_ADDRESS_COUNT).toList()
+            : List.of();
+    if (!current.isEmpty() && !next.equals(addresses)) {
+      addresses = next;
+      writer.execute(this::writeAddresses);
+    }
+  }
+
+  private synchronized void writeAddresses() {
+    try {
+      AtomicFiles.write(file, Json.toBytes(new Document(FORMAT_VERSION, addresses)));
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", file, Errors.describe(e));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.flipstore.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KnownServersTest {
+  @TempDir Path directory;
+
+  @Test
+  void nextProcessFindsTheServersThatReplacedTheConfiguredOnes() {
+    openServers().recordRouting(createRouting("new:7000"));
+    assertThat(openServers().getBootstrap()).containsExactly("old:7000", "new:7000");
+
+    openServers().recordRouting(createRouting("old:7000"));
+    assertThat(openServers().getBootstrap()).containsExactly("old:7000");
+  }
+
+  @Test
+  void damagedFileIsIgnored() throws IOException {
+    Files.writeString(directory.resolve(KnownServers.FILE_NAME), "{}");
+
+    assertThat(openServers().getBootstrap()).containsExactly("old:7000");
+  }
+
+  private KnownServers openServers() {
+    return new KnownServers(directory, List.of("old:7000"), Runnable::run);
+  }
+
+  private static Routing createRouting(String address) {
+    ServerInfo server = new ServerInfo(0, "server", "a", 0, address, address, ServerState.SERVING);
+    return new Routing("test", 1, Map.of(0, server), Map.of(), Map.of());
+  }
+}

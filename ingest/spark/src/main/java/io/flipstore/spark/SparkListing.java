@@ -128,6 +128,8 @@ final class SparkListing {
                 + ": Spark would skip this file. Rename it, or move it beside the other files");
       }
     }
+    // Spark lists Parquet's summary files, such as _metadata, but reads no rows from them.
+    scannedPaths.removeIf(path -> DirectoryChecks.isHidden(path.getName()));
     if (!scannedPaths.isEmpty()) {
       throw new InputException(
           scannedPaths.iterator().next()

@@ -272,6 +272,7 @@ final class ParityCases {
   private void addParquet() throws IOException {
     byte[] valid = Files.readAllBytes(PARQUET_RESOURCES.resolve("gzip.parquet"));
     writeBytes("nested/late/b.parquet", valid);
+    writeBytes("nested/_common_metadata", valid);
     addCase("nested", "parquet", directory.resolve("nested"), Map.of(), "");
     writeBytes("depths/r=eu/a.parquet", valid);
     addCase(

@@ -8,6 +8,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +29,9 @@ final class RollbackInvariantChecker {
   private Map<String, TableRecord> previousTables = Map.of();
   private long restoreCount;
 
+  /** The versions whose swap a restore ended. They were never fully live. */
+  private final Set<String> interruptedVersions = new HashSet<>();
+
   private record CanaryResult(SimulatedServer server, long version) {}
 
   RollbackInvariantChecker(SimulatedCluster cluster, String trafficTable, Set<BuildId> badBuilds) {
@@ -38,6 +42,12 @@ final class RollbackInvariantChecker {
   }
 
   private void checkCommit() {
+    if (restoreCount != cluster.restoreCount) {
+      previousTables.values().stream()
+          .flatMap(table -> table.versions().stream())
+          .filter(version -> version.outcome() == SwapOutcome.PENDING)
+          .forEach(version -> interruptedVersions.add(getName(version)));
+    }
     for (TableRecord table : cluster.committedState.tables()) {
       TableRecord previous = previousTables.get(table.name());
       if (!table.equals(previous)) {
@@ -86,7 +96,9 @@ final class RollbackInvariantChecker {
         if (!isCancelled(older) || !hasActivePredecessor(table, older)) {
           return;
         }
-      } else if (older.outcome() != SwapOutcome.ROLLED_BACK) {
+      } else if (older.outcome() != SwapOutcome.ROLLED_BACK
+          && !(older.stage() == VersionState.REMOVED
+              && interruptedVersions.contains(getName(older)))) {
         throw Invariant.ROLLBACK_TARGET.createViolation(
             getName(rollback) + " does not restore " + getName(older));
       }

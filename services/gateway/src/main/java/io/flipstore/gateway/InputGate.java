@@ -26,8 +26,7 @@ final class InputGate extends ChannelDuplexHandler {
 
   private static final int SLICE_BYTES = 1024;
 
-  /** Without room in the budget, a connection parses about one request at a time. */
-  private static final int MIN_SLICE_BYTES = 64;
+  private static final int MIN_SLICE_BYTES = 16;
 
   private static final int BUFFER_OVERHEAD_BYTES = 128;
   private static final long DRAIN_POLL_MILLIS = 10;
@@ -157,8 +156,8 @@ final class InputGate extends ChannelDuplexHandler {
     }
     isDecoding = true;
     while (!buffers.isEmpty() && !queue.isClosing() && canDecode()) {
-      ByteBuf slice = removeSlice(memory.hasRoomForInput() ? SLICE_BYTES : MIN_SLICE_BYTES);
-      partialRequest.addUndecodedBytes(slice.readableBytes());
+      ByteBuf slice = removeSlice(selectSliceBytes());
+      partialRequest.recordInput(slice.readableBytes());
       context.fireChannelRead(slice);
     }
     if (queue.isClosing()) {
@@ -176,6 +175,16 @@ final class InputGate extends ChannelDuplexHandler {
 
   private boolean canDecode() {
     return !queue.isFull() && (queue.isIdle() || memory.hasRoomForInput());
+  }
+
+  /**
+   * Without room in the budget, a slice is no longer than what its request already has. A pipeline
+   * is then parsed about one request at a time, and a large request still takes few slices.
+   */
+  private int selectSliceBytes() {
+    return memory.hasRoomForInput()
+        ? SLICE_BYTES
+        : Math.clamp(partialRequest.getInputBytes(), MIN_SLICE_BYTES, SLICE_BYTES);
   }
 
   private ByteBuf removeSlice(int maxBytes) {

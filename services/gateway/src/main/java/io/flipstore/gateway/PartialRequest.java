@@ -14,6 +14,9 @@ final class PartialRequest {
   private final MemoryAccount memory;
   private long reservedBytes;
 
+  /** The input since the slice in which the last request ended. */
+  private long inputBytes;
+
   /** What Netty's decoder has taken since its last message. */
   private long undecodedBytes;
 
@@ -60,10 +63,20 @@ final class PartialRequest {
     long byteCount = reservedBytes;
     reservedBytes = 0;
     isStarted = false;
+    inputBytes = 0;
     if (!isInTransaction) {
       memory.inputWait.recordProgress();
     }
     return byteCount;
+  }
+
+  void recordInput(int byteCount) {
+    inputBytes += byteCount;
+    addUndecodedBytes(byteCount);
+  }
+
+  long getInputBytes() {
+    return inputBytes;
   }
 
   void addUndecodedBytes(long byteCount) {

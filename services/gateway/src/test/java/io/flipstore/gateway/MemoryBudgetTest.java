@@ -66,6 +66,14 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void answersAPipelineOfShortCommandsEvenBeyondTheHardLimit() throws IOException {
+    gateway.budget.chargeBytes(100 * MIB);
+    assertThat(GatewayFixture.exchangeText(gateway.respPort, "GET t:a\r\n".repeat(300)))
+        .isEqualTo("$1\r\na\r\n".repeat(300));
+    gateway.budget.releaseBytes(100 * MIB);
+  }
+
+  @Test
   void failsAValueThatFindsNoRoomWithinItsTimeout() throws IOException {
     gateway.budget.chargeBytes(48 * MIB);
     assertThat(

@@ -12,8 +12,10 @@ const response = await fetch(`${gatewayUrl}/v1/tables/${table}/batch`, {
 if (!response.ok) {
   throw new Error(`Lookup failed with status ${response.status}: ${await response.text()}`);
 }
-/** @type {{ version: number, results: { key: string, value: string | null }[] }} */
+/** @type {{ version: number, results: { value: string | null, encoding?: string }[] }} */
 const { version, results } = await response.json();
 for (const result of results) {
-  console.log(`version ${version}: ${result.key} = ${result.value ?? "(absent)"}`);
+  // A value that is not valid UTF-8 arrives in Base64.
+  const prefix = result.encoding === "base64" ? "(base64) " : "";
+  console.log(`version ${version}: ${key} = ${prefix}${result.value ?? "(absent)"}`);
 }

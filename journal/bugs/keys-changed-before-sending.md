@@ -8,6 +8,7 @@
 
 **Fix.** `Keys.encodeKey` refuses unpaired surrogates, and every `String` key passes through it. The example sends both keys in Base64 to the batch endpoint.
 Node and the JVM also replace undecodable bytes of a command line with U+FFFD, so those examples now refuse such an argument, as `flipstore get` does.
+`http.js` printed the Base64 form of a binary value as if it were the value, and now labels it.
 
 **Cost.** One more pass over the characters of a `String` key; not measured.
 

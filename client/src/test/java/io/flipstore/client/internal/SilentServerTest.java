@@ -104,7 +104,11 @@ class SilentServerTest {
     } else {
       model.servers.forEach(server -> server.hungShare = 1);
       CompletableFuture<?> hung = client.startRequest(1);
-      model.runUntil(model.nowNanos + 990 * MILLISECOND);
+      for (int step = 0; step < 99; step++) {
+        model.runUntil(model.nowNanos + 10 * MILLISECOND);
+        model.servers.get(0).hungShare = 0;
+        var unused = client.startRequest(1);
+      }
       model.servers.forEach(server -> server.hungShare = 0);
       assertThat(hung).isNotDone();
     }

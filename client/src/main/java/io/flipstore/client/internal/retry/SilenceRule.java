@@ -39,17 +39,22 @@ final class SilenceRule {
   }
 
   /**
-   * Pings the replicas of an {@linkplain #isUnanswered unanswered} lookup, which may have no token
-   * to reach them, and returns whether none of them is left.
+   * Returns whether an {@linkplain #isUnanswered unanswered} lookup has no replica left. With a
+   * long timeout it pings them, since its hedges may be far off.
    *
    * <p>A sent lookup is answered as soon as a pause ends, so it waits longer than a new one would.
    */
   boolean probeReplicas(KeyLookup lookup, TableView table, long nowNanos) {
+    // Behind a shared queue pings fail other lookups, so they must save a long wait.
+    boolean isWorthPinging =
+        lookup.request.getRemainingNanos(nowNanos) > 4 * pool.unresponsiveNanos;
     boolean hasReplica = false;
     for (Replica replica : table.getReplicas(lookup.version, lookup.partition)) {
       Endpoint endpoint = pool.findEndpoint(replica.serverNumber());
       if (endpoint != null && !endpoint.isDown() && !lookup.wasRefusedBy(endpoint)) {
-        pingReplica(endpoint, nowNanos);
+        if (isWorthPinging) {
+          pingReplica(endpoint, nowNanos);
+        }
         hasReplica |=
             !sender.isUnresponsive(endpoint, nowNanos)
                 && !(isClientSilent(nowNanos)

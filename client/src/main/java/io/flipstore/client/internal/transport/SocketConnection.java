@@ -55,7 +55,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   private boolean isEstablished;
   private boolean isGoingAway;
   private boolean acceptsReports;
-  private boolean isClosed;
+  private volatile boolean isClosed;
   private boolean isAwaitingInput = true;
   private long awaitingSinceNanos;
   private long lastInputNanos;
@@ -403,6 +403,10 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
       @SuppressWarnings(
           "deprecation") // Netty has no other way to run a handler on another event loop.
       protected void initChannel(Channel created) {
+        if (isClosed) {
+          created.close(); // It was not registered yet, so close() had to skip it.
+          return;
+        }
         KeepAlive.enableProbes(created);
         SslContext tls = pool.state.credentials.getSslContext();
         if (tls != null) {

@@ -88,8 +88,10 @@ class SharedSlowdownTest {
   void drainsTheQueueOfTheLinkAfterAPauseThatFailsLookups() {
     setLinkCapacity(1.25);
     model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
-    List<Double> firstLatencies = model.sendRequests(LOAD, 1, 2.5);
-    assertHarmless(model.runLoad(LOAD, 1, 17.5));
+    // ManyClientsLimitsTest expects 2,001 clients to miss the limit of 1.5 s.
+    double recoverySeconds = clientsPerZone < 667 ? 1.5 : 2.5;
+    List<Double> firstLatencies = model.sendRequests(LOAD, 1, recoverySeconds);
+    assertHarmless(model.runLoad(LOAD, 1, 20 - recoverySeconds));
     assertThat(firstLatencies)
         .filteredOn(latency -> latency.isInfinite())
         .hasSizeLessThan(LOAD / 4);

@@ -30,7 +30,7 @@ class LargeValueCloseTest {
         SharedThreads.LARGE_VALUE_LOOPS.acquireEventLoops(SharedThreads.LARGE_VALUE_THREAD_COUNT);
     CompletableFuture<Void> resumption = new CompletableFuture<>();
     // It accepts nothing, like a paused server.
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       largeValueLoops.forEach(blocked -> blocked.execute(resumption::join));
       await().atMost(TIMEOUT).until(() -> countPendingTasks(largeValueLoops) == 0);
       String address = "127.0.0.1:" + server.getLocalPort();

@@ -1,0 +1,124 @@
+package io.flipstore.client.internal;
+
+import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
+import static io.flipstore.client.internal.SharedSlowdownTest.assertHarmless;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.client.internal.transport.ConnectionPool;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The strict limits for shared slowdowns and large clusters, of which the client misses some. */
+@Execution(ExecutionMode.CONCURRENT)
+class ManyClientsLimitsTest {
+  private static final int LOAD = 15_000;
+  private static final long SECOND = 1000 * MILLISECOND;
+  private static final long SEED = 1;
+
+  @Test
+  @ExpectedToFail("The queue after the pause delays all answers for over 450 ms")
+  void failsNoLookupAfterAPauseOf400Millis() {
+    for (int clientsPerZone : new int[] {200, 667, 1}) {
+      QueueingModel model = createModelWithSharedLink(clientsPerZone, SEED);
+      model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
+      assertHarmless(model.runLoad(LOAD, 1, 20));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("With one of the three seeds, a few later lookups fail")
+  void thousandsOfClientsRecoverWithin1500MillisOfAPause() {
+    for (long seed : new long[] {2, 1, 3}) {
+      QueueingModel model = createModelWithSharedLink(667, seed);
+      model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
+      model.sendRequests(LOAD, 1, 1.5);
+      assertHarmless(model.runLoad(LOAD, 1, 18.5));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The queue outlasts the dip, and exceeds the timeout")
+  void failsAtMostTheLookupsOfAOneSecondDip() {
+    QueueingModel model = createModelWithSharedLink(667, SEED);
+    setLinkCapacity(model, 0.5);
+    model.schedule(SECOND, () -> setLinkCapacity(model, 1.25));
+    assertThat(model.runLoad(LOAD, 1, 10).errorShare()).isLessThanOrEqualTo(0.1);
+  }
+
+  @Test
+  @ExpectedToFail("Late answers empty the retry budget, so the other replicas are tested later")
+  void failsFastInAPauseThatDirectlyFollowsLateAnswers() {
+    int load = 1000;
+    QueueingModel model = new QueueingModel(1, 1, 10 * load, 1, SEED);
+    model.runLoad(load, 1, 1);
+    long resumeNanos = model.nowNanos + 3 * SECOND;
+    model.servers.forEach(server -> server.pausedUntilNanos = resumeNanos);
+    model.runLoad(load, 1, 0.1);
+    model.runUntil(resumeNanos + 100 * MILLISECOND);
+
+    model.servers.forEach(server -> server.pausedUntilNanos = model.nowNanos + 20 * SECOND);
+    model.sendRequests(load, 1, 0.8);
+    List<Double> endedLookups = model.sendRequests(load, 1, 1);
+    model.runUntil(model.nowNanos + 5 * MILLISECOND);
+
+    assertThat(endedLookups.size()).isEqualTo(load);
+  }
+
+  @Test
+  @ExpectedToFail("The handshakes with the own zone outlast the default bootstrap_timeout")
+  void failsNoLookupTenSecondsAfterAllClientsOfALargeClusterStart() {
+    QueueingModel model = startLargeCluster();
+    model.runUntil(10 * SECOND);
+    assertThat(model.runLoad(LOAD, 1, 2).errorShare()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("The standby connections are not open yet, and their handshakes cause timeouts")
+  void failsNoLookupWhenAZoneOfALargeClusterFailsEarly() {
+    QueueingModel model = startLargeCluster();
+    model.runUntil(40 * SECOND);
+    model
+        .findServers(server -> server.zone.equals("a"))
+        .forEach(server -> server.isUnresponsive = true);
+    assertThat(model.runLoad(LOAD, 1, 2).errorShare()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("A client exceeds the bound rather than fail lookups that a replica can answer")
+  void keepsItsConnectionBoundWhileItsFallbackGroupsAreDown() {
+    QueueingModel model = new QueueingModel(2, 50, LOAD, 4, SEED);
+    model
+        .findServers(server -> !server.zone.equals("c") || server.group == 0)
+        .forEach(server -> server.isUnresponsive = true);
+    model.runLoad(5000, 1, 12);
+    assertThat(model.clients)
+        .allMatch(client ->
+            client.maxConnectionCount <= 100 + 2 * 50 + ConnectionPool.MAX_LAST_RESORT_CONNECTIONS);
+  }
+
+  /** As in {@link SharedSlowdownTest}, with 25% spare capacity. */
+  private static QueueingModel createModelWithSharedLink(int clientsPerZone, long seed) {
+    QueueingModel model = new QueueingModel(1, 3, 4.0 * LOAD, clientsPerZone, seed);
+    model.roundTripNanos = MILLISECOND / 5;
+    model.zoneDistanceNanos = MILLISECOND;
+    model.runLoad(LOAD, 1, 3);
+    setLinkCapacity(model, 1.25);
+    return model;
+  }
+
+  /** As in {@link LargeClusterTest}. */
+  private static QueueingModel startLargeCluster() {
+    QueueingModel model = new QueueingModel(1, 336, LOAD, /* clientsPerZone= */ 0, SEED);
+    model.handshakePacketCount = 30 * ModelLink.PACKETS_PER_LOOKUP;
+    setLinkCapacity(model, 1.5);
+    model.startClients(20);
+    return model;
+  }
+
+  private static void setLinkCapacity(QueueingModel model, double factor) {
+    model.link.packetsPerSecond = factor * LOAD * ModelLink.PACKETS_PER_LOOKUP;
+  }
+}

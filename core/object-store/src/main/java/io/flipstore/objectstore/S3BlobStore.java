@@ -326,20 +326,33 @@ final class S3BlobStore implements BlobStore {
   @Override
   public void abortUploads(String keyPrefix) throws IOException {
     for (S3Location location : bucket.locatePrefix(keyPrefix)) {
-      ListMultipartUploadsRequest request =
-          ListMultipartUploadsRequest.builder()
-              .bucket(location.bucket())
-              .prefix(location.key())
-              .overrideConfiguration(location.createOverrides())
-              .build();
-      List<MultipartUpload> uploads =
-          location.sendRequest(
-              "list uploads of",
-              client -> client.listMultipartUploadsPaginator(request).uploads().stream().toList());
+      List<MultipartUpload> uploads = listUploads(location, location.key());
+      if (uploads.isEmpty()) {
+        try {
+          uploads = listUploads(location, null); // MinIO takes a prefix for a whole key.
+        } catch (BlobAccessDeniedException e) {
+          continue; // A policy that checks the prefix has answered the first listing.
+        }
+      }
       for (MultipartUpload upload : uploads) {
-        S3Upload.abortUpload(location.withKey(upload.key()), upload.uploadId());
+        if (upload.key().startsWith(location.key())) {
+          S3Upload.abortUpload(location.withKey(upload.key()), upload.uploadId());
+        }
       }
     }
+  }
+
+  private static List<MultipartUpload> listUploads(S3Location location, @Nullable String prefix)
+      throws IOException {
+    ListMultipartUploadsRequest request =
+        ListMultipartUploadsRequest.builder()
+            .bucket(location.bucket())
+            .prefix(prefix)
+            .overrideConfiguration(location.createOverrides())
+            .build();
+    return location.sendRequest(
+        "list uploads of",
+        client -> client.listMultipartUploadsPaginator(request).uploads().stream().toList());
   }
 
   @Override

@@ -86,6 +86,28 @@ class S3FaultTest {
   }
 
   @Test
+  void abortsUploadsThatOnlyAListingWithoutPrefixReturns() throws IOException {
+    addReply(200, "<ListMultipartUploadsResult/>");
+    replies.add(exchange -> {
+      String prefix = requests.get(0).replaceFirst(".*prefix=([^&]*).*", "$1").replace("%2F", "/");
+      byte[] body =
+          ("<ListMultipartUploadsResult><Upload><Key>other/0</Key><UploadId>other</UploadId></Upload>"
+                  + "<Upload><Key>"
+                  + prefix
+                  + "0</Key><UploadId>own</UploadId></Upload></ListMultipartUploadsResult>")
+              .getBytes(UTF_8);
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+      exchange.close();
+    });
+    addReply(200, "");
+
+    store.abortUploads("build/");
+
+    assertThat(requests).hasSize(3).last().asString().startsWith("DELETE").contains("uploadId=own");
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void receiveBufferBoundsTheUnreadBytesOfDownload() throws IOException {
     int bufferBytes = 128 << 10;

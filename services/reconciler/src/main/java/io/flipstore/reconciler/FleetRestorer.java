@@ -46,6 +46,7 @@ final class FleetRestorer {
       ServerRecord record = restoreMember(server, stored);
       if (stored != null
           && stored.membership() == Membership.DECOMMISSIONED
+          && stored.diskId() != NO_REFUSED_DISK
           && fleet != null
           && fleet.revision() > routing.revision()) {
         laterDecommissions.add(stored.withNumber(server.number()));

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests with an {@code isReleased} parameter also run on the records of release 0.3.0. */
 class RestoreScenarioTest extends ScenarioFixture {
@@ -325,6 +326,18 @@ class RestoreScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void secondRestoreKeepsTheServersThatAForcedOneDidWithout() {
+    swapToBuilds(1);
+    cluster.isolatedZones.addAll(ZONES);
+    cluster.restoreFromWitnesses();
+    cluster.isolatedZones.clear();
+
+    cluster.restoreFromWitnesses();
+
+    assertThat(getReconciler().getStatus().servers()).hasSize(12);
+  }
+
+  @Test
   void purgeWaitsForTheDisksThatAForcedRestoreDidWithout() {
     swapToBuilds(2);
     cluster.servers.forEach(SimulatedServer::killProcess);
@@ -376,6 +389,36 @@ class RestoreScenarioTest extends ScenarioFixture {
 
     assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, false))
         .hasMessageContaining("is still served");
+  }
+
+  @Test
+  @ExpectedToFail("During a bucket outage, only coordinators and servers store a rollback")
+  void rollbackDuringABucketOutageSurvivesTheLossOfEveryDisk() {
+    BuildId target = swapToBuilds(2).getFirst();
+    cluster.blobStore.isDown = true;
+    rollBack(null);
+    loseServers();
+    cluster.blobStore.isDown = false;
+
+    cluster.restoreFromWitnesses();
+    cluster.addServers(ZONES, 2);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(getServedBuilds()).containsOnly(target);
+  }
+
+  @Test
+  @ExpectedToFail("The routing does not carry idempotency keys")
+  void rollbackDuringABucketOutageKeepsItsKey() {
+    BuildId target = swapToBuilds(3).get(1);
+    cluster.blobStore.isDown = true;
+    RollbackRequest request = new RollbackRequest(TABLE, null, "key");
+    assertOutcome(cluster.requestRollback(request).version(), SwapOutcome.LIVE);
+    cluster.blobStore.isDown = false;
+
+    restoreAndWait();
+
+    assertThat(cluster.requestRollback(request).buildId()).isEqualTo(target);
   }
 
   private void decommissionServer(SimulatedServer server) {

@@ -1,0 +1,14 @@
+# On MinIO, a purge left incomplete multipart uploads
+
+**Found by.** The project's own test against MinIO (K45).
+
+**How it showed.** Deleting a build aborted none of its incomplete uploads, which only files over 5 GB use.
+
+**Cause.** MinIO takes the prefix of a listing of uploads for a whole key.
+
+**Fix and cost.** If that listing is empty, the store lists the bucket's uploads and filters them, at the cost of one request per deleted
+build. Against a real MinIO, the second listing returned the upload, but no longer after MinIO had restarted, so that case remains. The rest
+of K45 is unchanged: a server's read and network buffers, the short delay before its cache is overwritten, and a killed builder's temporary
+files. No lookup can reach them, and the manual names them.
+
+**Test.** `S3FaultTest.abortsUploadsThatOnlyAListingWithoutPrefixReturns`.

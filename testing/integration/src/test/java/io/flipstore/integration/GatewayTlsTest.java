@@ -34,7 +34,7 @@ class GatewayTlsTest {
 
   @BeforeAll
   static void pushTable() throws Exception {
-    CLUSTER.pushTable("people", Map.of("key", "value"));
+    CLUSTER.pushTable("people", Map.of("key", "42"));
     configuration = CLUSTER.getLocalCluster().loadConfiguration();
     gateway = CLUSTER.getLocalCluster().getNode("gateway-a");
   }
@@ -42,7 +42,7 @@ class GatewayTlsTest {
   @Test
   void requiresTlsAndTokenOfJavaClient() {
     try (FlipstoreClient client = CLUSTER.prepareClient("a").build()) {
-      assertThat(client.get("people", "key").valueAsString()).isEqualTo("value");
+      assertThat(client.get("people", "key").valueAsString()).isEqualTo("42");
     }
     String bootstrap = CLUSTER.getLocalCluster().getBootstrap();
     assertThatThrownBy(() ->
@@ -62,7 +62,7 @@ class GatewayTlsTest {
 
   @Test
   void requiresTokenOverHttps() throws IOException {
-    assertThat(fetchValue(configuration)).asString(UTF_8).isEqualTo("value");
+    assertThat(fetchValue(configuration)).asString(UTF_8).isEqualTo("42");
     assertThatThrownBy(() -> fetchValue(configuration.withOverrides(List.of("token_file="))))
         .isInstanceOfSatisfying(
             HttpException.class, error -> assertThat(error.getStatus()).isEqualTo(401));
@@ -71,7 +71,7 @@ class GatewayTlsTest {
   @Test
   void requiresTokenOverRedisProtocol() {
     assertThatThrownBy(() -> getValue(null)).hasMessageContaining("NOAUTH");
-    assertThat(getValue(configuration.readToken().orElseThrow())).isEqualTo("value");
+    assertThat(getValue(configuration.readToken().orElseThrow())).isEqualTo("42");
   }
 
   @SuppressWarnings("deprecation") // The replacement takes key stores, not an SSLContext.

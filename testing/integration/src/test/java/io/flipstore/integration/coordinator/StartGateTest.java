@@ -122,7 +122,7 @@ class StartGateTest extends LoadedCoordinatorTestBase {
   @Test
   void restoreRecoversAcknowledgedPublishAfterAllDisksAreLost() throws Exception {
     cluster.testCluster.runCommand("coordinator", "restore").assertExitCode(1);
-    cluster.testCluster.pushTable("dropped", Map.of("key", "value"));
+    cluster.testCluster.pushTable("dropped", Map.of("key", "42"));
 
     cluster.network.blockLink(ProxyNetwork.SERVERS, CoordinatorCluster.BLOB_SERVICE);
     BuildId acknowledgedBuild = driver.publishGeneration(2).getFirst().buildId();

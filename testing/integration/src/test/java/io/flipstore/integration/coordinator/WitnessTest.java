@@ -84,7 +84,7 @@ class WitnessTest {
 
   @Test
   void dropIsAcknowledgedOnlyOnceTheBucketRecordsIt() throws Exception {
-    CLUSTER.pushTable("dropped", Map.of("key", "value"));
+    CLUSTER.pushTable("dropped", Map.of("key", "42"));
     nodes.killNode(BLOB_SERVICE_ID);
     assertThatThrownBy(() -> client.dropTable("dropped")).hasMessageContaining("Repeat the drop");
     assertThat(client.getTableStatus("dropped").isDropped()).isTrue();
@@ -162,7 +162,7 @@ class WitnessTest {
 
   @Test
   void restoreNamesDamagedRecordsAndKeepsWhatTheyProtected() throws Exception {
-    Path input = CLUSTER.writeCsv(Map.of("key", "value"));
+    Path input = CLUSTER.writeCsv(Map.of("key", "42"));
     for (String table : List.of("flipped", "oversized", "dropped", "failed")) {
       CLUSTER.runInProcess("push --wait", table, input).assertSuccess();
       CLUSTER.runInProcess("freeze", table).assertSuccess();

@@ -100,9 +100,15 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, A
   public Path writeCsv(Map<String, String> rows) throws IOException {
     Path file = Files.createTempFile(directory, "input", ".csv");
     try (BufferedWriter writer = Files.newBufferedWriter(file)) {
-      writer.write("key,value\n");
+      // With only two columns, the row "key","value" would be refused as a repeated header.
+      String unusedFields = rows.containsKey("key") ? ",unused1,unused2" : "";
+      writer.write("key,value" + unusedFields + "\n");
       for (Map.Entry<String, String> row : rows.entrySet()) {
-        writer.write(quoteField(row.getKey()) + "," + quoteField(row.getValue()) + "\n");
+        writer.write(
+            quoteField(row.getKey())
+                + ","
+                + quoteField(row.getValue())
+                + (unusedFields.isEmpty() ? "\n" : ",,\n"));
       }
     }
     return file;

@@ -11,3 +11,5 @@
 **Cost.** A command in a transaction reports `NOAUTH` only at `EXEC`.
 
 **Test.** `RespTransactionTest.endsATransactionWhoseTokenWasRevoked`.
+
+The report's script expects one error from `EXEC`, and stops at the array of errors that [replaced it](gateway-transaction-error-read-as-absent.md). It has to read the array's element instead.

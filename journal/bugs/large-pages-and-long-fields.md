@@ -14,6 +14,13 @@ far. An open CSV record is scanned again only once it has doubled.
 **Measured.** Four files of DuckDB 1.5.1, with 2.4 million values of 1 KB, build with `-Xmx1g` on 16 threads. One of them builds
 with `-Xmx512m`, also as PyArrow 25 and Polars 1.44 write it.
 
+Spark's readers allocate 4,096 rows for every column, so the builder lowers that count for wide files (`SparkInputTest`). 5,000 rows of
+2,000 columns then built on Spark with a heap of 1 GB, in 86 s on three cores of a busy machine. The quoted fields of `ingest-K33`
+took 9.3 s of CPU time, against 4.1 s without line breaks; the report had 43.7 s and 5.9 s.
+
+**Cost.** None was measurable. For 5 million rows on three cores at load 45, alternating, release 0.3.0 took 4.7 to 6.3 s as CSV and
+5.7 to 6.2 s as Parquet. This code took 4.4 to 5.3 s and 5.5 to 6.2 s.
+
 **Open.** Hardwood decodes a page whole. A page of 600 MB of repeated values is now refused with its size and the way to proceed,
 before any allocation, but it does not build in a smaller heap. The script `ingest-K33` requires that it does.
 

@@ -30,6 +30,8 @@ final class ParityCases {
   /** The expected outcome of a sample: whatever {@code flipstore build} does, or a refusal. */
   static final String SAMPLE = "sample";
 
+  static final String OPEN_QUOTE_TABLE = "comment_quote";
+
   /**
    * @param localInput what {@code flipstore build} reads, with the dialect {@code csv}
    * @param expectedError empty if both builders must give the same records
@@ -252,6 +254,13 @@ final class ParityCases {
         writeText("comment/a.csv", "key,value\n" + "a,\u00e9\u20ac\n".repeat(200_000)),
         comment,
         "");
+    // BuilderParityTest checks this result in a test of its own.
+    addCase(
+        OPEN_QUOTE_TABLE,
+        "csv",
+        directory.resolve("open_quote"),
+        Map.of("comment", "#"),
+        "a quote is not closed");
     addCase("comment_latin1", "csv", directory.resolve("latin1"), comment, "not valid UTF-8");
     addCase("comment_zeros", "csv", directory.resolve("zero_tail"), comment, "zero byte");
     addCase("comment_field", "csv", directory.resolve("extra_field"), comment, "a.csv");

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.sql.Dataset;
@@ -209,6 +210,19 @@ class SparkInputTest {
                 .totals()
                 .getRawBytes())
         .isEqualTo(1);
+  }
+
+  @Test
+  void wideFileGetsSmallerBatches() throws IOException {
+    String[] columns =
+        IntStream.range(0, 256).mapToObj(index -> "id AS c" + index).toArray(String[]::new);
+    SESSION.range(0, 1, 1, 1).selectExpr(columns).write().parquet(directory + "/wide");
+    SparkSession session = SESSION.newSession();
+
+    new SparkInput(session, "parquet", Map.of(), LiveManifestLookup.NONE, directory + "/wide")
+        .loadRows();
+
+    assertThat(session.conf().get("spark.sql.parquet.columnarReaderBatchSize")).isEqualTo("2049");
   }
 
   private String writeFile(String name, String text) throws IOException {

@@ -1,6 +1,7 @@
 package io.flipstore.promisecheck.scenarios;
 
 import static io.flipstore.promisecheck.check.Conditions.expectTrue;
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
 import static io.flipstore.promisecheck.history.Content.FIRST;
 import static io.flipstore.promisecheck.history.Content.FOURTH;
 import static io.flipstore.promisecheck.history.Content.OTHER;
@@ -86,7 +87,26 @@ record OldState(Cluster cluster, Operator operator, Load load) {
         cluster.sumServerMetric("downloaded_bytes_total", "server") == 0,
         "no download from a peer");
     cluster.healNetwork();
+    checkTables();
+  }
 
+  /** Restores the coordinators from records that only the old installation has written. */
+  void restoreAndCheckState() {
+    cluster.upgradeInstallation();
+    cluster.eraseDisks("coordinator");
+    cluster.startNodes("blob-service");
+    cluster.launchNodes("coordinator", "server", "gateway");
+    // The restore is refused until most servers answer.
+    waitUntil(
+        "a successful restore",
+        () -> operator.startCommand("coordinator", "restore").isSuccessful());
+    cluster.waitUntilReady(Cluster.ALL_NODES);
+    load.getCallers().startJavaCallers();
+    load.expectRecovery(LIVE);
+    checkTables();
+  }
+
+  private void checkTables() {
     operator.startCommand("get", DROPPED.table(), "key").expectFailure();
     operator.completeSwap(DROPPED.withGeneration(2));
     JsonNode policy = operator.runCommand("policy", TABLE);

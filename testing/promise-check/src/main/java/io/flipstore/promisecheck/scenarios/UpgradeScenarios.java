@@ -41,6 +41,20 @@ record UpgradeScenarios(Cluster cluster, Operator operator, Load load) {
     state.upgradeAndCheckState();
   }
 
+  @Scenario(coordinatorCount = 3, startsStopped = true)
+  void upgradeFromFixtureOfThirdRelease() throws IOException {
+    OldState state = new OldState(cluster, operator, load);
+    state.extractFixture("92bf9f96");
+    state.upgradeAndCheckState();
+  }
+
+  @Scenario(coordinatorCount = 3, startsStopped = true)
+  void upgradeFromFixtureByRestore() throws IOException {
+    OldState state = new OldState(cluster, operator, load);
+    state.extractFixture("92bf9f96");
+    state.restoreAndCheckState();
+  }
+
   /** The old gateway stands for the deployed clients, which are upgraded last. */
   @Scenario(groupsPerZone = 2, coordinatorCount = 3, isUpgrade = true, mixesReleases = true)
   void upgradeOneNodeAtATime() {

@@ -72,13 +72,6 @@ public final class PromiseCheck implements Callable<Integer> {
           "Processes of all running scenarios. Default: ${DEFAULT-VALUE}, from the cores and memory.")
   private int maxProcessCount = computeMaxProcessCount();
 
-  @Option(
-      names = "--start-within",
-      paramLabel = "SECONDS",
-      description =
-          "Skip the long scenarios and those that cannot start within this time. Default: no limit.")
-  private long startWithinSeconds = Long.MAX_VALUE;
-
   @Option(names = "--list", description = "Print the names of the scenarios.")
   private boolean isListRequested;
 
@@ -147,19 +140,14 @@ public final class PromiseCheck implements Callable<Integer> {
     for (ScenarioDefinition scenario : scenarios) {
       // The scenario's own process and one command run beside the nodes.
       int processCount = Math.min(maxProcessCount, scenario.getShape().getNodeCount() + 2);
-      long remainingSeconds = startWithinSeconds - getElapsedSeconds(startNanos);
       if (scenario.getOptions().isUpgrade() && oldInstallationDirectory == null) {
         System.out.println("SKIP " + scenario.getName() + ": needs --old-installation");
       } else if (scenario.getOptions().mixesReleases()
           && new Installation(requireNonNull(oldInstallationDirectory)).isFirstRelease()) {
         System.out.println(
             "SKIP " + scenario.getName() + ": needs an --old-installation of 0.2.0 or later");
-      } else if (scenario.getOptions().isLong() && startWithinSeconds != Long.MAX_VALUE) {
-        System.out.println("SKIP " + scenario.getName() + ": too long for --start-within");
-      } else if (remainingSeconds <= 0
-          || !processPermits.tryAcquire(processCount, remainingSeconds, TimeUnit.SECONDS)) {
-        System.out.println("SKIP " + scenario.getName() + ": --start-within has passed");
       } else {
+        processPermits.acquire(processCount);
         results.add(
             startScenario(scenario, runDirectory.resolve(scenario.getName()))
                 .whenComplete((_, _) -> processPermits.release(processCount)));

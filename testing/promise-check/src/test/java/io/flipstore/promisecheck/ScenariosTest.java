@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.flipstore.promisecheck.cluster.Network;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,20 +28,23 @@ class ScenariosTest {
 
   @Test
   void keepsPromises() throws Exception {
-    int defaultSeconds = Math.min(120, 30 * Runtime.getRuntime().availableProcessors());
-    runPromiseCheck(
-        0,
-        "--start-within=" + Integer.getInteger("flipstore.test.promise.seconds", defaultSeconds));
+    String setName = System.getProperty("flipstore.test.promise.set", "quick");
+    List<String> names =
+        Files.readAllLines(
+            PROJECT_DIRECTORY.resolve("testing/promise-check/" + setName + "-scenarios.txt"));
+
+    assertThat(runPromiseCheck(0, names))
+        .contains("\n" + names.size() + " passed, 0 failed, 0 skipped");
   }
 
   @Test
   void opensStateOfEachRelease() throws Exception {
-    runPromiseCheck(0, "upgrade-from-fixture");
+    runPromiseCheck(0, List.of("upgrade-from-fixture"));
   }
 
   @Test
   void detectsPlantedViolationOfEachPromise() throws Exception {
-    assertThat(runPromiseCheck(1, "plant-"))
+    assertThat(runPromiseCheck(1, List.of("plant-")))
         .contains(
             "P1_PUBLISHED_CONTENT",
             "P1_MATCHING_CHAIN",
@@ -48,15 +54,15 @@ class ScenariosTest {
         .doesNotContain("PlantedViolations.java");
   }
 
-  private static String runPromiseCheck(int expectedExitCode, String argument) throws Exception {
-    Process process =
-        new ProcessBuilder(
+  private static String runPromiseCheck(int expectedExitCode, List<String> names) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 PROJECT_DIRECTORY.resolve("bin/promise-check").toString(),
                 "--installation="
-                    + PROJECT_DIRECTORY.resolve("tools/distribution/target/flipstore"),
-                argument)
-            .redirectErrorStream(true)
-            .start();
+                    + PROJECT_DIRECTORY.resolve("tools/distribution/target/flipstore")));
+    command.addAll(names);
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     System.out.print(output);
     assertThat(process.waitFor()).as("%s", output).isEqualTo(expectedExitCode);

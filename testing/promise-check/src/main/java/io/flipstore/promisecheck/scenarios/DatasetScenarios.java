@@ -131,7 +131,7 @@ record DatasetScenarios(Cluster cluster, Operator operator, Load load) {
   }
 
   /** One table fails the row count check at publish, and then the canary check. */
-  @Scenario(confinesGateways = true, isEssential = true)
+  @Scenario(confinesGateways = true)
   void refuseOneTableOfDataset() {
     serveFirstGeneration();
     Content personIds = getContent(PERSON_IDS, 2);

@@ -17,8 +17,7 @@ record NetworkScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(
       groupsPerZone = {1, 2},
       coordinatorCount = 3,
-      deadlineSeconds = 40,
-      isEssential = true)
+      deadlineSeconds = 40)
   void isolateZonePastDeadline() {
     load.allowErrors("gateway-c");
     cluster.isolateNodes("zone-c");

@@ -27,7 +27,7 @@ record PatchScenarios(Cluster cluster, Operator operator, Load load, PatchedSwap
   }
 
   /** The first build's patches are damaged before its publish, and the second's after it. */
-  @Scenario(confinesGateways = true, isEssential = true)
+  @Scenario(confinesGateways = true)
   void damagePatches() throws IOException {
     operator.completeSwap(BASE);
     damagePatchFiles(operator.buildContent(PATCHED));

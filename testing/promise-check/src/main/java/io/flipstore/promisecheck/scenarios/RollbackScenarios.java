@@ -19,9 +19,7 @@ import java.util.List;
 
 /** What a rollback serves, whom it reaches, and what commands report after it. */
 record RollbackScenarios(Cluster cluster, Operator operator, Load load) {
-  @Scenario(
-      groupsPerZone = {1, 2},
-      isEssential = true)
+  @Scenario(groupsPerZone = {1, 2})
   void rollBackWithDeadZone() {
     operator.completeSwap(SECOND);
     cluster.killNodes("server-c");

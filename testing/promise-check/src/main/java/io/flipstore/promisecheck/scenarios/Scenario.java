@@ -43,9 +43,6 @@ public @interface Scenario {
   /** Whether the method starts with no running node, no table and no caller. */
   boolean startsStopped() default false;
 
-  /** Whether the scenario takes several minutes, and so runs only without a time limit. */
+  /** Whether the scenario takes several minutes, and so starts first. */
   boolean isLong() default false;
-
-  /** Whether the scenario starts before the others, and so runs even under a short time limit. */
-  boolean isEssential() default false;
 }

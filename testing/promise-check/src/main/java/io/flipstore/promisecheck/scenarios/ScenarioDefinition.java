@@ -36,17 +36,13 @@ public record ScenarioDefinition(Method method, int groupsPerZone) {
           UpgradeScenarios.class,
           UpgradeOrderScenarios.class);
 
-  /**
-   * Returns the long scenarios, the essential ones, those that wait for a deadline, then the
-   * others.
-   */
+  /** Returns the long scenarios, those that wait for a deadline, then the others. */
   public static List<ScenarioDefinition> listScenarios() {
     return SCENARIO_CLASSES.stream()
         .flatMap(ScenarioDefinition::streamDefinitions)
         .sorted(
             Comparator.comparing(
                     (ScenarioDefinition definition) -> !definition.getOptions().isLong())
-                .thenComparing(definition -> !definition.getOptions().isEssential())
                 .thenComparingInt(definition -> definition.getOptions().deadlineSeconds())
                 .thenComparingInt(definition -> -definition.getOptions().coordinatorCount())
                 .thenComparing(ScenarioDefinition::getName))

@@ -22,8 +22,7 @@ record SwapScenarios(Cluster cluster, Operator operator, Load load) {
       serversPerGroup = 2,
       gatewayZones = {"a", "b", "c"},
       confinesGateways = true,
-      settings = "server.transfer_rate=4MB",
-      isEssential = true)
+      settings = "server.transfer_rate=4MB")
   void swapOverlappingTables() {
     operator.completeSwap(OTHER);
     load.addTable(OTHER);
@@ -36,7 +35,7 @@ record SwapScenarios(Cluster cluster, Operator operator, Load load) {
     load.expectServed(OTHER.withGeneration(2));
   }
 
-  @Scenario(confinesGateways = true, isEssential = true)
+  @Scenario(confinesGateways = true)
   void swapSimilarBuilds() {
     for (Content content : List.of(SECOND.withChangedPercent(8), THIRD.withChangedPercent(8))) {
       operator.completeSwap(content);

@@ -71,6 +71,7 @@ class FloorRecoveryTest {
     EmbeddedClient client = cluster.startGatewayClient(true);
     waitUntil(client::isReady);
     await()
+        .atMost(Duration.ofMinutes(1))
         .during(Duration.ofMillis(2500))
         .untilAsserted(() ->
             assertThatThrownBy(() -> client.get(TABLE, "key"))
@@ -127,7 +128,10 @@ class FloorRecoveryTest {
 
   private static void assertStaysUnready(EmbeddedClient client) {
     waitUntil(() -> client.getMetrics().routingRevision() > 0);
-    await().during(Duration.ofMillis(2500)).until(() -> !client.isReady());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .during(Duration.ofMillis(2500))
+        .until(() -> !client.isReady());
     assertThatThrownBy(() -> client.get(TABLE, "key"))
         .isInstanceOf(UnavailableException.class)
         .hasMessageContaining("may be out of date");

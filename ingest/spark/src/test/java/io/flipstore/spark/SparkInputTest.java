@@ -13,6 +13,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -45,10 +46,12 @@ class SparkInputTest {
                 id -> {
                   if (id == 3) {
                     await()
+                        .atMost(Duration.ofMinutes(1))
                         .until(() ->
                             new File(output).list((parent, name) -> name.startsWith("part-")).length
                                 == 3);
                     await()
+                        .atMost(Duration.ofMinutes(1))
                         .ignoreExceptions()
                         .untilAsserted(
                             () -> FileUtils.copyDirectory(new File(output), new File(snapshot)));

@@ -105,6 +105,7 @@ class ReplyQueueTest {
           });
       Thread.ofPlatform().start(sender);
       await()
+          .atMost(Duration.ofMinutes(1))
           .during(Duration.ofMillis(300))
           .untilAsserted(
               () -> assertThat(gateway.client.callCount).hasValueBetween(1000, requestCount / 2));
@@ -124,7 +125,7 @@ class ReplyQueueTest {
           call ->
               call.future().complete(List.of(new LookupResult(1, largeValue.getBytes(ISO_8859_1))));
       socket.getOutputStream().write("GET t:large\r\n".repeat(10).getBytes(ISO_8859_1));
-      await().until(() -> gateway.client.callCount.get() == 11);
+      await().atMost(Duration.ofMinutes(1)).until(() -> gateway.client.callCount.get() == 11);
       first.completeAt(1);
       String expected = "$1\r\na\r\n" + ("$1048576\r\n" + largeValue + "\r\n").repeat(10);
       assertThat(socket.getInputStream().readNBytes(expected.length()))

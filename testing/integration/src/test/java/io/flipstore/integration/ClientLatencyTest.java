@@ -103,7 +103,8 @@ class ClientLatencyTest {
   void pushAndVersionsPrintThePauseDuringASwap() throws Exception {
     LocalCluster nodes = CLUSTER.getLocalCluster();
     CLUSTER.pushTable("swapped", Map.of(BackgroundLookups.PRESENT_KEY, "1"));
-    CLUSTER.runInProcess("policy swapped --soak-time 4s").assertSuccess();
+    // The swap cannot end before the pause, however slow the machine is.
+    CLUSTER.runInProcess("policy swapped --soak-time 10m").assertSuccess();
     try (var _ = new BackgroundLookups(CLUSTER.prepareClient("a").build(), "swapped")) {
       waitForMetrics("flipstore_client_lookup_seconds_count{table='swapped'");
       RunningCommand push =
@@ -116,6 +117,7 @@ class ClientLatencyTest {
       nodes.pauseNode("server-a-0");
       Thread.sleep(1000);
       nodes.resumeNode("server-a-0");
+      CLUSTER.runInProcess("policy swapped --soak-time 4s").assertSuccess();
 
       assertThat(push.waitForResult().assertSuccess().stdout())
           .containsPattern("before the swap: p90 [0-9.]+ ms, p99 [0-9.]+ ms")

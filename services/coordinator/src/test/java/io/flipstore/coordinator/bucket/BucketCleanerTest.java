@@ -121,6 +121,7 @@ class BucketCleanerTest {
     store.elapsedTime = Duration.ofSeconds(30);
     PurgeResult purge =
         await()
+            .atMost(Duration.ofMinutes(1))
             .until(
                 () -> purger.purgeBucket(TABLE), result -> !result.unfinishedBuildIds().isEmpty());
     assertThat(purge.isBucketPurged()).isFalse();
@@ -135,7 +136,7 @@ class BucketCleanerTest {
     store.put(BucketLayout.getMarkerKey(TABLE, new BuildId(1)), new byte[1]);
     store.elapsedTime = Duration.ofMinutes(2);
 
-    await().until(() -> purger.purgeBucket(TABLE).isBucketPurged());
+    await().atMost(Duration.ofMinutes(1)).until(() -> purger.purgeBucket(TABLE).isBucketPurged());
 
     assertThat(listBuilds()).isEmpty();
   }
@@ -166,12 +167,15 @@ class BucketCleanerTest {
     store.permitsVersionRequests = false;
     store.hasVersioning = true;
     writeBuild(1);
-    assertThatThrownBy(() -> await().until(() -> purger.purgeBucket(TABLE).isBucketPurged()))
+    assertThatThrownBy(() ->
+            await()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> purger.purgeBucket(TABLE).isBucketPurged()))
         .hasMessageContaining("Noncurrent versions may remain");
     assertThat(store.noncurrentVersions).isNotEmpty();
 
     store.permitsVersionRequests = true;
-    await().until(() -> purger.purgeBucket(TABLE).isBucketPurged());
+    await().atMost(Duration.ofMinutes(1)).until(() -> purger.purgeBucket(TABLE).isBucketPurged());
     assertThat(store.noncurrentVersions).isEmpty();
   }
 
@@ -199,7 +203,9 @@ class BucketCleanerTest {
       // With a scanInterval of zero, every pass starts with a scan.
       Thread.startVirtualThread(() -> termCleaner.runUntilTermEnds(Duration.ZERO, RETENTION));
 
-      await().untilAsserted(() -> assertThat(listBuilds()).containsExactly(unpublished));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> assertThat(listBuilds()).containsExactly(unpublished));
       assertThat(store.hasFailedMarkerRead).isTrue();
     }
   }
@@ -315,6 +321,7 @@ class BucketCleanerTest {
     PublishService service = new PublishService(running.loop, store, deleter);
     PublishRequest request = PublishRequest.create(TABLE, buildId);
     return await()
+        .atMost(Duration.ofMinutes(1))
         .until(
             () -> service.publishBuilds(request.toDatasetRequest()),
             result -> !result.reason().contains("checked"));

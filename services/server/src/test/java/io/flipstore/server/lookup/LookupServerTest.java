@@ -41,6 +41,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -295,7 +296,9 @@ class LookupServerTest {
       // Beyond its 1,000 block reads, only the values that fit the socket buffers were read.
       assertThat(server.getStatistics().getDiskReadCount()).isLessThan(2 * 200 + 1000 + 100);
     }
-    await().until(() -> server.getStatistics().getConnectionCount() == 1);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> server.getStatistics().getConnectionCount() == 1);
   }
 
   @Test

@@ -102,6 +102,7 @@ class DatasetCommandsTest {
     PathUtils.deleteDirectory(nodes.getDataDirectory(COORDINATOR));
     nodes.launchNode(COORDINATOR);
     prepareWait().untilAsserted(() -> runCommand("coordinator restore"));
+    prepareWait().untilAsserted(() -> runCommand("status")); // The election follows the restore.
   }
 
   private static String buildValue(String table, String value) throws IOException {

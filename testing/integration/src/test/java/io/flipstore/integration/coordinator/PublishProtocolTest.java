@@ -62,6 +62,7 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
     assertThat(
             cluster.testCluster.fetchMetric(
                 cluster.waitForFullQuorum(), "flipstore_coordinator_deadline_slack_seconds"))
+        .isNotNegative() // It is 0 once the swap counts as stalled.
         .isLessThan(1800);
 
     driver.publishGeneration(3);
@@ -89,7 +90,7 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
   @Test
   void numberThatNamesAnotherBuildInTheBucketIsSkipped() throws Exception {
     String table = "conflict";
-    Path input = cluster.testCluster.writeCsv(Map.of("key", "value"));
+    Path input = cluster.testCluster.writeCsv(Map.of("key", "42"));
     try (BlobStore store = cluster.testCluster.openBlobStore()) {
       new BuildRepository(store)
           .createPublishRecord(
@@ -98,7 +99,7 @@ class PublishProtocolTest extends LoadedCoordinatorTestBase {
 
     assertThat(cluster.testCluster.runCommand("push", table, input).assertExitCode(1).stderr())
         .contains("already has a publish record for version 1");
-    assertThat(cluster.testCluster.pushTable(table, Map.of("key", "value"))).isEqualTo(2);
+    assertThat(cluster.testCluster.pushTable(table, Map.of("key", "42"))).isEqualTo(2);
   }
 
   @Test

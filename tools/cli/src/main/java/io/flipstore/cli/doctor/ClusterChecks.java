@@ -36,26 +36,31 @@ final class ClusterChecks {
   static void checkBucket(Configuration configuration, Findings findings) throws IOException {
     BlobStoreSettings settings =
         configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS);
-    for (BlobStoreSettings endpointSettings : settings.splitByEndpoint()) {
-      checkEndpoint(endpointSettings, findings);
+    List<String> problems = new ArrayList<>();
+    for (BlobStoreSettings endpoint : settings.splitByEndpoint()) {
+      findEndpointProblem(endpoint).ifPresent(problem -> problems.add(endpoint + " " + problem));
+    }
+    problems.forEach(findings::addError);
+    if (problems.isEmpty()) {
+      findings.addOk(settings + ": put, conditional put, range read and list work");
     }
   }
 
-  private static void checkEndpoint(BlobStoreSettings settings, Findings findings)
+  private static Optional<String> findEndpointProblem(BlobStoreSettings settings)
       throws IOException {
     String key = "doctor/" + UUID.randomUUID();
     try (BlobStore store = BlobStore.open(settings)) {
       store.put(key, new byte[] {1, 2, 3});
       try (InputStream range = store.openRange(key, 1, 1, TIMEOUT)) {
         if (!Arrays.equals(range.readAllBytes(), new byte[] {2})) {
-          findings.addError(settings + " returned the wrong bytes for a range request");
-        } else if (store.list(key).isEmpty()) {
-          findings.addError(settings + " does not list an object right after it was written");
-        } else if (store.putIfAbsent(key, new byte[] {4})) {
-          findings.addError(settings + " ignores If-None-Match, which publishing depends on");
-        } else {
-          findings.addOk(settings + ": put, conditional put, range read and list work");
+          return Optional.of("returned the wrong bytes for a range request");
         }
+        if (store.list(key).isEmpty()) {
+          return Optional.of("does not list an object right after it was written");
+        }
+        return store.putIfAbsent(key, new byte[] {4})
+            ? Optional.of("ignores If-None-Match, which publishing depends on")
+            : Optional.empty();
       } finally {
         store.delete(key);
       }

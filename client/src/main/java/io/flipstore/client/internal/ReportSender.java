@@ -41,6 +41,8 @@ final class ReportSender {
       System.nanoTime() - ThreadLocalRandom.current().nextLong(MAX_INTERVAL_NANOS);
   private long intervalNanos;
   private long reportedLookupCount;
+  private boolean hasUnsentFailure;
+  private long firstFailureNanos;
 
   ReportSender(ConnectionPool pool, LookupRecorder recorder) {
     this.pool = pool;
@@ -55,7 +57,11 @@ final class ReportSender {
             ? MAX_INTERVAL_NANOS
             : intervalNanos)) {
       reportedLookupCount = lookupCount;
-      sendReport(nowNanos);
+      collectCounts(nowNanos);
+      Connection collector = findCollector(nowNanos);
+      if (collector != null && confirmCollector(collector, nowNanos)) {
+        writeReports(collector, nowNanos);
+      }
     } else {
       collectCounts(nowNanos);
     }
@@ -63,13 +69,32 @@ final class ReportSender {
 
   /** Keeps the counts while no server answers. Discards them if only older releases do. */
   void sendReport(long nowNanos) {
-    long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
     collectCounts(nowNanos);
     Connection collector = findCollector(nowNanos);
-    if (collector == null) {
-      return;
+    if (collector != null) {
+      writeReports(collector, nowNanos);
     }
-    List<LookupReport> reports = unsent.drainReports(zone, nowMillis);
+  }
+
+  /**
+   * Returns false, after a ping, unless {@code collector} has sent something since the first unsent
+   * failure. A server dates a report when it reads it, so one that is paused would date it late.
+   */
+  private boolean confirmCollector(Connection collector, long nowNanos) {
+    if (!hasUnsentFailure
+        || !collector.acceptsReports()
+        || collector.getNanosSinceInput(nowNanos) < nowNanos - firstFailureNanos) {
+      return true;
+    }
+    if (collector.getReplyWaitNanos(nowNanos) == 0) {
+      collector.writePing(nowNanos);
+    }
+    return false;
+  }
+
+  private void writeReports(Connection collector, long nowNanos) {
+    List<LookupReport> reports = unsent.drainReports(zone, TimeUnit.NANOSECONDS.toMillis(nowNanos));
+    hasUnsentFailure = false;
     if (!reports.isEmpty() && collector.acceptsReports()) {
       long sizeBytes = 0;
       for (LookupReport report : reports) {
@@ -84,7 +109,15 @@ final class ReportSender {
 
   private void collectCounts(long nowNanos) {
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
-    recorder.drainCounts().forEach((table, counts) -> unsent.addCounts(nowMillis, table, counts));
+    recorder
+        .drainCounts()
+        .forEach((table, counts) -> {
+          unsent.addCounts(nowMillis, table, counts);
+          if (counts.getErrorCount() > 0 && !hasUnsentFailure) {
+            hasUnsentFailure = true;
+            firstFailureNanos = nowNanos;
+          }
+        });
   }
 
   private @Nullable Connection findCollector(long nowNanos) {

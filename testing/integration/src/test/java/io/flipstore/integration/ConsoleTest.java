@@ -39,6 +39,7 @@ import io.flipstore.runtime.http.HttpService;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -162,6 +163,42 @@ class ConsoleTest {
     }
   }
 
+  @Test
+  void newLeaderShowsNoBytesToDownload() throws IOException {
+    awaitedServerCount = 333;
+    try (HttpService service = startConsole(false);
+        Browser browser = new Browser()) {
+      browser.openPage("http://127.0.0.1:" + service.getAddress().getPort());
+
+      browser.waitForText("#swaps", "The progress of server-7 is unknown");
+      browser.runScript("document.querySelector('[data-id=server-0]').click()");
+      browser.waitForText("#server-details", "To download");
+      assertThat(browser.getText("#server-details")).doesNotContainPattern("To download\\s+0 B");
+    }
+  }
+
+  @Test
+  void failureWarningOutlastsTheCoordinator() throws IOException {
+    LookupHistogram failure = new LookupHistogram();
+    failure.recordCall(1_000_000_000, 0, 0, 1);
+    latency.addReport(new LookupReport("b", Map.of("cookies", failure), 60_000), NOW_MILLIS);
+    try (Browser browser = new Browser()) {
+      try (HttpService service = startConsole(false)) {
+        browser.openPage("http://127.0.0.1:" + service.getAddress().getPort());
+        browser.waitForText("#warnings", "Failed lookups");
+      }
+
+      // After 4 s, the page has been rendered with the result of a failed latency request.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() ->
+              browser.getText("#connection-error").matches("(?s).*updated .*([4-9]|\\d\\d)s.*"));
+
+      assertThat(browser.getText(".stale #warnings")).contains("Failed lookups");
+      assertThat(browser.getText("#tables")).contains("24 h: 1 failed");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void asksForTokenWithTlsOrForeignHostName(boolean isTokenAlwaysRequired) throws IOException {
@@ -195,7 +232,7 @@ class ConsoleTest {
     new ConsoleRoutes(
             this::createStatus,
             () -> List.of(leader),
-            ConsoleTest::createTable,
+            this::createTable,
             latency,
             isTokenAlwaysRequired)
         .addTo(service);
@@ -222,14 +259,14 @@ class ConsoleTest {
                     0,
                     0))
             .toList(),
-        tableNames.stream().map(ConsoleTest::createTable).toList(),
+        tableNames.stream().map(this::createTable).toList(),
         IntStream.range(0, 1000).mapToObj(ConsoleTest::createServer).toList(),
         List.of(),
         List.of(new ClusterEvent(1, 0, true, false, MARKUP)),
         null);
   }
 
-  private static TableStatus createTable(String name) {
+  private TableStatus createTable(String name) {
     WorstLatency slow = new WorstLatency(1_200_000, 1_250_000, "eu-central-1a", 12_345);
     VersionStatus pending =
         new VersionStatus(
@@ -251,8 +288,10 @@ class ConsoleTest {
             false,
             new VersionTimings(0, 0, 0L, 0L, Map.of(), null, 600_000L, 90_000L),
             null,
-            ZONES.stream().map(zone -> new ZoneProgress(zone, zone.equals("a"), 1, 2, 8)).toList(),
-            List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP)),
+            ZONES.stream()
+                .map(zone -> new ZoneProgress(zone, zone.equals("a"), 1, 2, 8, false))
+                .toList(),
+            List.of(new SwapBlocker("server-7", "b", 1, true, MARKUP, awaitedServerCount > 0)),
             null,
             new SwapLatency(slow, slow),
             null);
@@ -282,7 +321,7 @@ class ConsoleTest {
         "",
         "",
         isUnavailable ? ServerHealth.UNAVAILABLE : ServerHealth.SERVING,
-        100L,
+        index == 0 ? null : 100L,
         1000,
         index % 5,
         false,

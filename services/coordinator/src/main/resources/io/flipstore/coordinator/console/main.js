@@ -81,8 +81,8 @@ async function refreshStatus() {
 }
 
 async function refreshLatencies() {
-  // refreshStatus reports the same failures.
-  latencies = await fetchDocument("console/latency").catch(() => []);
+  // refreshStatus reports the same failures, and dims the last state.
+  latencies = await fetchDocument("console/latency").catch(() => latencies);
 }
 
 async function refreshCoordinators() {

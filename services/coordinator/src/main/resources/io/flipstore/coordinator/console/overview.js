@@ -34,7 +34,7 @@ export function renderSummary(sample, earlierSample, latencies, connection) {
   updateChildren(
     getElement("#summary"),
     createDescriptions({
-      "Highest client p99": formatWorstP99(latencies),
+      "Highest client p99": hideIfStale(formatWorstP99(latencies)),
       "Live servers": hideIfStale(
         countServers("awaited_server_count") > 0
           ? "reconnecting"

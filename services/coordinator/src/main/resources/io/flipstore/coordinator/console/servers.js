@@ -5,7 +5,7 @@ import {
   getElement,
   updateChildren,
 } from "./dom.js";
-import { formatBytes, formatDuration, formatLatency } from "./format.js";
+import { formatBytes, formatDuration, formatLatency, UNKNOWN } from "./format.js";
 
 const STATE_CLASSES = {
   "up to date": "ok",
@@ -131,7 +131,8 @@ function describeServer(server) {
     "Heartbeat age": formatDuration(server.heartbeat_age_millis),
     "Lease remaining": formatDuration(server.lease_remaining_millis),
     Assigned: formatBytes(server.assigned_bytes),
-    "To download": formatBytes(server.pending_bytes),
+    "To download":
+      server.heartbeat_age_millis === null ? UNKNOWN : formatBytes(server.pending_bytes),
     "Disk free": formatBytes(server.resources?.disk_free_bytes),
     "Disk read p99": formatLatency(server.resources?.read_latency_p99_micros),
     Problems: server.problems.join("; ") || "none",

@@ -109,6 +109,7 @@ interface SwapBlocker {
   server_id: string;
   remaining_bytes: number;
   is_faulty: boolean;
+  is_progress_unknown: boolean;
   reason: string;
 }
 

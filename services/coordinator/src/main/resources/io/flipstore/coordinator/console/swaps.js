@@ -93,7 +93,9 @@ function createPanel(title, description, progress, blockers) {
       createElement(
         "li",
         { class: blocker.is_faulty ? "warning" : "inactive" },
-        `${blocker.server_id} has ${formatBytes(blocker.remaining_bytes)} left: ${blocker.reason}`,
+        blocker.is_progress_unknown
+          ? `The progress of ${blocker.server_id} is unknown: ${blocker.reason}`
+          : `${blocker.server_id} has ${formatBytes(blocker.remaining_bytes)} left: ${blocker.reason}`,
       ),
     );
   return createElement(

@@ -255,12 +255,15 @@ public final class StatusReporter {
       return new Replacement(
           SwapOutcome.DROPPED, "the table was dropped after the version went live");
     }
+    boolean isRolledBack = version.hasFlag(VersionRecord.Flag.ABANDONED);
     for (Version named : version.datasetVersion.getTableVersions()) {
       Version current = named.table.findCurrentVersion();
       if ((named.equals(version) || !named.publication.isCarried())
           && current != null
           && !current.buildId.equals(named.buildId)) {
-        boolean isRolledBack = version.hasFlag(VersionRecord.Flag.ABANDONED);
+        if (!isRolledBack && named.table.getActiveVersions().containsValue(named.number)) {
+          return null; // Some zone has not flipped yet.
+        }
         return new Replacement(
             isRolledBack ? SwapOutcome.ROLLED_BACK : SwapOutcome.REPLACED,
             "it went live, but %stable %s now has version %d (build %s)"
@@ -271,7 +274,14 @@ public final class StatusReporter {
                     current.buildId));
       }
     }
-    return null;
+    Version current = version.table.findCurrentVersion();
+    return !isRolledBack || current == null || current.number <= version.number
+        ? null
+        : new Replacement(
+            SwapOutcome.ROLLED_BACK,
+            "it went live, but was rolled back; version %d has the same build"
+                .formatted(current.number),
+            /* isLiveAgain= */ true);
   }
 
   private static List<Version> getCurrentVersions(Table table) {

@@ -60,7 +60,7 @@ public final class SwapProgress {
         new Coverage(cluster, version, zone));
   }
 
-  private static ZoneProgress getZoneProgress(
+  private ZoneProgress getZoneProgress(
       Placement placement, Zone zone, boolean isActive, Coverage coverage) {
     long totalBytes = 0;
     long remainingBytes = 0;
@@ -76,7 +76,8 @@ public final class SwapProgress {
         isActive,
         totalBytes - remainingBytes,
         totalBytes,
-        coverage.countCoveredPartitions());
+        coverage.countCoveredPartitions(),
+        zone.getServers().stream().anyMatch(cluster::isAwaitingReport));
   }
 
   @Nullable StagedBuildStatus findStagedBuildStatus(Table table) {
@@ -134,7 +135,8 @@ public final class SwapProgress {
                 isFaulty(allocation),
                 cluster
                     .getTable(allocation.placement.table)
-                    .qualifyReason(describeAllocation(allocation))))
+                    .qualifyReason(describeAllocation(allocation)),
+                allocation.server.heartbeat == null))
         .toList();
   }
 
@@ -250,8 +252,9 @@ public final class SwapProgress {
       return "its certificate has expired";
     }
     if (!server.isLive()) {
-      return "no heartbeat for %d s%s"
+      return "no heartbeat for %s%d s%s"
           .formatted(
+              server.heartbeat == null ? "at least " : "", // Since this leader started.
               (cluster.nowMillis - server.lastAcknowledgementMillis) / 1000,
               server.zone.isReachable ? "" : "; zone " + server.zone.name + " is unreachable");
     }

@@ -200,7 +200,7 @@ final class StatusFormatter {
           server.group(),
           EnumNames.formatName(server.health()) + (server.isStraggler() ? ", straggler" : ""),
           ByteSize.format(server.assignedBytes()),
-          ByteSize.format(server.pendingBytes()),
+          server.heartbeatAgeMillis() == null ? "unknown" : ByteSize.format(server.pendingBytes()),
           Formats.formatMillis(server.leaseRemainingMillis()),
           server.process().softwareVersion(),
           String.join("; ", server.problems()));

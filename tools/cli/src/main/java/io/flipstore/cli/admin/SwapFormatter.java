@@ -88,15 +88,20 @@ final class SwapFormatter {
 
   private static String formatZone(ZoneProgress zone) {
     long percent = zone.downloadedBytes() * 100 / Math.max(1, zone.totalBytes());
-    return "zone " + zone.zone() + " " + (zone.isActive() ? "flipped" : percent + "%");
+    return "zone "
+        + zone.zone()
+        + " "
+        + (zone.isActive() ? "flipped" : zone.isProgressUnknown() ? "unknown" : percent + "%");
   }
 
   private static String formatBlocker(SwapBlocker blocker) {
-    return "\n  %s %s (%s left): %s"
+    return "\n  %s %s (%s): %s"
         .formatted(
             blocker.isFaulty() ? "held back by" : "waiting for",
             blocker.serverId(),
-            ByteSize.format(blocker.remainingBytes()),
+            blocker.isProgressUnknown()
+                ? "progress unknown"
+                : ByteSize.format(blocker.remainingBytes()) + " left",
             blocker.reason());
   }
 }

@@ -48,6 +48,9 @@ record SwapReport(
 
   static SwapReport fromStatus(VersionStatus status) {
     Replacement replacement = status.replacement();
+    if (replacement != null && replacement.isLiveAgain()) {
+      replacement = null; // The command succeeded if its builds are served.
+    }
     return new SwapReport(
         status.table(),
         status.buildId(),

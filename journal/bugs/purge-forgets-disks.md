@@ -15,3 +15,6 @@ tell it from an unmounted one.
 
 **Test.** `RestoreScenarioTest.purgeWaitsForThePreviousDiskOfAReusedId`, `purgeStillWaitsForDownAndDecommissionedServers`,
 `purgeWaitsForTheDisksThatAForcedRestoreDidWithout` and `serverThatWasDownDuringTheRestoreCannotRejoinAfterItsDecommission`.
+
+**The script.** That of operator-6 expects `drop` to exit with 0 while a server is down, which it no longer does. It passes once that exit
+code is ignored.

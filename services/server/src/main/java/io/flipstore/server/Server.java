@@ -101,7 +101,7 @@ public final class Server implements AutoCloseable {
       RoutingStore routingStore =
           new RoutingStore(
               directory.getRoutingFile(),
-              new StateFileWriter(volumes.getPrimary().getHealth())::writeFile,
+              new StateFileWriter(volumes.getPrimary())::writeFile,
               configuration.getClusterId(),
               node.getId());
       TransferContext transfers = TransferContext.create(settings, volumes);

@@ -17,6 +17,7 @@ import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.VersionTraffic;
 import io.flipstore.server.lookup.system.BackgroundLoop;
+import io.flipstore.server.lookup.system.BlockingCalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,9 +73,9 @@ public final class CanarySampler implements AutoCloseable {
         ProbeRequest.PATH,
         exchange -> {
           exchange.requireRight(Right.NODE);
-          return exchange
-              .readJson(ProbeRequest.class, Exchange.MAX_NODE_BODY_BYTES)
-              .probeKeys(lookupServer.createProber());
+          ProbeRequest request =
+              exchange.readJson(ProbeRequest.class, Exchange.MAX_NODE_BODY_BYTES);
+          return BlockingCalls.runCall(() -> request.probeKeys(lookupServer.createProber()));
         });
   }
 

@@ -5,8 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.server.cluster.ServerAssignment.AssignedVersion;
+import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.Inventory;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** Decides when a rolling restart may go on to the next server. Thread-safe for one updater. */
 final class Readiness {
@@ -17,14 +22,26 @@ final class Readiness {
 
   private volatile long readyAtNanos = NEVER;
 
-  /** Notes the first time that the server has caught up. Later repair work does not undo that. */
+  /**
+   * The partitions of each build that the server must hold: those assigned with the build, and
+   * those that it has held since. One that a repair or a rebalance adds is exempt until it arrives.
+   */
+  private final Map<BuildKey, BitSet> sharesByBuild = new HashMap<>();
+
+  private boolean hasCaughtUp;
+
+  /** Notes whether the server holds its share. After a start, no assigned partition is exempt. */
   void updateProgress(ServerAssignment assignment, Inventory inventory, long nowNanos) {
     ServerInfo self = assignment.getSelf();
-    if (readyAtNanos != NEVER || self == null || self.state() == ServerState.UNAVAILABLE) {
+    if (self == null) {
       return;
     }
+    updateShares(assignment, inventory);
     List<AssignedVersion> versions = assignment.getActiveVersions();
-    if (versions.stream().allMatch(version -> holdsAllPartitions(inventory, version))) {
+    if (!versions.stream().allMatch(version -> holdsShare(inventory, version))) {
+      readyAtNanos = NEVER;
+    } else if (readyAtNanos == NEVER && self.state() != ServerState.UNAVAILABLE) {
+      hasCaughtUp = true;
       readyAtNanos = versions.isEmpty() ? nowNanos : nowNanos + REJOIN_DELAY_NANOS;
     }
   }
@@ -38,8 +55,23 @@ final class Readiness {
                     .isValid(version.build().table(), version.routing().version(), nowNanos));
   }
 
-  private static boolean holdsAllPartitions(Inventory inventory, AssignedVersion version) {
-    return version.partitions().stream()
+  private void updateShares(ServerAssignment assignment, Inventory inventory) {
+    sharesByBuild.keySet().retainAll(assignment.getBuilds());
+    for (BuildKey build : assignment.getBuilds()) {
+      BitSet assigned = assignment.getKeptPartitions(build, null);
+      BitSet share = sharesByBuild.computeIfAbsent(build, _ -> (BitSet) assigned.clone());
+      share.and(assigned);
+      assigned.andNot(share);
+      assigned.stream().filter(inventory.getPartitions(build)::containsKey).forEach(share::set);
+    }
+  }
+
+  private boolean holdsShare(Inventory inventory, AssignedVersion version) {
+    BitSet share =
+        hasCaughtUp
+            ? Objects.requireNonNull(sharesByBuild.get(version.build()))
+            : version.partitions();
+    return share.stream()
         .allMatch(inventory.getPartitions(version.build(), version.routing())::containsKey);
   }
 }

@@ -109,6 +109,12 @@ public final class LookupServer implements AutoCloseable {
         1,
         1,
         TimeUnit.SECONDS);
+    DescriptorCache.PROCESS_CACHE.updateCapacity();
+    loops.acceptLoop.scheduleWithFixedDelay(
+        Shutdown.reportFailures(DescriptorCache.PROCESS_CACHE::updateCapacity),
+        1,
+        1,
+        TimeUnit.SECONDS);
     getFallbacks().forEach(LOGGER::warn);
   }
 

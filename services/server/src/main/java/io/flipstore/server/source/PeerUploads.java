@@ -9,6 +9,7 @@ import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.HttpService;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.system.BlockingCalls;
 import io.flipstore.server.pacing.RateLimiter;
 import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
@@ -85,7 +86,8 @@ public final class PeerUploads {
         exchange.sendBytes(
             200,
             CONTENT_TYPE,
-            Files.readAllBytes(volumes.getPrimary().getDirectory().getFile(file)));
+            BlockingCalls.runCall(
+                () -> Files.readAllBytes(volumes.getPrimary().getDirectory().getFile(file))));
       } else {
         sendPartition(
             exchange, file, exchange.findQueryParameter("offset").map(Long::parseLong).orElse(0L));
@@ -100,8 +102,21 @@ public final class PeerUploads {
     if (partition == null) {
       throw new NoSuchFileException(file.toString());
     }
-    Path path = partition.getPath();
     AtomicLong progressNanos = beginUpload();
+    try {
+      BlockingCalls.runCall(() -> {
+        copyFile(exchange, partition, startOffset, progressNanos);
+        return true;
+      });
+    } finally {
+      endUpload();
+    }
+  }
+
+  private void copyFile(
+      Exchange exchange, OpenPartition partition, long startOffset, AtomicLong progressNanos)
+      throws IOException {
+    Path path = partition.getPath();
     try (PacedFile input = volumes.getVolume(partition).openForReading(path)) {
       long sizeBytes = input.getSizeBytes();
       if (startOffset < 0
@@ -129,14 +144,12 @@ public final class PeerUploads {
         statistics.uploadedBytes.add(byteCount);
         progressNanos.set(System.nanoTime());
       }
-    } finally {
-      endUpload();
     }
   }
 
   /**
-   * Aborts the uploads whose peers have stopped reading. The HTTP server has no write timeout, but
-   * an interrupt closes the socket.
+   * Aborts the uploads whose peers have stopped reading, or whose disks hang. The HTTP server has
+   * no write timeout, but an interrupt closes the socket.
    */
   private void abortStalledUploads() {
     long nowNanos = System.nanoTime();

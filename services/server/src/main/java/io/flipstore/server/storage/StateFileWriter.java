@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 public final class StateFileWriter {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  private final Volume volume;
   private final DiskHealth health;
   private @Nullable Thread lastThread;
 
-  public StateFileWriter(DiskHealth health) {
-    this.health = health;
+  public StateFileWriter(Volume volume) {
+    this.volume = volume;
+    health = volume.getHealth();
   }
 
   /**
@@ -33,6 +35,7 @@ public final class StateFileWriter {
     FutureTask<Boolean> write =
         new FutureTask<>(() -> {
           try (var _ = health.writes.beginOperation()) {
+            volume.verifyIdentity();
             AtomicFiles.write(file, content);
             return true;
           }

@@ -120,7 +120,10 @@ public final class DownloadCapacity {
               measurement.stagedBytes() * weight + byteCount,
               measurement.downloadMillis() * weight + millis);
       byte[] content = Json.toBytes(measurement);
-      volume.submitChange(() -> AtomicFiles.write(file, content));
+      volume.submitChange(() -> {
+        volume.verifyIdentity();
+        AtomicFiles.write(file, content);
+      });
     }
   }
 }

@@ -129,6 +129,10 @@ final class LocalBuild implements BuildProgress {
     return manifest != null && verifiedAtMillis >= manifestStoredAtMillis;
   }
 
+  long getManifestStoredAtMillis() {
+    return manifestStoredAtMillis;
+  }
+
   long getUsedBytes() {
     return heldBytes + getTemporaryBytes(_ -> true);
   }
@@ -188,8 +192,11 @@ final class LocalBuild implements BuildProgress {
             downloads.values().stream().filter(download -> download.volume.equals(volume)).count();
   }
 
-  @Nullable HeldFile findLeastRecentlyVerified() {
-    return scrubOrder.isEmpty() ? null : scrubOrder.first();
+  @Nullable HeldFile findLeastRecentlyVerified(Set<OpenPartition> excluded) {
+    return scrubOrder.stream()
+        .filter(held -> !excluded.contains(held.file()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Adds the file of a partition that has none. */

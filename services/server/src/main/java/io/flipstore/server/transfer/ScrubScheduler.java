@@ -3,8 +3,10 @@ package io.flipstore.server.transfer;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.OpenPartition;
+import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.pacing.DiskPacer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,8 @@ final class ScrubScheduler {
   /** Half a week, because the scrub stops during the turns of other groups. */
   private static final Duration CYCLE_DURATION = Duration.ofHours(84);
 
+  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
   private record Target(LocalBuild build, LocalBuild.HeldFile held, PartitionScrub scrub) {
     boolean isStillHeld() {
       return build.holdsFile(held.file());
@@ -30,12 +34,18 @@ final class ScrubScheduler {
   private final TransferContext context;
   private final LocalFiles files;
   private final TransferPool pool;
+
+  /** When each file that could not be scrubbed is due again. The other files go on meanwhile. */
+  private final Map<OpenPartition, Long> retryNanosByFile = new HashMap<>();
+
+  private final ManifestScrub manifests;
   private @Nullable Target current;
 
   ScrubScheduler(TransferContext context, LocalFiles files, TransferPool pool) {
     this.context = context;
     this.files = files;
     this.pool = pool;
+    manifests = new ManifestScrub(context, files);
   }
 
   static long computeBytesPerSecond(ServerSettings settings, long usedBytes) {
@@ -45,6 +55,8 @@ final class ScrubScheduler {
   }
 
   void scheduleScrub(boolean isPermitted, long nowNanos) {
+    manifests.scheduleScrub(nowNanos);
+    retryNanosByFile.values().removeIf(retryNanos -> nowNanos - retryNanos >= 0);
     if (current == null || !(current.isStillHeld() || current.scrub().isRunning())) {
       current = findDueFile();
     }
@@ -71,7 +83,7 @@ final class ScrubScheduler {
             : System.currentTimeMillis() - interval.toMillis();
     Map.Entry<LocalBuild, LocalBuild.HeldFile> oldest = null;
     for (LocalBuild build : files.getBuilds().values()) {
-      LocalBuild.HeldFile held = build.findLeastRecentlyVerified();
+      LocalBuild.HeldFile held = build.findLeastRecentlyVerified(retryNanosByFile.keySet());
       // A partition that the manifest lacks is unassigned, and about to be deleted.
       if (build.manifest != null
           && held != null
@@ -108,6 +120,8 @@ final class ScrubScheduler {
       current = null;
     } else if (failure != null) {
       errorLog.warn("Cannot scrub a file of build " + target.build().key, failure);
+      retryNanosByFile.put(file, BootClock.readNanos() + RETRY_DELAY_NANOS);
+      current = target.equals(current) ? null : current;
     }
   }
 }

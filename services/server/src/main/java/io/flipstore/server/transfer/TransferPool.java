@@ -59,13 +59,19 @@ final class TransferPool {
   void startAttempt(Transfer transfer, Listener listener) {
     transfer.beginAttempt();
     running.add(transfer);
-    threads.execute(() -> {
-      Throwable failure = runAttempt(transfer);
-      resultExecutor.execute(() -> {
-        running.remove(transfer);
-        transfer.endAttempt(failure != null, BootClock.readNanos());
-        listener.handleResult(failure);
-      });
+    try {
+      threads.execute(() -> endAttempt(transfer, listener, runAttempt(transfer)));
+    } catch (OutOfMemoryError e) {
+      // No thread could be created.
+      endAttempt(transfer, listener, e);
+    }
+  }
+
+  private void endAttempt(Transfer transfer, Listener listener, @Nullable Throwable failure) {
+    resultExecutor.execute(() -> {
+      running.remove(transfer);
+      transfer.endAttempt(failure != null, BootClock.readNanos());
+      listener.handleResult(failure);
     });
   }
 

@@ -71,7 +71,7 @@ public final class OpenPartition implements AutoCloseable {
 
   public static OpenPartition open(Path path, BuildId buildId, int partition, Access access)
       throws IOException {
-    FileHandle handle = FileHandle.open(path, access.isDirect(), access.needsDescriptor());
+    FileHandle handle = openHandle(path, access);
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       PartitionIndex index =
@@ -105,6 +105,18 @@ public final class OpenPartition implements AutoCloseable {
       case ClosedChannelException _, InterruptedIOException _ -> false;
       default -> failure instanceof IOException;
     };
+  }
+
+  private static FileHandle openHandle(Path path, Access access) throws IOException {
+    try {
+      return FileHandle.open(path, access.isDirect(), access.needsDescriptor());
+    } catch (FileSystemException e) {
+      if (!Errno.EMFILE.isCauseOf(e) && !Errno.ENFILE.isCauseOf(e)) {
+        throw e;
+      }
+      access.cache().halveCapacity();
+      return FileHandle.open(path, access.isDirect(), access.needsDescriptor());
+    }
   }
 
   // Given a heap buffer, a direct FileChannel of JDK 25 leaks the thread's cached native buffer.
@@ -207,7 +219,7 @@ public final class OpenPartition implements AutoCloseable {
 
   /** Holds no lock during the open, which blocks on a hung disk. */
   private FileHandle reopenHandle() throws IOException {
-    FileHandle opened = FileHandle.open(path, access.isDirect(), access.needsDescriptor());
+    FileHandle opened = openHandle(path, access);
     synchronized (this) {
       FileHandle current = handle;
       if (current != null) {

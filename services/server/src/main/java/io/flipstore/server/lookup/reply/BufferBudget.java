@@ -1,9 +1,12 @@
 package io.flipstore.server.lookup.reply;
 
 import io.flipstore.protocol.wire.Lane;
+import io.flipstore.server.lookup.disk.Disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,21 +14,33 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class BufferBudget {
-  private static final int MAX_BYTES = 256 << 20;
+  /**
+   * Half of the direct memory, which replies need too, but enough for two of the largest values.
+   */
+  private static final long MAX_BYTES =
+      Math.clamp(PlatformDependent.maxDirectMemory() / 2, 40 << 20, 256 << 20);
 
   /** The part of the budget that values of {@link Lane#LARGE_VALUE} leave to smaller ones. */
-  private static final int RESERVED_BYTES = 32 << 20;
+  private static final long RESERVED_BYTES = MAX_BYTES / 8;
+
+  /** What the running reads of one disk and size class may hold. On a hung disk they never end. */
+  private static final long MAX_READING_BYTES = MAX_BYTES / 4;
 
   private static final int MAX_RESERVED_BUFFER_BYTES = 2 * Lane.INTERACTIVE.getMaxReadBytes();
 
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLongArray readingBytes = new AtomicLongArray(2 * Disk.MAX_COUNT);
   private final AtomicLong refusalCount = new AtomicLong();
 
   /**
-   * Returns a buffer whose capacity the caller passes to {@link #releaseBytes}, or null if there is
-   * no room.
+   * Returns a buffer whose capacity the caller passes to {@link #endRead} and {@link
+   * #releaseBytes}, or null if there is no room.
    */
-  @Nullable ByteBuf allocateBuffer(ByteBufAllocator allocator, int capacity) {
+  @Nullable ByteBuf allocateBuffer(ByteBufAllocator allocator, int capacity, Disk disk) {
+    if (readingBytes.getAndAdd(getReadingIndex(capacity, disk), capacity) >= MAX_READING_BYTES) {
+      endRead(capacity, disk);
+      return null;
+    }
     if (usedBytes.addAndGet(capacity)
         <= MAX_BYTES - (capacity > MAX_RESERVED_BUFFER_BYTES ? RESERVED_BYTES : 0)) {
       try {
@@ -34,9 +49,14 @@ public final class BufferBudget {
         // The JVM's direct memory limit is below the budget.
       }
     }
+    endRead(capacity, disk);
     releaseBytes(capacity);
     refusalCount.incrementAndGet();
     return null;
+  }
+
+  void endRead(int capacity, Disk disk) {
+    readingBytes.addAndGet(getReadingIndex(capacity, disk), -capacity);
   }
 
   void releaseBytes(int capacity) {
@@ -45,5 +65,9 @@ public final class BufferBudget {
 
   long getRefusalCount() {
     return refusalCount.get();
+  }
+
+  private static int getReadingIndex(int capacity, Disk disk) {
+    return 2 * disk.getIndex() + (capacity > MAX_RESERVED_BUFFER_BYTES ? 1 : 0);
   }
 }

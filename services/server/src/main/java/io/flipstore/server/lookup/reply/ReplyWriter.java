@@ -3,6 +3,7 @@ package io.flipstore.server.lookup.reply;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.flipstore.server.lookup.disk.Disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -32,8 +33,15 @@ public final class ReplyWriter {
   private int expectedBytes = MIN_BUFFER_BYTES;
   private boolean isFlushScheduled;
   private boolean isDelayedFlushScheduled;
+
+  /** The large buffers that are being sent. */
   private int largeBufferBytes;
-  private boolean isAwaitingBudget;
+
+  /** The large buffers that are being filled, by disk, so that a hung disk blocks no other. */
+  private final int[] readingBytesByDisk = new int[Disk.MAX_COUNT];
+
+  private final boolean[] isAwaitingBudgetByDisk = new boolean[Disk.MAX_COUNT];
+
   private boolean isProgressCheckScheduled;
   private long sentBufferCount;
   private long writeCount;
@@ -50,9 +58,11 @@ public final class ReplyWriter {
     this.capacityListener = capacityListener;
   }
 
-  /** Returns whether the client reads fast enough for more work to be done for it. */
-  public boolean hasCapacity() {
-    return channel.isWritable() && largeBufferBytes < MAX_LARGE_BUFFER_BYTES && !isAwaitingBudget;
+  /** Returns whether the client reads fast enough for another read of {@code disk}. */
+  public boolean hasCapacity(Disk disk) {
+    return channel.isWritable()
+        && largeBufferBytes + readingBytesByDisk[disk.getIndex()] < MAX_LARGE_BUFFER_BYTES
+        && !isAwaitingBudgetByDisk[disk.getIndex()];
   }
 
   /** Returns a number that rises whenever frames are written. */
@@ -96,18 +106,18 @@ public final class ReplyWriter {
    * Returns a buffer for {@link #releaseAfterFlush}. If the budget is used up, it returns null, and
    * {@link #hasCapacity} is false until the next try is due.
    */
-  public @Nullable ByteBuf allocateLargeBuffer(int capacity) {
-    ByteBuf buffer = largeBufferBudget.allocateBuffer(channel.alloc(), capacity);
+  public @Nullable ByteBuf allocateLargeBuffer(int capacity, Disk disk) {
+    ByteBuf buffer = largeBufferBudget.allocateBuffer(channel.alloc(), capacity, disk);
     if (buffer != null) {
-      largeBufferBytes += capacity;
+      readingBytesByDisk[disk.getIndex()] += capacity;
       return buffer;
     }
-    isAwaitingBudget = true;
+    isAwaitingBudgetByDisk[disk.getIndex()] = true;
     channel
         .eventLoop()
         .schedule(
             () -> {
-              isAwaitingBudget = false;
+              isAwaitingBudgetByDisk[disk.getIndex()] = false;
               capacityListener.run();
             },
             ALLOCATION_RETRY_MILLIS,
@@ -124,8 +134,11 @@ public final class ReplyWriter {
    * Releases {@code buffer}. Unless its value was copied, it counts against the budget until all
    * earlier replies are sent.
    */
-  public void releaseAfterFlush(ByteBuf buffer) {
+  public void releaseAfterFlush(ByteBuf buffer, Disk disk) {
     int capacity = buffer.capacity();
+    largeBufferBudget.endRead(capacity, disk);
+    readingBytesByDisk[disk.getIndex()] -= capacity;
+    largeBufferBytes += capacity;
     boolean isCopied = !isWrittenWithoutCopy(buffer);
     buffer.release();
     if (isCopied) {

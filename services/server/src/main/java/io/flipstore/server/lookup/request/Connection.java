@@ -77,6 +77,7 @@ public final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     isClosed = true;
+    replies.flush(); // Releases the buffer of frames that were never sent.
     shared.statistics.connections.decrement();
     cancelSubscription();
     setClientTimeout(false);

@@ -3,48 +3,62 @@ package io.flipstore.server.lookup.request;
 import io.flipstore.format.Extent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The extents of the latest LARGE_VALUE replies, so that the repeated lookup needs no second block
- * read. Thread-safe.
+ * read. An entry is evicted only for space, and those whose lookup was repeated go first.
+ * Thread-safe.
  */
 final class ExtentCache {
-  private static final int SLOT_COUNT = 1 << 14;
+  private static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
 
-  private record Entry(long fileId, ByteBuffer key, Extent extent) {}
-
-  private final AtomicReferenceArray<@Nullable Entry> slots =
-      new AtomicReferenceArray<>(SLOT_COUNT);
-
-  void putExtent(DiskRead read, Extent extent) {
-    slots.set(
-        getSlot(read),
-        new Entry(
-            read.partition.getFileId(),
-            ByteBuffer.wrap(Arrays.copyOf(read.key, read.keyLength)),
-            extent));
-  }
-
-  @Nullable Extent findExtent(DiskRead read) {
-    Entry entry = slots.get(getSlot(read));
-    return entry != null
-            && entry.fileId() == read.partition.getFileId()
-            && entry.key().equals(ByteBuffer.wrap(read.key, 0, read.keyLength))
-        ? entry.extent()
-        : null;
-  }
-
-  void eraseEntries(LongPredicate fileIdFilter) {
-    for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      slots.updateAndGet(
-          slot, entry -> entry == null || fileIdFilter.test(entry.fileId()) ? null : entry);
+  private record Key(long fileId, ByteBuffer bytes) {
+    int getEntryBytes() {
+      return ENTRY_OVERHEAD_BYTES + bytes.remaining();
     }
   }
 
-  private static int getSlot(DiskRead read) {
-    return (int) read.hash & (SLOT_COUNT - 1);
+  /** In the order of eviction. */
+  private final SequencedMap<Key, Extent> extents = new LinkedHashMap<>();
+
+  private long byteCount;
+
+  synchronized void putExtent(DiskRead read, Extent extent) {
+    Key key = createKey(read);
+    if (extents.putLast(key, extent) == null) {
+      byteCount += key.getEntryBytes();
+    }
+    while (byteCount > MAX_BYTES) {
+      byteCount -= extents.pollFirstEntry().getKey().getEntryBytes();
+    }
+  }
+
+  synchronized @Nullable Extent findExtent(DiskRead read) {
+    Key key = createKey(read);
+    Extent extent = extents.get(key);
+    if (extent != null) {
+      extents.putFirst(key, extent);
+    }
+    return extent;
+  }
+
+  synchronized void eraseEntries(LongPredicate fileIdFilter) {
+    extents
+        .keySet()
+        .removeIf(key -> {
+          boolean isErased = fileIdFilter.test(key.fileId());
+          byteCount -= isErased ? key.getEntryBytes() : 0;
+          return isErased;
+        });
+  }
+
+  private static Key createKey(DiskRead read) {
+    return new Key(
+        read.partition.getFileId(), ByteBuffer.wrap(Arrays.copyOf(read.key, read.keyLength)));
   }
 }

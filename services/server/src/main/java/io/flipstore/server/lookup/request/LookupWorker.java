@@ -251,8 +251,11 @@ public final class LookupWorker implements ReadScheduler.Listener {
           read.largeBuffer.retainedSlice(
               read.largeBuffer.readerIndex() + valueOffset, valueLength));
     } else if (isFound) {
-      out.writeBytes(value.limit(valueOffset + valueLength).position(valueOffset));
-      value.clear();
+      try {
+        out.writeBytes(value.limit(valueOffset + valueLength).position(valueOffset));
+      } finally {
+        value.clear();
+      }
     }
     long queuedNanos = read.startNanos - read.arrivalNanos;
     if (connection.getPendingLookupCount() > 1

@@ -91,8 +91,9 @@ final class ReadQueue {
    */
   @Nullable DiskRead pollRead() {
     for (Backlog backlog; (backlog = runnableBacklogs.pollFirst()) != null; ) {
-      Connection connection = backlog.reads.getFirst().connection;
-      if (connection.isClosed() || connection.replies.hasCapacity()) {
+      DiskRead read = backlog.reads.getFirst();
+      if (read.connection.isClosed()
+          || read.connection.replies.hasCapacity(read.partition.getDisk())) {
         return removeRead(backlog);
       }
       backlog.isRunnable = false;

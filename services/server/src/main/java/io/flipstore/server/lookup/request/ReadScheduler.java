@@ -83,7 +83,9 @@ public final class ReadScheduler implements DiskReader.Listener {
         || getQueue(read).isFull(read.connection)) {
 
       refuseRead(read, ErrorCode.OVERLOADED);
-    } else if (hasFreeSlot(read.lane) && !isBacklogged() && read.connection.replies.hasCapacity()) {
+    } else if (hasFreeSlot(read.lane)
+        && !isBacklogged()
+        && read.connection.replies.hasCapacity(read.partition.getDisk())) {
       startRead(read, nowNanos);
     } else {
       getQueue(read).addRead(read);
@@ -108,9 +110,9 @@ public final class ReadScheduler implements DiskReader.Listener {
     Connection connection = read.connection;
     read.partition.endRead();
     connection.runningReadCount--;
-    connection.reportLoad(congestion.getSignal(), nowNanos);
     boolean needsFurtherRead = false;
     try {
+      connection.reportLoad(congestion.getSignal(), nowNanos);
       needsFurtherRead = listener.processRead(read, failure, nowNanos);
     } catch (RuntimeException | OutOfMemoryError e) {
       connection.closeOnFailure(e);
@@ -118,7 +120,7 @@ public final class ReadScheduler implements DiskReader.Listener {
     freeSlotBits |= 1L << read.slot;
     runningBatchReadCount -= read.lane == Lane.BATCH ? 1 : 0;
     if (read.largeBuffer != null) {
-      connection.replies.releaseAfterFlush(read.largeBuffer);
+      connection.replies.releaseAfterFlush(read.largeBuffer, read.partition.getDisk());
       read.largeBuffer = null;
     }
     if (needsFurtherRead) {
@@ -179,10 +181,12 @@ public final class ReadScheduler implements DiskReader.Listener {
     }
     read.slot = Long.numberOfTrailingZeros(freeSlotBits);
     if (read.length <= SLOT_BYTES) {
-      read.data = slotBuffers[read.slot];
+      read.data = slotBuffers[read.slot].clear();
       read.dataAddress = slotMemory.address() + (long) read.slot * SLOT_BYTES;
     } else {
-      ByteBuf buffer = read.connection.replies.allocateLargeBuffer(read.length + SLOT_BYTES);
+      ByteBuf buffer =
+          read.connection.replies.allocateLargeBuffer(
+              read.length + SLOT_BYTES, read.partition.getDisk());
       if (buffer == null) {
         read.partition.endRead();
         getQueue(read).addRead(read);
@@ -202,7 +206,11 @@ public final class ReadScheduler implements DiskReader.Listener {
 
   private void refuseRead(DiskRead read, ErrorCode code) {
     if (!read.connection.isClosed()) {
-      listener.refuseRead(read, code);
+      try {
+        listener.refuseRead(read, code);
+      } catch (OutOfMemoryError e) {
+        read.connection.closeOnFailure(e);
+      }
     }
     recycleRead(read);
   }

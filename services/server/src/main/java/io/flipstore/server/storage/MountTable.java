@@ -1,0 +1,51 @@
+package io.flipstore.server.storage;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The mount points that a host declares and those that it has, both in the format of fstab(5). */
+record MountTable(Path declaredFile, Path mountedFile) {
+  static final MountTable SYSTEM =
+      new MountTable(Path.of("/etc/fstab"), Path.of("/proc/self/mounts"));
+
+  private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+  /** Throws if {@code path} is beneath a declared mount point at which nothing is mounted. */
+  void checkMounted(Path path) throws IOException {
+    if (!Files.isReadable(declaredFile) || !Files.isReadable(mountedFile)) {
+      return;
+    }
+    for (String declared : readMountPoints(declaredFile)) {
+      // Compared as text, because another entry may be no valid path in this locale.
+      if (!declared.isEmpty() && (path + "/").startsWith(declared + "/")) {
+        Path mountPoint = Path.of(declared);
+        if (Files.notExists(mountPoint)
+            || !readMountPoints(mountedFile).contains(mountPoint.toRealPath().toString())) {
+          throw new IOException(
+              "no file system is mounted at %s. Mount it, or remove it from %s"
+                  .formatted(mountPoint, declaredFile));
+        }
+      }
+    }
+  }
+
+  /** Returns the mount points without a trailing slash. */
+  private static List<String> readMountPoints(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+        .lines()
+        .map(line -> line.strip().split("\\s+", -1))
+        .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
+        .map(fields ->
+            OCTAL_ESCAPE
+                .matcher(fields[1].replaceFirst("/+$", ""))
+                .replaceAll(escape ->
+                    Matcher.quoteReplacement(
+                        Character.toString(Integer.parseInt(escape.group(1), 8)))))
+        .toList();
+  }
+}

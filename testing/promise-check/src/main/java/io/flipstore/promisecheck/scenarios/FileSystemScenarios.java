@@ -9,6 +9,7 @@ import static io.flipstore.promisecheck.history.Content.THIRD;
 import static io.flipstore.promisecheck.scenarios.PatchedSwaps.getSimilarContent;
 
 import io.flipstore.promisecheck.cluster.Cluster;
+import io.flipstore.promisecheck.cluster.Command;
 import io.flipstore.promisecheck.cluster.Disk;
 import io.flipstore.promisecheck.cluster.LoopDisk;
 import io.flipstore.promisecheck.cluster.Operator;
@@ -48,7 +49,11 @@ record FileSystemScenarios(Cluster cluster, Operator operator, Load load) {
   @Scenario(serversPerGroup = 2)
   void freezeDataDirectory() {
     cluster.stopNodes("server-c-0");
-    LoopDisk fileSystem = LoopDisk.mountImage(cluster.getDisk("server-c-0").directory());
+    // The server keeps its disk id, because a purge would wait for a previous disk.
+    Path directory = cluster.getDisk("server-c-0").directory();
+    Command.runProgram("mv", directory.toString(), directory + ".old");
+    LoopDisk fileSystem = LoopDisk.mountImage(directory);
+    Command.runProgram("cp", "-a", directory + ".old/.", directory.toString());
     cluster.startNodes("server-c-0");
     load.expectServed(FIRST);
     fileSystem.freezeDuring(() -> {

@@ -37,6 +37,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The read path of one event loop, with two disks whose reads the test completes. */
 class ReadPathFaultTest {
@@ -84,15 +85,27 @@ class ReadPathFaultTest {
 
   @Test
   void hungDiskLeavesBufferBudgetToAnotherDisk() throws IOException {
+    assertReadsLargeValueBesideHungDisks(1);
+  }
+
+  @Test
+  @ExpectedToFail("Each hung disk keeps its part of the budget for large values")
+  void severalHungDisksLeaveBufferBudgetToAnotherDisk() throws IOException {
+    assertReadsLargeValueBesideHungDisks(4);
+  }
+
+  private void assertReadsLargeValueBesideHungDisks(int hungDiskCount) throws IOException {
     Path file = writeFile(1, 15 << 20);
-    serveFile(file, 0);
-    sendLookups(connectClient(), 1, Lane.BATCH, 1);
-    completeReads();
-    for (int count = 0; count < 20; count++) {
-      sendLookups(connectClient(), 1, Lane.LARGE_VALUE, 1);
+    for (int diskIndex = 0; diskIndex < hungDiskCount; diskIndex++) {
+      serveFile(file, diskIndex);
+      sendLookups(connectClient(), 1, Lane.BATCH, 1);
+      completeRead(runningReads.removeLast());
+      for (int count = 0; count < 20; count++) {
+        sendLookups(connectClient(), 1, Lane.LARGE_VALUE, 1);
+      }
     }
 
-    OpenPartition moved = serveFile(file, 1);
+    OpenPartition moved = serveFile(file, hungDiskCount);
     sendLookups(connectClient(), 1, Lane.LARGE_VALUE, 1);
     completeRead(runningReads.removeLast());
 

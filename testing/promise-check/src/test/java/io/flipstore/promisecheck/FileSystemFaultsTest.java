@@ -1,0 +1,61 @@
+package io.flipstore.promisecheck;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.flipstore.promisecheck.cluster.Command;
+import io.flipstore.promisecheck.cluster.Network;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the faults of real file systems. It is skipped without root or loop devices. */
+class FileSystemFaultsTest {
+  private static final Path PROJECT_DIRECTORY =
+      Path.of(System.getProperty("flipstore.project.directory")).normalize();
+
+  private static final String LOOP_DEVICE_PROBE =
+      """
+      mkfs.ext4 -q "$1/image" 16M
+      mount -o loop,X-mount.mkdir "$1/image" "$1/mount"
+      fsfreeze --freeze "$1/mount"
+      fsfreeze --unfreeze "$1/mount"
+      """;
+
+  @Test
+  void swapsFinishWhileFileSystemFails(@TempDir Path directory) throws Exception {
+    Optional<String> missingSupport = Network.findMissingSupport();
+    assumeTrue(missingSupport.isEmpty(), missingSupport::get);
+    Command probe = startIsolatedScript(LOOP_DEVICE_PROBE, directory);
+    assumeTrue(probe.isSuccessful(), probe::getAllOutput);
+    List<String> commandLine =
+        new ArrayList<>(
+            List.of(
+                PROJECT_DIRECTORY.resolve("bin/promise-check").toString(),
+                "--installation="
+                    + PROJECT_DIRECTORY.resolve("tools/distribution/target/flipstore"),
+                "freeze-file-system",
+                "freeze-data-directory",
+                "hang-block-device"));
+    if (startIsolatedScript("command -v xfs_io", directory).isSuccessful()) {
+      commandLine.add("shut-down-file-system");
+    }
+
+    Process process = new ProcessBuilder(commandLine).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+    System.out.print(output);
+    assertThat(process.waitFor()).as("%s", output).isZero();
+  }
+
+  /** The end of the script's mount namespace releases what it has mounted. */
+  private static Command startIsolatedScript(String script, Path directory) {
+    List<String> commandLine = new ArrayList<>(Network.getIsolationPrefix());
+    commandLine.addAll(List.of("sh", "-ec", script, "sh", directory.toString()));
+    return new Command(commandLine);
+  }
+}

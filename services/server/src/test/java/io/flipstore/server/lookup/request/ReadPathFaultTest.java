@@ -125,7 +125,7 @@ class ReadPathFaultTest {
                 return Unpooled.buffer(initialCapacity, maxCapacity);
               }
 
-              /** The buffer takes the header of a reply, and cannot grow for its value. */
+              // The buffer takes the header of a reply, and cannot grow for its value.
               @Override
               protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
                 return Unpooled.directBuffer(initialCapacity, initialCapacity);
@@ -159,7 +159,7 @@ class ReadPathFaultTest {
       completeReads();
     }
 
-    assertThat(shared.statistics.getDiskReadCount()).isEqualTo(2 * keyCount);
+    assertThat(shared.statistics.getDiskReadCount()).isEqualTo(2L * keyCount);
   }
 
   private static byte[] createKey(int keyIndex) {

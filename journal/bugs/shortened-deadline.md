@@ -11,6 +11,9 @@
 Both scripts assume what no correct leader can do. `followup-7` waits for the flip that must not happen, and so ends in a harness error. `followup-k14` expects a cut-off server to stop before its lease ends; nothing can reach that server.
 The tests check what its report expects instead: the swap stays pending, and the reported deadline is true.
 
-**Cost.** The events document has a new optional field. A 0.3.0 leader and a restore erase it, so shorten the deadline in a restart of its own.
+A model testing this fix showed that the stored duration is missing after a leader of 0.3.0 (`swaps-2`). The leader now also learns it from the leases in the first heartbeats.
+It showed too that `deadline_at_millis` fell back to the short deadline during a longer swap (`swaps-5`); it now follows the swap's own expiry.
+
+**Cost.** The events document has a new optional field. A 0.3.0 leader and a restore erase it. If every reachable server has restarted too, nothing tells the leader of the longer leases.
 
 **Tests.** `LeaseScenarioTest`.

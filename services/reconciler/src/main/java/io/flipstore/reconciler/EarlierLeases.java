@@ -12,12 +12,33 @@ public final class EarlierLeases {
 
   EarlierLeases(Cluster cluster, long storedLeaseMillis) {
     this.cluster = cluster;
-    maxLeaseMillis = Math.max(storedLeaseMillis, cluster.timing.leaseMillis);
-    if (mayBeRunning()) {
+    maxLeaseMillis = cluster.timing.leaseMillis;
+    raiseLeaseDuration(storedLeaseMillis);
+  }
+
+  /**
+   * Notes a lease in a server's first heartbeat. The state has no duration after a restore or a
+   * leader of release 0.3.0.
+   */
+  public void recordLease(long remainingMillis) {
+    if (remainingMillis > maxLeaseMillis) {
+      // Other servers may have renewed their leases a little later.
+      raiseLeaseDuration(
+          cluster.nowMillis
+              - cluster.termStartMillis
+              + remainingMillis
+              + remainingMillis / 50
+              + cluster.timing.serverTimeoutMillis);
+    }
+  }
+
+  private void raiseLeaseDuration(long leaseMillis) {
+    if (leaseMillis > maxLeaseMillis && !mayBeRunning()) {
       cluster.events.addWarning(
           "swap.deadline was shortened. It applies once every server has reported, or in %d s",
-          maxLeaseMillis / 1000);
+          leaseMillis / 1000);
     }
+    maxLeaseMillis = Math.max(maxLeaseMillis, leaseMillis);
   }
 
   /** Returns the longest duration of a lease that a server may hold now. */
@@ -46,7 +67,7 @@ public final class EarlierLeases {
             || cluster.fleet.getServers().stream()
                 .allMatch(server -> server.getAcknowledgedRevision() > firstRevision))) {
       maxLeaseMillis = cluster.timing.leaseMillis;
-      cluster.events.addRecovery("The shortened swap.deadline now applies to every server");
+      cluster.events.addRecovery("The shortened swap.deadline now applies to new swaps");
     }
   }
 }

@@ -317,6 +317,9 @@ public final class Reconciler {
     Table dropped = cluster.getTable(table);
     if (!dropped.getRoutedVersions().isEmpty()) {
       dropped.getDataset().recordFlip(cluster.nowMillis, cluster.requestRevision());
+    }
+    // A server that is cut off may serve a table that the routing has lacked since a rollback.
+    if (!dropped.isDropped() && dropped.getHighestVersion() > 0) {
       dropped.recordDropRevision(cluster.nowMillis, cluster.requestRevision());
     }
     stagedBuilds.unstageBuild(dropped);

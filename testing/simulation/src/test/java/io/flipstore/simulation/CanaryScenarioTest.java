@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The canary check beside outages, restarts and other commands. */
@@ -75,6 +76,25 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertThat(getTableStatus().activeVersions().values()).containsOnly(version);
     traffic.zones.addAll(ZONES); // The callers reconnect after the servers.
     assertOutcome(version, isBad ? SwapOutcome.ROLLED_BACK : SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 0", "abc, 60000"})
+  void serverRestartBeforeEnoughResultsRepeatsTheSoak(String restartedZones, long downtimeMillis) {
+    swapTo(createSmallBuild());
+    getReconciler()
+        .setPolicy(TABLE, new TablePolicy(0.5, 30_000, 400, 1, 0.5, false, 5, MINUTE_MILLIS));
+    traffic.zones.retainAll(Set.of("a"));
+    traffic.sampledLookupCount = 1; // Four servers reach the minimum in 20 s.
+    long version = cluster.startSwap(TABLE, createBadBuild());
+    waitUntilActive("a", version);
+    cluster.scheduler.runFor(18_000);
+    List<SimulatedServer> servers =
+        cluster.servers.stream().filter(server -> restartedZones.contains(server.zone)).toList();
+    servers.forEach(SimulatedServer::killProcess);
+    cluster.scheduler.runFor(downtimeMillis);
+    servers.forEach(SimulatedServer::startProcess);
+    assertOutcome(version, SwapOutcome.ROLLED_BACK);
   }
 
   @ParameterizedTest

@@ -2,8 +2,11 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.state.ClusterState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,56 @@ class LeaseScenarioTest extends ScenarioFixture {
         getReconciler().getVersionStatus(TABLE, version).timings().deadlineAtMillis();
     cluster.scheduler.runFor(deadlineMillis - cluster.leader.getEpochMillis());
     assertThat(isolated.findServedVersion(TABLE, 1)).isNull();
+  }
+
+  @Test
+  void leaderLearnsLongerLeasesFromHeartbeatsIfTheStateLacksThem() {
+    swapTo(createSmallBuild());
+    cluster.isolatedZones.addAll(List.of("a", "b"));
+    ClusterState state = cluster.committedState;
+    cluster.committedState = new ClusterState(state.servers(), state.tables(), state.placements());
+    shortenDeadline();
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    waitUntilActive("c", version);
+    assertThat(getServersOfZone("a")).noneMatch(SimulatedServer::hasLease);
+  }
+
+  @Test
+  void swapKeepsItsLongerDeadlineInStatusAfterTheLastServerHasReported() {
+    swapTo(createSmallBuild());
+    cluster.servers.getFirst().pauseEndMillis = cluster.getNowMillis() + MINUTE_MILLIS;
+    shortenDeadline();
+    long version = cluster.startSwap(TABLE, createCorruptBuild());
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+    VersionTimings timings = getReconciler().getVersionStatus(TABLE, version).timings();
+    assertThat(timings.deadlineAtMillis())
+        .isEqualTo(cluster.leader.getEpochMillis() + timings.deadlineRemainingMillis());
+  }
+
+  @Test
+  void dropNamesAServerThatStillServesATableWhichARollbackRemoved() {
+    getReconciler().createDataset(new DatasetDefinition("identity", List.of(TABLE, "segments")));
+    swapTo(createSmallBuild());
+    long version = cluster.startSwap("segments", createSmallBuild());
+    waitUntilActive("a", version);
+    SimulatedServer isolated = getServersOfZone("a").getFirst();
+    cluster.scheduler.runUntil(
+        () -> isolated.findServedVersion("segments", version) != null, 1_000, 10);
+    isolated.dropsRequests = true;
+    rollBack(1L);
+    getReconciler().dropTable("segments");
+    cluster.scheduler.runFor(5_000);
+    assertThat(getReconciler().getDropPendingServerIds("segments")).containsExactly(isolated.id);
+  }
+
+  @Test
+  void swapIsPendingWhileAnIsolatedZoneServesUnderALongerLease() {
+    swapTo(createSmallBuild());
+    cluster.isolatedZones.add("a");
+    shortenDeadline();
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    assertOutcome(version, SwapOutcome.LIVE);
+    assertThat(cluster.servers).allMatch(server -> server.findServedVersion(TABLE, 1) == null);
   }
 
   @Test

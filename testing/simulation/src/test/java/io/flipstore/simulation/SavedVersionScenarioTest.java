@@ -9,9 +9,11 @@ import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.state.VersionRecord;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +45,20 @@ class SavedVersionScenarioTest extends ScenarioFixture {
       cluster.electLeader();
     }
     assertThat(assertOutcome(6, SwapOutcome.LIVE).buildId()).isEqualTo(build.buildId());
+  }
+
+  /** A leader of release 0.3.0 commits a reserved version only when it writes its record. */
+  @Test
+  void retryIsNotStoredAsRecordedBeforeItsCommit() {
+    swapTo(createSmallBuild());
+    cluster.startSwap(TABLE, createLargeBuild(60));
+    cluster.scheduler.runFor(5_000);
+    restartAllProcesses();
+    waitUntilActive("c", 3);
+    VersionRecord retry = cluster.committedState.tables().getFirst().versions().getLast();
+    assertThat(retry.stage()).isEqualTo(VersionState.RESERVED);
+    assertThat(retry.flags()).doesNotContain(VersionRecord.Flag.RECORDED);
+    assertOutcome(4, SwapOutcome.LIVE);
   }
 
   @Test

@@ -18,6 +18,9 @@ final class SimulatedTraffic {
   /** The zones whose clients send lookups. */
   final Set<String> zones = new HashSet<>();
 
+  /** The lookups that each sample adds to a server's canary results. */
+  int sampledLookupCount = 1000;
+
   private final String table;
 
   /** A server reports by version number, so only one table can have traffic. */
@@ -45,11 +48,12 @@ final class SimulatedTraffic {
             .toList();
     if (activated.size() > 1 && activated.getLast().version() == number) {
       VersionRouting baseline = activated.get(activated.size() - 2);
+      CanaryReport earlier = server.canaryReports.get(number);
       server.canaryReports.put(
           number,
           new CanaryReport(
               baseline.version(),
-              1000,
+              (earlier == null ? 0 : earlier.lookupCount()) + sampledLookupCount,
               1000,
               countHits(baseline),
               countHits(activated.getLast()),

@@ -81,7 +81,10 @@ public final class HeartbeatProcessor {
       server.setIdentity(heartbeat.identity());
       server.fencedIncarnation = null;
       if (heartbeat.versions().isEmpty() && !server.allocations.getAll().isEmpty()) {
-        cluster.datasets.values().forEach(dataset -> dataset.recordServerStart(cluster.nowMillis));
+        cluster
+            .datasets
+            .values()
+            .forEach(dataset -> dataset.recordServerStart(server.zone, cluster.nowMillis));
       }
 
     } else if (heartbeat.sequence() <= previous.sequence()) {
@@ -210,6 +213,9 @@ public final class HeartbeatProcessor {
         continue;
       }
       reports.put(version, report);
+      if (isFirstReport) {
+        cluster.earlierLeases.recordLease(report.leaseRemainingMillis());
+      }
       version.datasetVersion.expiry.addWitness(
           server.sentAfterMillis + report.leaseRemainingMillis());
       if (isFirstReport) {

@@ -57,7 +57,10 @@ public final class Announcements {
     boolean isRecorded =
         version.getTableVersions().stream().allMatch(table -> table.hasFlag(Flag.RECORDED));
     DatasetVersion live = version.getDataset().findNewest(VersionState.ACTIVE);
-    if (isRecorded && live != null && cluster.nowMillis >= live.expiry.getEstimatedMillis()) {
+    if (isRecorded
+        && live != null
+        && !cluster.earlierLeases.mayBeRunning()
+        && cluster.nowMillis >= live.expiry.getEstimatedMillis()) {
       return true; // No server can answer from an older version.
     }
     // A gateway counts only lease holders. The start gate counts all, unless it has the record.

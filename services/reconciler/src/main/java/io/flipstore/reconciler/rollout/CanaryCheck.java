@@ -35,8 +35,7 @@ final class CanaryCheck {
     this.previous = previous;
     this.version = version;
     policy = version.table.getPolicy();
-    hasRestartedServer =
-        cluster.nowMillis - version.datasetVersion.serverStartMillis < RECONNECTION_MILLIS;
+    hasRestartedServer = cluster.nowMillis - version.checkRestartMillis < RECONNECTION_MILLIS;
     flippedZones =
         cluster.fleet.getZones().stream()
             .filter(zone -> version.table.isActiveIn(version, zone))
@@ -74,6 +73,13 @@ final class CanaryCheck {
   private boolean hasTooFewResults(CanaryReport sum) {
     return sum.keyCount() == 0
         || (sum.keyCount() < MIN_EVENT_COUNT && sum.lookupCount() < policy.minLookupCount());
+  }
+
+  boolean hasEnoughResults() {
+    return flippedZones.stream()
+        .map(this::sumResults)
+        .anyMatch(sum ->
+            sum.lookupCount() >= policy.minLookupCount() && sum.keyCount() >= MIN_EVENT_COUNT);
   }
 
   /** Returns why the version must be rolled back, or null if nothing shows that. */

@@ -203,12 +203,11 @@ public final class Dataset {
     return active.isCancelled() && !getPredecessors(active).isEmpty();
   }
 
-  /** Notes that a server has lost its traffic counts and canary results. */
-  public void recordServerStart(long nowMillis) {
-    DatasetVersion active = findNewest(VersionState.ACTIVE);
-    if (active != null) {
-      active.serverStartMillis = nowMillis;
-    }
+  /** Notes that a server of {@code zone} has lost its traffic counts and canary results. */
+  public void recordServerStart(Zone zone, long nowMillis) {
+    getActiveVersions(zone).stream()
+        .filter(Version::isPending)
+        .forEach(version -> version.restartCanaryCheck(nowMillis));
   }
 
   /** Returns the version of each table that the clients of {@code zone} ask for. */

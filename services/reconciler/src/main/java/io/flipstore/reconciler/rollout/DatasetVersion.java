@@ -40,9 +40,6 @@ public final class DatasetVersion {
   /** The {@link SwapPhase} in which the last tick left the swap; null before the first. */
   @Nullable String phase;
 
-  /** When a server last reported without leases, as after a restart, while this was active. */
-  long serverStartMillis = Timing.DISTANT_PAST;
-
   /** The routing revision in which this leader announced the version, or 0. */
   long announcedRevision;
 
@@ -151,7 +148,8 @@ public final class DatasetVersion {
 
   /** Returns whether the bucket has the publish record of each table. */
   boolean isRecorded() {
-    return getTableVersions().stream().allMatch(version -> version.hasFlag(Flag.RECORDED));
+    return getTableVersions().stream()
+        .allMatch(version -> version.hasFlag(Flag.RECORDED) || version.hasEarlyRecord);
   }
 
   /** Returns whether servers download it at full speed while its swap is pending. */

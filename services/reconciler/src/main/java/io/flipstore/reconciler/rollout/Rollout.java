@@ -167,7 +167,9 @@ public final class Rollout {
     long soakMillis = version.table.getPolicy().soakMillis();
     return version.getSoakRemainingMillis(cluster.nowMillis) > 0
         || (version.isAwaitingCanaryResults
-            && cluster.nowMillis - version.table.getDataset().lastFlipMillis
+            && cluster.nowMillis
+                    - Math.max(
+                        version.table.getDataset().lastFlipMillis, version.checkRestartMillis)
                 < soakMillis + MAX_RESULT_DELAY_MILLIS);
   }
 
@@ -187,7 +189,11 @@ public final class Rollout {
       if (next == null || next.buildId.equals(previous.buildId)) {
         continue;
       }
+      if (cluster.fleet.getZones().stream().noneMatch(zone -> zone.isReachable)) {
+        next.restartCanaryCheck(cluster.nowMillis);
+      }
       CanaryCheck check = new CanaryCheck(cluster, previous, next);
+      next.isJudged |= check.hasEnoughResults();
       if (next.soakStartMillis == null && check.hasEnoughTraffic()) {
         next.soakStartMillis = cluster.nowMillis;
       }

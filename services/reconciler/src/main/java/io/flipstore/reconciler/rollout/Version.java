@@ -5,6 +5,7 @@ import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.VersionRecord;
@@ -29,6 +30,15 @@ public final class Version {
 
   /** When the version was first seen active in a zone with enough traffic to judge it. */
   @Nullable Long soakStartMillis;
+
+  /** Whether this leader has seen enough canary results of some zone. */
+  boolean isJudged;
+
+  /** When a restart or an outage last discarded results that the canary check still needed. */
+  long checkRestartMillis = Timing.DISTANT_PAST;
+
+  /** Whether the bucket has the publish record of this retry, whose commit is not due yet. */
+  boolean hasEarlyRecord;
 
   /** The latest result of {@link CanaryCheck#isAwaitingResults}. */
   boolean isAwaitingCanaryResults;
@@ -113,6 +123,14 @@ public final class Version {
   public void setLatency(SwapLatency newLatency) {
     latency = newLatency;
     table.markChanged();
+  }
+
+  /** Starts the soak again, unless the check has had enough results. */
+  void restartCanaryCheck(long nowMillis) {
+    if (!isJudged) {
+      soakStartMillis = null;
+      checkRestartMillis = nowMillis;
+    }
   }
 
   /** Returns what is left of the soak time, or 0 if it has not started. */

@@ -92,7 +92,7 @@ public final class VersionLedger {
   public List<UnwrittenRecord> getUnwrittenRecords() {
     return cluster.tables.values().stream()
         .flatMap(table -> table.getVersions().stream())
-        .filter(version -> !version.hasFlag(Flag.RECORDED))
+        .filter(version -> !version.hasFlag(Flag.RECORDED) && !version.hasEarlyRecord)
         .map(VersionLedger::createRecord)
         .toList();
   }
@@ -105,24 +105,35 @@ public final class VersionLedger {
 
   /** Notes one table's publish record. The last record of a reserved version commits it. */
   public void confirmRecord(Version tableVersion) {
+    DatasetVersion version = tableVersion.datasetVersion;
+    if (version.getState() == VersionState.RESERVED && isWaitingForRollback(version)) {
+      // A leader of release 0.3.0 would never commit a reserved version that has the flag.
+      tableVersion.hasEarlyRecord = true;
+      return;
+    }
     tableVersion.addFlag(Flag.RECORDED);
-    if (tableVersion.datasetVersion.getState() == VersionState.RESERVED) {
-      commitIfDue(tableVersion.datasetVersion);
+    if (version.getState() == VersionState.RESERVED) {
+      commitIfDue(version);
     }
   }
 
   /** A retry is reserved together with a rollback, which its commit must not cancel. */
+  private boolean isWaitingForRollback(DatasetVersion reserved) {
+    return reserved.getDataset().getPlacedVersions().stream()
+        .anyMatch(older ->
+            older.isServed()
+                && older.isPending()
+                && older.isRollback()
+                && !Rollout.waitsOnlyForUnreachableZones(cluster, older));
+  }
+
   private void commitIfDue(DatasetVersion reserved) {
-    Dataset dataset = reserved.getDataset();
-    if (!reserved.isRecorded()
-        || dataset.getPlacedVersions().stream()
-            .anyMatch(older ->
-                older.isServed()
-                    && older.isPending()
-                    && older.isRollback()
-                    && !Rollout.waitsOnlyForUnreachableZones(cluster, older))) {
+    if (!reserved.isRecorded() || isWaitingForRollback(reserved)) {
       return;
     }
+    Dataset dataset = reserved.getDataset();
+    reserved.getTableVersions().forEach(version -> version.addFlag(Flag.RECORDED));
+
     if (reserved.isRollback()) {
       dataset.getVersionsInState(VersionState.ACTIVE).forEach(live -> live.addFlag(Flag.ABANDONED));
     }

@@ -1,6 +1,7 @@
 package io.flipstore.reconciler.status;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.VersionReport;
@@ -329,6 +330,13 @@ public final class StatusReporter {
   /** Leases from before {@code swap.deadline} was shortened delay the deadline. */
   private long getDeadlineEpochMillis(Version version, long publishedAtMillis) {
     long deadlineMillis = publishedAtMillis + cluster.timing.deadlineMillis;
+    long remainingMillis =
+        requireNonNullElse(progress.findDeadlineRemainingMillis(version.datasetVersion), 0L);
+    long swapEndMillis = cluster.clock.getEpochMillis() + remainingMillis;
+    if (remainingMillis > 0
+        && swapEndMillis > deadlineMillis + cluster.timing.serverTimeoutMillis) {
+      return swapEndMillis;
+    }
     return version.isServed() && cluster.earlierLeases.mayBeRunning()
         ? Math.max(
             deadlineMillis,

@@ -10,4 +10,4 @@
 
 **Cost.** One ping before a report with failures on an idle connection.
 
-**Test.** `LookupReportingTest.failuresAreNotReportedToIdleServersThatMayBePaused`.
+**Test.** `LookupReportingTest.failuresAreNotReportedToIdleServersThatMayBePaused`. The cause was found by reading, and the case with `bench load` was not run again.

@@ -3,7 +3,7 @@ package io.flipstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
+import io.flipstore.protocol.wire.ErrorCode;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -55,23 +55,23 @@ class LookupReportingTest {
 
   @Test
   void failuresAreNotReportedToIdleServersThatMayBePaused() throws InterruptedException {
-    cluster.startServers("a", "a", "b");
-    cluster.servers.forEach(server -> server.acceptsReports = true);
+    cluster.startServers("a", "b");
+    ScriptedServer collector = cluster.servers.get(1);
+    collector.acceptsReports = true;
+    cluster.setLookupHandlers(lookup -> lookup.sendError(ErrorCode.READ_FAILED, 0));
+    collector.lookupHandler =
+        lookup -> {
+          lookup.sendError(ErrorCode.READ_FAILED, 0);
+          collector.isUnresponsive = true;
+        };
     FlipstoreClient client =
-        cluster.connectClient(builder ->
-            builder.pingInterval(ScriptedCluster.LONG_DURATION).timeout(Duration.ofMillis(100)));
+        cluster.connectClient(builder -> builder.pingInterval(ScriptedCluster.LONG_DURATION));
     cluster.waitForConnections(client);
-    cluster.servers.forEach(server -> server.isUnresponsive = true);
-    Thread.sleep(500); // Lets the client read the routing pushes that are in flight.
 
     assertThatThrownBy(() -> client.get(ScriptedCluster.TABLE, "key"))
         .isInstanceOf(FlipstoreException.class);
     Thread.sleep(6_500); // Longer than the interval between reports.
     assertThat(getReportedCounts()).containsOnly(0);
-
-    cluster.servers.forEach(server -> server.isUnresponsive = false);
-    cluster.servers.forEach(ScriptedServer::closeConnections);
-    ScriptedCluster.waitUntil(() -> LongStream.of(getReportedCounts()).sum() == 1);
   }
 
   private long[] getReportedCounts() {

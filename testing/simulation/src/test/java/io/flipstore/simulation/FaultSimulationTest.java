@@ -84,6 +84,12 @@ class FaultSimulationTest {
   }
 
   @Test
+  void restoredBuildThatIsCorruptAndWasNeverLiveIsRejected() {
+    assertThat(LongStream.of(3_052_648, 3_058_888, 4_501_562).mapToObj(new FaultSimulation()))
+        .containsOnly(Optional.empty());
+  }
+
+  @Test
   void sameSeedGivesSameHistory() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordRoutings(seed)).hasSizeGreaterThan(10).isEqualTo(recordRoutings(seed));

@@ -151,7 +151,7 @@ public final class DownloadPhase {
   private void handleDeadline(
       DatasetVersion version, @Nullable DatasetVersion live, long remainingMillis) {
     Dataset dataset = version.getDataset();
-    if (live == null && version.kind != VersionKind.PUBLISH) {
+    if (live == null && version.kind != VersionKind.PUBLISH && !isUnusable(version)) {
       // After a restore, no older version is served, so the deadline protects nothing.
       version.initialDeadlineMillis = cluster.nowMillis + cluster.timing.leaseMillis;
     } else if (live == null) {
@@ -199,6 +199,25 @@ public final class DownloadPhase {
                 .anyMatch(server ->
                     (!server.isLive() || server.hasLease(current))
                         && server.allocations.findAllocation(current.buildId) != null));
+  }
+
+  /**
+   * Returns whether the version has a build that is not known to have been live, and reachable
+   * servers have downloaded nothing from a healthy bucket for half a deadline.
+   */
+  private boolean isUnusable(DatasetVersion version) {
+    return cluster.bucketProblem == null
+        && getReachableZones().findAny().isPresent()
+        && getReachableZones()
+            .allMatch(zone ->
+                cluster.nowMillis - Math.max(zone.lastDownloadMillis, zone.lastUnreachableMillis)
+                    > cluster.timing.deadlineMillis / 2)
+        && version.getTableVersions().stream()
+            .anyMatch(restored ->
+                restored.table.getVersions().stream()
+                    .noneMatch(earlier ->
+                        earlier.buildId.equals(restored.buildId)
+                            && earlier.datasetVersion.wasActivated()));
   }
 
   private boolean isDeadlineUnknown(DatasetVersion version) {

@@ -34,6 +34,10 @@ public final class HostCertificate implements AutoCloseable {
   private final List<Runnable> reloadListeners = new CopyOnWriteArrayList<>();
   private final List<PeerCheck> peerChecks = new CopyOnWriteArrayList<>();
   private final Future<?> polling;
+
+  /** Has the CAs that clients, here and in other processes, trust until they restart. */
+  private final SSLContext initialContext;
+
   private volatile SSLContext context;
   private volatile Instant expiry;
 
@@ -44,7 +48,8 @@ public final class HostCertificate implements AutoCloseable {
             "a file of the tls settings",
             List.of(
                 settings.caFile(), settings.requireCertificateFile(), settings.requireKeyFile()));
-    context = settings.createSslContext();
+    initialContext = settings.createSslContext();
+    context = initialContext;
     expiry = settings.readEarliestExpiry();
     polling = files.startPolling(this::reloadFiles);
   }
@@ -94,7 +99,8 @@ public final class HostCertificate implements AutoCloseable {
   private void reloadFiles() {
     SSLContext reloaded = settings.createSslContext();
     Instant reloadedExpiry = settings.readEarliestExpiry();
-    checkHandshake(reloaded, null, false);
+    checkHandshake(reloaded, reloaded, null, false);
+    checkHandshake(initialContext, reloaded, null, false);
     if (reloadedExpiry.isBefore(Instant.now())) {
       throw new ConfigurationException(
           "The CA of " + settings.certificateFile() + " expired at " + reloadedExpiry);
@@ -113,7 +119,7 @@ public final class HostCertificate implements AutoCloseable {
 
   private static boolean isPassing(SSLContext context, PeerCheck check) {
     try {
-      checkHandshake(context, check.host(), check.isMutual());
+      checkHandshake(context, context, check.host(), check.isMutual());
       return true;
     } catch (DecoderException e) {
       return false;
@@ -123,13 +129,14 @@ public final class HostCertificate implements AutoCloseable {
   /**
    * Throws if the key does not match the certificate, or the certificate is not valid under the CA.
    */
-  private static void checkHandshake(SSLContext context, @Nullable String host, boolean isMutual) {
+  private static void checkHandshake(
+      SSLContext clientContext, SSLContext serverContext, @Nullable String host, boolean isMutual) {
     // Without a port, no session is cached or resumed.
-    SSLEngine clientEngine = context.createSSLEngine(host, -1);
+    SSLEngine clientEngine = clientContext.createSSLEngine(host, -1);
     SSLParameters parameters = clientEngine.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm(host == null ? null : "HTTPS");
     clientEngine.setSSLParameters(parameters);
-    SSLEngine serverEngine = context.createSSLEngine();
+    SSLEngine serverEngine = serverContext.createSSLEngine();
     serverEngine.setNeedClientAuth(isMutual);
     EmbeddedChannel client = createEndpoint(clientEngine, true);
     EmbeddedChannel server = createEndpoint(serverEngine, false);

@@ -1,14 +1,20 @@
 package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ColumnSummary;
 import io.flipstore.runtime.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +59,35 @@ class WideTableScenarioTest extends ScenarioFixture {
     assertThat(requestPublish(TABLE, createWideBuild(COLUMN_COUNT, "integer")).reason())
         .contains("changed from string");
     swapToWideBuild();
+  }
+
+  /** One commit holds every placed version of every table of a dataset. */
+  @Test
+  void datasetWhoseColumnsWouldNotFitInACommitIsRefused() {
+    List<String> tables = IntStream.range(0, 20).mapToObj(index -> "wide" + index).toList();
+    getReconciler().createDataset(new DatasetDefinition("features", tables));
+    NavigableMap<String, BuildId> builds = new TreeMap<>();
+    tables.forEach(table -> builds.put(table, createWideBuild(COLUMN_COUNT, "string").buildId()));
+    assertThat(
+            cluster
+                .publishBuilds(new DatasetPublishRequest("features", builds, true, "all", null))
+                .reason())
+        .contains("column names");
+
+    builds.keySet().retainAll(tables.subList(0, 18));
+    cluster.waitForOutcome(
+        "wide0",
+        cluster
+            .publishBuilds(new DatasetPublishRequest("features", builds, true, "most", null))
+            .version());
+    assertThat(
+            getReconciler().stageBuild("wide19", createWideBuild(COLUMN_COUNT, "string")).reason())
+        .contains("column names");
+    swapToWideBuild();
+    List<String> moreTables = Stream.concat(tables.stream(), Stream.of(TABLE)).toList();
+    assertThatThrownBy(
+            () -> getReconciler().createDataset(new DatasetDefinition("features", moreTables)))
+        .hasMessageContaining("column names");
   }
 
   private void swapToWideBuild() {

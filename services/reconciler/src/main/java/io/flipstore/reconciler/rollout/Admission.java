@@ -105,7 +105,9 @@ final class Admission {
 
   /** Evaluates a stage request, which has no deadline and so needs only disk space. */
   Decision decideStaging(String table, BuildDescription build, Set<BuildId> replacedBuilds) {
+    NavigableMap<String, BuildDescription> builds = new TreeMap<>(Map.of(table, build));
     String rejection = PublishChecks.findPlacementRejection(cluster, table, build);
+    rejection = rejection != null ? rejection : ColumnLimit.findRejection(cluster, builds);
     String reason = rejection != null ? rejection : findFleetWait();
     if (reason != null) {
       return new Decision(
@@ -113,9 +115,7 @@ final class Admission {
               table, build.buildId(), rejection != null ? State.REJECTED : State.WAITING, reason),
           null);
     }
-    CapacityPlan plan =
-        capacity.planBuilds(
-            new TreeMap<>(Map.of(table, build)), Set.of(build.buildId()), replacedBuilds);
+    CapacityPlan plan = capacity.planBuilds(builds, Set.of(build.buildId()), replacedBuilds);
     Evaluation evaluation =
         requireNonNullElse(evaluateSpace(plan), new Evaluation(State.STAGED, null));
     return new Decision(

@@ -9,6 +9,7 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.status.SwapProgress;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,10 @@ public final class DatasetJoins {
               null,
               "waiting for the swap of " + current + " to finish");
         }
+      }
+      String excess = ColumnLimit.findRejection(cluster, definition.tables(), Map.of());
+      if (excess != null) {
+        throw createRejection(definition.name(), excess);
       }
       dataset = joinTables(definition);
     }

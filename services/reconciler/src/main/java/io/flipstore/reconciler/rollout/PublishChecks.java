@@ -39,6 +39,10 @@ final class PublishChecks {
     if (mismatch != null) {
       return mismatch;
     }
+    String excess = ColumnLimit.findRejection(cluster, builds);
+    if (excess != null) {
+      return excess;
+    }
     for (Map.Entry<String, BuildDescription> entry : builds.entrySet()) {
       BuildDescription build = entry.getValue();
       Table table = cluster.tables.get(entry.getKey());

@@ -88,6 +88,32 @@ class CertificateChecksTest {
     }
   }
 
+  @Test
+  void ignoresRenewalUnderACaThatWasNotTrustedAtTheStart(@TempDir Path otherDirectory)
+      throws Exception {
+    CertificateAuthority authority = new CertificateAuthority(directory);
+    authority.createIfMissing();
+    authority.issueCertificate(HOST, true, directory);
+    CertificateAuthority other = new CertificateAuthority(otherDirectory);
+    other.createIfMissing();
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            "tls: {ca_file: ca.pem, certificate_file: host.pem, key_file: host-key.pem}");
+    try (NodeContext node = new NodeContext("node", directory, Configuration.load(file), false)) {
+      Semaphore reloads = new Semaphore(0);
+      node.findCertificate().orElseThrow().addReloadListener(reloads::release);
+      String trustedCa = Files.readString(directory.resolve("ca.pem"));
+      other.issueCertificate(HOST, true, directory);
+      Files.writeString(
+          directory.resolve("ca.pem"), Files.readString(otherDirectory.resolve("ca.pem")));
+      assertThat(reloads.tryAcquire(3, TimeUnit.SECONDS)).isFalse();
+      Files.writeString(directory.resolve("ca.pem"), trustedCa);
+      authority.issueCertificate(HOST, true, directory);
+      assertThat(reloads.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
   private static KeyPair generateKeys() throws Exception {
     return KeyPairGenerator.getInstance("EC").generateKeyPair();
   }

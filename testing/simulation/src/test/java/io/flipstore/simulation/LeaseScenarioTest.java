@@ -10,6 +10,7 @@ import io.flipstore.reconciler.state.ClusterState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the leader concludes from leases that it cannot revoke. */
 class LeaseScenarioTest extends ScenarioFixture {
@@ -89,6 +90,34 @@ class LeaseScenarioTest extends ScenarioFixture {
     long version = cluster.startSwap(TABLE, createSmallBuild());
     assertOutcome(version, SwapOutcome.LIVE);
     assertThat(cluster.servers).allMatch(server -> server.findServedVersion(TABLE, 1) == null);
+  }
+
+  @Test
+  @ExpectedToFail("Neither the state of release 0.3.0 nor a restarted server knows the duration")
+  void leaderKnowsLongerLeasesThatNoServerReports() {
+    swapTo(createSmallBuild());
+    cluster.isolatedZones.addAll(List.of("a", "b"));
+    getServersOfZone("c").forEach(SimulatedServer::killProcess);
+    getServersOfZone("c").forEach(SimulatedServer::startProcess);
+    ClusterState state = cluster.committedState;
+    cluster.committedState = new ClusterState(state.servers(), state.tables(), state.placements());
+    cluster.leader.isStopped = true;
+    shortenDeadline();
+    waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
+    assertThat(getServersOfZone("a")).noneMatch(SimulatedServer::hasLease);
+  }
+
+  @Test
+  @ExpectedToFail("The leader takes a decommissioned server for stopped")
+  void dropNamesADecommissionedServerThatIsStillRunning() {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    getReconciler().decommissionServer(isolated.id);
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(5_000);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
   }
 
   @Test

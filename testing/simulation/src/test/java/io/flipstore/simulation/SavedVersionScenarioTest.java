@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saved version goes live unless its files cannot arrive, and its outcome says what happened. */
 class SavedVersionScenarioTest extends ScenarioFixture {
@@ -95,6 +96,15 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   @Test
   void zoneThatJoinsDuringADownloadDoesNotHoldBackTheOthers() {
     swapTo(createLargeBuild(60));
+    long version = cluster.startSwap(TABLE, createLargeBuild(60));
+    cluster.scheduler.runFor(10_000);
+    cluster.addServer("d").downloadRateFactor = 0.01;
+    assertOutcome(version, SwapOutcome.LIVE);
+  }
+
+  @Test
+  @ExpectedToFail("The state does not say which zones existed at a first publish")
+  void zoneThatJoinsDuringAFirstDownloadDoesNotHoldBackTheOthers() {
     long version = cluster.startSwap(TABLE, createLargeBuild(60));
     cluster.scheduler.runFor(10_000);
     cluster.addServer("d").downloadRateFactor = 0.01;

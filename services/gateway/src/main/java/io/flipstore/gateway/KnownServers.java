@@ -27,8 +27,10 @@ final class KnownServers {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_ADDRESS_COUNT = 12;
 
-  record Document(int formatVersion, List<String> addresses) {
+  /** {@code addresses} apply only while {@code bootstrap} is configured. */
+  record Document(int formatVersion, List<String> bootstrap, List<String> addresses) {
     Document {
+      bootstrap = List.copyOf(bootstrap);
       addresses = List.copyOf(addresses);
     }
   }
@@ -45,7 +47,9 @@ final class KnownServers {
     this.writer = writer;
     try {
       if (Files.exists(file)) {
-        addresses = Json.parse(Files.readAllBytes(file), Document.class).addresses();
+        Document document = Json.parse(Files.readAllBytes(file), Document.class);
+        addresses =
+            document.bootstrap().equals(configuredAddresses) ? document.addresses() : List.of();
       }
     } catch (IOException e) {
       LOG.warn("Ignoring {}: {}", file, Errors.describe(e));
@@ -75,7 +79,8 @@ final class KnownServers {
 
   private synchronized void writeAddresses() {
     try {
-      AtomicFiles.write(file, Json.toBytes(new Document(FORMAT_VERSION, addresses)));
+      AtomicFiles.write(
+          file, Json.toBytes(new Document(FORMAT_VERSION, configuredAddresses, addresses)));
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", file, Errors.describe(e));
     }

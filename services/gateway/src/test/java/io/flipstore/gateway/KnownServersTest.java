@@ -26,6 +26,14 @@ class KnownServersTest {
   }
 
   @Test
+  void savedServersDoNotOverrideAChangedBootstrap() {
+    openServers().recordRouting(createRouting("new:7000"));
+
+    assertThat(new KnownServers(directory, List.of("other:7000"), Runnable::run).getBootstrap())
+        .containsExactly("other:7000");
+  }
+
+  @Test
   void damagedFileIsIgnored() throws IOException {
     Files.writeString(directory.resolve(KnownServers.FILE_NAME), "{}");
 

@@ -26,6 +26,7 @@ import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,8 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
 
   @Override
   public void close() {
+    // ZooKeeper does this last, so with a hung disk it would keep answering votes as the leader.
+    Optional.ofNullable(peer.getElectionAlg()).ifPresent(Election::shutdown);
     peer.shutdown();
     try {
       peer.join(SHUTDOWN_TIMEOUT);

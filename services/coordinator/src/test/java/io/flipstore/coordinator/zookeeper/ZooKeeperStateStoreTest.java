@@ -18,6 +18,7 @@ import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Json;
 import io.flipstore.runtime.PortReservation;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +75,20 @@ class ZooKeeperStateStoreTest {
         assertThat(second.getInitialState()).isEqualTo(state);
         assertThatThrownBy(() -> first.commitState(state, 0)).hasMessageContaining("BADVERSION");
       }
+    }
+  }
+
+  @Test
+  void memberLeavesTheElectionWhileItsShutdownIsBlocked() throws Exception {
+    Field field = ZooKeeperMember.class.getDeclaredField("peer");
+    field.setAccessible(true);
+    QuorumPeer peer = (QuorumPeer) field.get(member);
+    // The server's shutdown needs this lock, and holds it while it waits for a hung disk.
+    synchronized (peer.getActiveServer()) {
+      Thread.ofPlatform().start(member::close);
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> !peer.getQuorumCnxManager().listener.isAlive());
     }
   }
 

@@ -16,6 +16,9 @@ without the last flip, or when the previous version's leases have ended. The two
 | Most servers of one zone, with no rule in the leader | A minority can cover a zone, so the zone can flip without the majority |
 | Most servers of one zone, and the leader waits | Chosen |
 
+A model testing this fix showed two gaps. A publish after a drop had no older version to wait for, and so was live while a cut-off zone served the dropped one (`client-1`). It now waits for that zone too.
+The wait also blocked the next publish until the deadline (`client-2`), and no longer does.
+
 **Cost.** A client that reaches only a stale minority of each zone fails its lookups. `build()` still returns, but only after `bootstrap_timeout`.
 A publish stays pending, for at most its deadline, while most servers of a zone are down or cut off, even if the rest cover the zone. Its flips are not delayed.
 A rollback is an emergency and does not wait; its outcome already names an unreachable zone.

@@ -88,7 +88,7 @@ public final class Cluster {
         .forEach((name, records) ->
             loadDataset(name, records).recordFlip(termStartMillis, revision + 1));
     for (Table table : tables.values()) {
-      if (table.isDropped()) {
+      if (table.hasNoLiveVersionSinceDrop()) {
         table.recordDropRevision(termStartMillis, revision + 1);
       }
       for (Version version : table.getRoutedVersions()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.adminapi.status.SwapOutcome;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +43,34 @@ class ZoneMajorityScenarioTest extends ScenarioFixture {
     assertOutcome(version, SwapOutcome.LIVE);
     assertThat(cluster.getNowMillis() - startMillis)
         .isLessThan((ending.equals("deadline") ? 28 : 1) * MINUTE_MILLIS);
+  }
+
+  @Test
+  void publishThatWaitsOnlyForAZonesMajorityDoesNotBlockTheNext() {
+    swapTo(createSmallBuild());
+    waitUntilActive("a", cluster.startSwap(TABLE, createSmallBuild()));
+    getServersOfZone("a").subList(0, 3).forEach(SimulatedServer::killProcess);
+    checker.recordUncertainty("a", cluster.getNowMillis());
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    long startMillis = cluster.getNowMillis();
+    waitUntilActive("b", cluster.startSwap(TABLE, createSmallBuild()));
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(MINUTE_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishIsNotLiveWhileAZoneStillServesTheDroppedTable(boolean failsOver) {
+    swapTo(createSmallBuild());
+    cluster.isolatedZones.add("a");
+    cluster.scheduler.runFor(20_000);
+    getReconciler().dropTable(TABLE);
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    waitUntilActive("b", version);
+    cluster.scheduler.runFor(1_000);
+    if (failsOver) {
+      cluster.electLeader();
+    }
+    assertOutcome(version, SwapOutcome.LIVE);
+    assertThat(cluster.servers).allMatch(server -> server.findServedVersion(TABLE, 1) == null);
   }
 }

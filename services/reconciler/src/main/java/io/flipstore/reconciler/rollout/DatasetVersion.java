@@ -43,6 +43,9 @@ public final class DatasetVersion {
   /** The routing revision in which this leader announced the version, or 0. */
   long announcedRevision;
 
+  /** Whether every zone has flipped, and {@link Retirement} waits for most servers of one. */
+  boolean isAwaitingZoneMajority;
+
   /** The latest result of {@link Announcements#announceVersion}. */
   boolean isDeliverable;
 

@@ -32,6 +32,7 @@ public final class Retirement {
       return;
     }
     boolean isAwaitingZoneMajority = isAwaitingZoneMajority(newest);
+    newest.isAwaitingZoneMajority = isAwaitingZoneMajority;
     for (DatasetVersion version : activeVersions) {
       if (version.number < newest.number
           && cluster.fleet.getZones().stream().noneMatch(version::isActiveIn)
@@ -40,7 +41,9 @@ public final class Retirement {
         retireVersion(version, newest);
       }
     }
-    if (newest.isPending() && dataset.getVersionsInState(VersionState.ACTIVE).size() == 1) {
+    if (newest.isPending()
+        && dataset.getVersionsInState(VersionState.ACTIVE).size() == 1
+        && !(isAwaitingZoneMajority && mayServeDroppedVersion(dataset))) {
       newest.finishSwap(
           SwapOutcome.LIVE,
           newest.isRollback() ? describeUnreachableZones() : null,
@@ -101,6 +104,19 @@ public final class Retirement {
     }
     return cluster.nowMillis - dataset.flipAcknowledgedMillis
         >= cluster.settings.drainTime().toMillis();
+  }
+
+  /** Returns whether most servers of a zone may still serve a version from before a drop. */
+  private boolean mayServeDroppedVersion(Dataset dataset) {
+    long maxLeaseMillis = cluster.earlierLeases.getMaxLeaseMillis();
+    Predicate<Server> isStale =
+        server ->
+            dataset.getTables().stream()
+                .anyMatch(table ->
+                    !table.isDropped()
+                        && table.mayServeDroppedVersion(server, cluster.nowMillis, maxLeaseMillis));
+    return ServerQuorum.hasZoneMajority(
+        Announcements.listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
   }
 
   private void retireVersion(DatasetVersion version, DatasetVersion newest) {

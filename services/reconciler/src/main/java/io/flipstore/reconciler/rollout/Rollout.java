@@ -135,7 +135,7 @@ public final class Rollout {
                     .allMatch(active -> active.number < version.number))
             .toList();
     return version.wasActivated()
-        && !laggingZones.isEmpty()
+        && (!laggingZones.isEmpty() || version.isAwaitingZoneMajority)
         && laggingZones.stream().noneMatch(zone -> zone.isReachable)
         && !isObserving(cluster, version);
   }

@@ -2,6 +2,7 @@ package io.flipstore.reconciler.rollout;
 
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.PublishRejection;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
@@ -288,6 +289,12 @@ public final class Table {
     droppedVersion = highestVersion;
     isDropped = true;
     markChanged();
+  }
+
+  public boolean hasNoLiveVersionSinceDrop() {
+    return droppedVersion > 0
+        && versions.tailMap(droppedVersion, false).values().stream()
+            .noneMatch(version -> version.toRecord().outcome() == SwapOutcome.LIVE);
   }
 
   /** Notes the first routing revision of this term that lacks the dropped versions. */

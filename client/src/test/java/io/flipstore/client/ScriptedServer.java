@@ -81,6 +81,15 @@ final class ScriptedServer {
           () -> peer.sendFrame(out -> out.writeByte(0)), 0, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
+    /** Sends the header of a value whose bytes follow through {@link #sendValueBytes}. */
+    void sendValueHeader(int length) {
+      peer.sendFrame(out -> Frames.writeHeader(out, FrameType.VALUE, requestId, length));
+    }
+
+    void sendValueBytes(int byteCount) {
+      peer.sendFrame(out -> out.writeZero(byteCount));
+    }
+
     void sendEmptyFrame(FrameType type) {
       peer.sendFrame(out -> Frames.writeHeader(out, type, requestId, 0));
     }

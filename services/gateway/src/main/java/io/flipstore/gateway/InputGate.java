@@ -6,10 +6,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
+import java.util.Queue;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +35,21 @@ final class InputGate extends ChannelDuplexHandler {
   private static final long DRAIN_POLL_MILLIS = 10;
   private static final long LINGER_INTERVAL_MILLIS = 200;
   private static final int MAX_LINGER_INTERVALS = 25;
+  private static final long RESET_POLL_MILLIS = 1000;
+
+  /** Linux's {@code TCP_CLOSE}, which follows a reset or a keep-alive timeout. */
+  private static final int TCP_STATE_CLOSE = 7;
 
   private final ReplyQueue queue;
   private final MemoryAccount memory;
   private final PartialRequest partialRequest;
   private final Channel channel;
-  private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
+
+  @SuppressWarnings("JdkObsolete") // An idle connection would retain an ArrayDeque's array.
+  private final Queue<ByteBuf> buffers = new LinkedList<>();
+
   private @Nullable ChannelHandlerContext handlerContext;
+  private @Nullable Future<?> resetCheck;
   private boolean isReading = true;
   private boolean isDecoding;
   private boolean isEndOfInputPending;
@@ -70,6 +81,13 @@ final class InputGate extends ChannelDuplexHandler {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // A socket read that ends within a TLS record causes no channelRead.
+    isQuiet = false;
+    context.fireChannelReadComplete();
+  }
+
+  @Override
   public void read(ChannelHandlerContext context) {
     // Decoders request reads for an incomplete message even while auto-read is off.
     if (isReading) {
@@ -86,12 +104,16 @@ final class InputGate extends ChannelDuplexHandler {
     } else {
       isEndOfInputPending = true;
       decodeInput(context);
+      scheduleResetCheck();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     discardInput();
+    if (resetCheck != null) {
+      resetCheck.cancel(false);
+    }
     context.fireChannelInactive();
   }
 
@@ -136,6 +158,24 @@ final class InputGate extends ChannelDuplexHandler {
         .addListener(_ -> socket.shutdownOutput());
     isQuiet = false;
     closeWhenQuiet(MAX_LINGER_INTERVALS);
+  }
+
+  /** A half-closed socket is not read, so nothing else reports a reset before the next write. */
+  private void scheduleResetCheck() {
+    if (channel.isOpen()) {
+      resetCheck =
+          channel.eventLoop().schedule(this::closeIfReset, RESET_POLL_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void closeIfReset() {
+    if (channel.isOpen() && channel instanceof EpollSocketChannel socket) {
+      if (socket.tcpInfo().state() == TCP_STATE_CLOSE) {
+        channel.close();
+      } else {
+        scheduleResetCheck();
+      }
+    }
   }
 
   private void closeWhenQuiet(int remainingIntervals) {

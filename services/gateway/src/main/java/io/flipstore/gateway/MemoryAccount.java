@@ -2,6 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -48,7 +49,7 @@ final class MemoryAccount {
           }
         };
     inputWait = new StallTimer(channel, listener);
-    outputWait = new StallTimer(channel, listener);
+    outputWait = new StallTimer(channel, listener, this::hasSentRecently);
     versionWait = new StallTimer(channel, listener);
     channel.closeFuture().addListener(_ -> reportStall());
   }
@@ -119,6 +120,15 @@ final class MemoryAccount {
       heldBytes.addAndGet(byteCount);
     }
     return isReserved;
+  }
+
+  /**
+   * Returns whether the kernel has sent data within the stall interval. A write completes only once
+   * a third of the send buffer is free, which takes a slow reader longer than that.
+   */
+  private boolean hasSentRecently() {
+    return channel instanceof EpollSocketChannel socket
+        && socket.tcpInfo().lastDataSent() < StallTimer.INTERVAL_MILLIS;
   }
 
   private void reportStall() {

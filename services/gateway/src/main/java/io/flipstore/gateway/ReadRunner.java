@@ -4,8 +4,9 @@ import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.runtime.http.HttpException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,10 @@ final class ReadRunner {
   private final LookupThrottle throttle;
   private final ReplyQueue queue;
   private final MemoryAccount memory;
-  private final ArrayDeque<WaitingRead> waitingReads = new ArrayDeque<>(2);
+
+  @SuppressWarnings("JdkObsolete") // An idle connection would retain an ArrayDeque's array.
+  private final Queue<WaitingRead> waitingReads = new LinkedList<>();
+
   private boolean isAwaitingTurn;
   private long bufferedValueBytes;
   private int versionWaitCount;

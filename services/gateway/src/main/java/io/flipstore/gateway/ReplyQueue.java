@@ -6,9 +6,10 @@ import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.stream.Collectors;
@@ -39,7 +40,10 @@ final class ReplyQueue extends ChannelInboundHandlerAdapter {
   private final Backend backend;
   private final ReadRunner reads;
   private final Channel channel;
-  private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+
+  @SuppressWarnings("JdkObsolete") // An idle connection would retain an ArrayDeque's array.
+  private final Queue<Reply> replies = new LinkedList<>();
+
   private final Runnable writeTask = this::writeReadyReplies;
   private int queuedKeyCount;
   private long queuedRequestBytes;

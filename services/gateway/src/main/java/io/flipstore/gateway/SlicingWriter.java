@@ -21,14 +21,18 @@ final class SlicingWriter extends ChannelOutboundHandlerAdapter {
   private final Runnable progressListener;
 
   /** Its bytes count against the channel's writability. */
-  private final CoalescingBufferQueue backlog;
+  private CoalescingBufferQueue backlog;
 
   private int unflushedBytes;
   private boolean isSending;
 
   SlicingWriter(Channel channel, Runnable progressListener) {
     this.progressListener = progressListener;
-    backlog = new CoalescingBufferQueue(channel, 4, /* updateWritability= */ true);
+    backlog = createBacklog(channel);
+  }
+
+  private static CoalescingBufferQueue createBacklog(Channel channel) {
+    return new CoalescingBufferQueue(channel, 4, /* updateWritability= */ true);
   }
 
   @Override
@@ -63,6 +67,10 @@ final class SlicingWriter extends ChannelOutboundHandlerAdapter {
     sent.addListener(_ -> {
       isSending = false;
       if (sent.isSuccess()) {
+        if (backlog.isEmpty()) {
+          // The queue's array never shrinks, and an idle connection would retain it.
+          backlog = createBacklog(context.channel());
+        }
         progressListener.run();
         scheduleSlice(context);
       } else {

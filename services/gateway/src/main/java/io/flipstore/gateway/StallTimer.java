@@ -2,7 +2,9 @@ package io.flipstore.gateway;
 
 import io.netty.channel.Channel;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a wait that has lasted for one to two intervals. It runs on the connection's event loop,
@@ -16,12 +18,24 @@ final class StallTimer {
 
   private final Channel channel;
   private final Consumer<Boolean> stallListener;
+  private final @Nullable BooleanSupplier progressProbe;
   private boolean isWaiting;
   private boolean isScheduled;
   private boolean hasRestarted;
   private boolean isStalled;
 
   StallTimer(Channel channel, Consumer<Boolean> stallListener) {
+    this(channel, stallListener, null);
+  }
+
+  /**
+   * Creates a timer that also polls for progress, during a stall too.
+   *
+   * @param progressProbe returns whether the last interval had progress that causes no event
+   */
+  StallTimer(
+      Channel channel, Consumer<Boolean> stallListener, @Nullable BooleanSupplier progressProbe) {
+    this.progressProbe = progressProbe;
     this.channel = channel;
     this.stallListener = stallListener;
   }
@@ -65,9 +79,15 @@ final class StallTimer {
     }
     if (hasRestarted) {
       scheduleCheck();
-    } else {
-      isStalled = true;
-      stallListener.accept(true);
+      return;
+    }
+    boolean wasStalled = isStalled;
+    isStalled = progressProbe == null || !progressProbe.getAsBoolean();
+    if (progressProbe != null) {
+      scheduleCheck();
+    }
+    if (isStalled != wasStalled) {
+      stallListener.accept(isStalled);
     }
   }
 }

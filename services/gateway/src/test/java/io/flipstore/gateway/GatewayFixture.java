@@ -8,6 +8,7 @@ import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.runtime.auth.TokenStore;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,6 +29,7 @@ final class GatewayFixture implements AfterEachCallback {
   final ScriptedClient client = new ScriptedClient();
   private final EventLoopGroup eventLoops = BusyPollStrategy.createEventLoops(2, Duration.ZERO);
   MemoryBudget budget = MemoryBudget.createForHeap(512 << 20);
+  SslContext sslContext;
   Listeners listeners;
   int respPort;
   int httpPort;
@@ -42,7 +44,7 @@ final class GatewayFixture implements AfterEachCallback {
             new BrowserGuard(true),
             new MonitoringEndpoints(new PrometheusRegistry(), () -> "no routing"));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listeners = new Listeners(eventLoops, backend, null, 100);
+    listeners = new Listeners(eventLoops, backend, sslContext, 100);
     respPort = listeners.bindAddress(address, protocols::addRespHandlers);
     httpPort = listeners.bindAddress(address, protocols::addHttpHandlers);
   }

@@ -72,6 +72,8 @@ class ReplyQueueTest {
   @Test
   void passesTheTimeoutOfAnHttpRequestToTheClient() throws IOException {
     String request = "GET /v1/tables/t/keys/a?timeout=%s HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    // The first lookup waits for the floor file, which may take longer than 7 ms.
+    assertThat(gateway.runCommands("GET t:a")).isEqualTo("$1 a");
     assertThat(GatewayFixture.exchangeText(gateway.httpPort, request.formatted("7ms")))
         .startsWith("HTTP/1.1 200");
     assertThat(gateway.client.lastTimeout).hasMillis(7);

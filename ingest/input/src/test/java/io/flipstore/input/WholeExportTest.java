@@ -79,7 +79,8 @@ class WholeExportTest {
   @Test
   void acceptsOrdinaryGapsAndTimes() throws IOException {
     createFiles(yesterday, "copy/_SUCCESS", "appended/data_0.csv", "years/sales_2026.csv");
-    createFiles(today, "copy/part-00000" + JOB, "copy/part-00005" + JOB, "appended/data_1.csv");
+    createFiles(yesterday.plus(Duration.ofMinutes(50)), "copy/part-00000" + JOB);
+    createFiles(today, "copy/part-00005" + JOB, "appended/data_1.csv");
     createFiles(today, "hive/day=1/part-00002", "hive/day=1/part-00007", "years/sales_2024.csv");
     createFiles(today, "one/part-00001.csv", "one/part-00002.csv", "skew/data_0.csv");
     createFiles(today.minus(Duration.ofMinutes(50)), "skew/data_1.csv");
@@ -95,6 +96,65 @@ class WholeExportTest {
     createFiles(yesterday, "a/data_2.csv", "a/data_10.csv");
 
     assertRefused("a", "data_2.csv and all later parts are over an hour older");
+  }
+
+  @Test
+  void acceptsSlowFirstTaskOfOneJob() throws IOException {
+    createFiles(yesterday, "a/part-00001" + JOB, "a/part-00002" + JOB);
+    createFiles(today, "a/part-00000" + JOB, "a/_SUCCESS");
+
+    assertFileCount("a", 3);
+  }
+
+  @Test
+  void refusesGapInSparkPartsLongAfterMarker() throws IOException {
+    createFiles(yesterday, "a/_SUCCESS");
+    createFiles(today, "a/part-00000" + JOB, "a/part-00002" + JOB);
+
+    assertRefused("a", "has no part 1");
+  }
+
+  @Test
+  void refusesMapReduceOutputWithoutFirstPart() throws IOException {
+    createFiles(today, "a/part-r-00001", "a/part-r-00002");
+
+    assertRefused("a", "has no part 0");
+  }
+
+  @Test
+  void refusesPartlyOverwrittenExportUntilMarkerIsUpdated() throws IOException {
+    createFiles(yesterday, "a/part-00001.csv", "a/_SUCCESS", "b/part-00000.csv", "b/_SUCCESS");
+    createFiles(today, "a/part-00000.csv", "a/part-00002.csv", "b/part-00001.csv");
+
+    assertRefused("a", "part-00001.csv may be left from an earlier export");
+    assertFileCount("b", 2);
+    createFiles(today, "a/_SUCCESS");
+    assertFileCount("a", 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "data_0_%d_0.csv",
+        "data_0_0_%d.csv.gz",
+        "0000_part_%02d",
+        "v2_%04d_part_00.parquet",
+        "v2-%012d.csv"
+      })
+  void refusesStalePartOfWarehouseExport(String nameFormat) throws IOException {
+    createFiles(today, "a/" + nameFormat.formatted(0), "a/" + nameFormat.formatted(1));
+    createFiles(yesterday, "a/" + nameFormat.formatted(2));
+
+    assertRefused("a", nameFormat.formatted(2) + " and all later parts");
+  }
+
+  @Test
+  void acceptsSlowWriterOfContinuousExport() throws IOException {
+    createFiles(today.minus(Duration.ofMinutes(100)), "a/data_1_0_0.csv");
+    createFiles(today.minus(Duration.ofMinutes(50)), "a/data_1_0_1.csv");
+    createFiles(today, "a/data_0_0_0.csv");
+
+    assertFileCount("a", 3);
   }
 
   @ParameterizedTest

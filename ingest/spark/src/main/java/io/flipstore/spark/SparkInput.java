@@ -11,6 +11,7 @@ import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import org.apache.spark.sql.DataFrameReader;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -138,6 +140,10 @@ final class SparkInput {
 
   /** Loads the files with Spark's reader. */
   Dataset<Row> loadRows() throws IOException {
+    Set<String> sharedColumns = findSharedColumns();
+    if (!sharedColumns.isEmpty()) {
+      return loadRowsWithSharedColumns(sharedColumns);
+    }
     DataFrameReader reader = createReader(options);
     Dataset<Row> rows = loadFiles(reader);
     limitBatchSize(rows.columns().length);
@@ -148,7 +154,83 @@ final class SparkInput {
     if (format.equals("csv")) {
       SparkCsvChecks.checkRows(rows, options);
     }
-    return convertNullDirectories(decodeDirectories(rows), options.get("nullValue"));
+    return convertNullDirectories(decodeDirectories(rows), options.get("nullValue"), Set.of());
+  }
+
+  /** Returns the directory columns that the files have too. */
+  private Set<String> findSharedColumns() throws InputException {
+    Set<String> directoryColumns = listing.findDirectoryColumns();
+    Set<String> names = new HashSet<>();
+    if (directoryColumns.isEmpty()) {
+      return names;
+    }
+    Set<List<String>> columnLists =
+        SCHEMA_FORMATS.contains(format)
+            ? filesByColumnNames.keySet()
+            : Set.of(List.of(loadFileColumns().columns()));
+    for (String name : directoryColumns) {
+      if (columnLists.stream().flatMap(List::stream).noneMatch(name::equalsIgnoreCase)) {
+        continue;
+      }
+      names.add(name);
+      for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
+        if (file.getKey().stream().noneMatch(name::equalsIgnoreCase)) {
+          throw new InputException(
+              file.getValue().getName()
+                  + ": column "
+                  + Header.quoteName(name)
+                  + " is only in this file's directory name, but other files have it, and Spark cannot combine the two. Write all files with that column or all without it");
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Loads the files without the columns of their directories. */
+  private Dataset<Row> loadFileColumns() throws InputException {
+    return loadFiles(createReader(options).option("recursiveFileLookup", true));
+  }
+
+  /** Spark's partition discovery would replace the files' values of {@code sharedColumns}. */
+  private Dataset<Row> loadRowsWithSharedColumns(Set<String> sharedColumns) throws IOException {
+    Dataset<Row> rows = loadFileColumns();
+    limitBatchSize(rows.columns().length);
+    if (format.equals("csv")) {
+      SparkCsvChecks.checkRows(rows, options);
+    }
+    Header header = new Header("DataFrame", List.of(rows.columns()), "");
+    StructField[] fields = rows.schema().fields();
+    Column fileUrl = rows.metadataColumn("_metadata").getField("file_path");
+    Set<String> stringColumns = findStringColumns();
+    for (String name : listing.findDirectoryColumns()) {
+      UDF1<String, @Nullable String> parseText = url -> parseDirectoryText(url, name);
+      Column text = functions.udf(parseText, DataTypes.StringType).apply(fileUrl);
+      if (!sharedColumns.contains(name)) {
+        rows = rows.withColumn(name, stringColumns.contains(name) ? text : text.cast("long"));
+      } else if (format.equals("json") || format.equals("xml")) {
+        // A row of these formats can omit a column that other rows have.
+        StructField field = fields[header.getColumnIndex(name)];
+        rows =
+            rows.withColumn(
+                field.name(),
+                functions.coalesce(getColumn(field.name()), text.cast(field.dataType())));
+      }
+    }
+    return convertNullDirectories(rows, options.get("nullValue"), sharedColumns);
+  }
+
+  private static @Nullable String parseDirectoryText(String fileUrl, String columnName) {
+    String text = PartitionPath.parsePath(URI.create(fileUrl).getPath()).get(columnName);
+    return PartitionPath.NULL_TEXT.equals(text) ? null : text;
+  }
+
+  private Set<String> findStringColumns() throws IOException {
+    return PartitionTypes.findStringColumns(
+        listing.getRelativePaths().values().stream()
+            .map(PartitionPath::parsePath)
+            .collect(Collectors.toSet()),
+        "",
+        liveManifest);
   }
 
   private Selected selectRows(@Nullable String keyColumn, List<String> valueColumns)
@@ -225,13 +307,7 @@ final class SparkInput {
 
   /** Spark infers numbers and timestamps, which would turn 02134 into 2134 and 1.10 into 1.1. */
   private StructType correctDirectoryTypes(StructType schema) throws IOException {
-    Set<String> stringColumns =
-        PartitionTypes.findStringColumns(
-            listing.getRelativePaths().values().stream()
-                .map(PartitionPath::parsePath)
-                .collect(Collectors.toSet()),
-            "",
-            liveManifest);
+    Set<String> stringColumns = findStringColumns();
     Map<String, DataType> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (String name : listing.findDirectoryColumns()) {
       DataType inferred =
@@ -243,12 +319,6 @@ final class SparkInput {
       if ((stringColumns.contains(name) && !inferred.equals(DataTypes.DateType))
           || inferred.equals(DataTypes.NullType)) {
         types.put(name, DataTypes.StringType);
-      }
-      // A column that the files also have keeps their type.
-      for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
-        if (file.getKey().contains(name)) {
-          types.put(name, readSchema(file.getValue()).apply(name).dataType());
-        }
       }
     }
     return new StructType(
@@ -298,13 +368,15 @@ final class SparkInput {
     return functions.col("`" + name.replace("`", "``") + "`");
   }
 
-  private Dataset<Row> convertNullDirectories(Dataset<Row> rows, @Nullable String nullText)
+  private Dataset<Row> convertNullDirectories(
+      Dataset<Row> rows, @Nullable String nullText, Set<String> sharedColumns)
       throws InputException {
     Set<String> nullDirectoryColumns = new HashSet<>();
     for (Map.Entry<HadoopFile, String> file : listing.getRelativePaths().entrySet()) {
       PartitionPath.parsePath(file.getValue())
           .forEach((name, text) -> {
-            if (PartitionPath.isAmbiguousNull(file.getKey().getName(), text)) {
+            if (!sharedColumns.contains(name)
+                && PartitionPath.isAmbiguousNull(file.getKey().getName(), text)) {
               nullDirectoryColumns.add(name);
             }
           });

@@ -202,6 +202,9 @@ final class SparkListing {
                   ? ". To read the names that start with it, append *"
                   : ""));
     }
+    if (GLOB_CHARACTER.matcher(pattern.getName()).find()) {
+      checkMatchedFiles(fileSystem, matches);
+    }
     for (FileStatus match : matches) {
       Path path = match.getPath();
       if (DirectoryChecks.isHidden(path.getName()) && !path.getName().equals(pattern.getName())) {
@@ -237,6 +240,29 @@ final class SparkListing {
       for (Map.Entry<String, FileStatus> file : files.entrySet()) {
         addFile(fileSystem, file.getValue(), file.getKey());
       }
+    }
+  }
+
+  /** Checks the files that a glob matches against the other files of their directories. */
+  private static void checkMatchedFiles(FileSystem fileSystem, FileStatus[] matches)
+      throws IOException {
+    Map<Path, Set<String>> namesByDirectory = new TreeMap<>();
+    for (FileStatus match : matches) {
+      if (match.isFile()) {
+        namesByDirectory
+            .computeIfAbsent(match.getPath().getParent(), unused -> new HashSet<>())
+            .add(match.getPath().getName());
+      }
+    }
+    for (Map.Entry<Path, Set<String>> directory : namesByDirectory.entrySet()) {
+      DirectoryChecks checks = new DirectoryChecks(directory.getKey().toString());
+      for (FileStatus child : fileSystem.listStatus(directory.getKey())) {
+        if (child.isFile()) {
+          checks.addEntry(
+              child.getPath().getName(), Instant.ofEpochMilli(child.getModificationTime()));
+        }
+      }
+      checks.checkSelectedFiles(directory.getValue());
     }
   }
 

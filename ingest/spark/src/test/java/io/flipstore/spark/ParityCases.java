@@ -283,6 +283,8 @@ final class ParityCases {
     writeBytes("nested/late/b.parquet", valid);
     writeBytes("nested/_common_metadata", valid);
     addCase("nested", "parquet", directory.resolve("nested"), Map.of(), "");
+    writeBytes("shadowed/value=other/day=7/city=Z%C3%BCrich/a.parquet", valid);
+    addCase("shadowed", "parquet", directory.resolve("shadowed"), Map.of(), "");
     writeBytes("depths/r=eu/a.parquet", valid);
     addCase(
         "depths",

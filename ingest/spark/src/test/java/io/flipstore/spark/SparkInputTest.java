@@ -13,6 +13,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,63 @@ class SparkInputTest {
     assertThatThrownBy(() -> loadRows("csv", directory + "/venue_"))
         .hasMessageContaining("append *");
     assertThat(loadRows("csv", directory + "/venue_*").count()).isEqualTo(1);
+  }
+
+  @Test
+  void globRefusesGapButAcceptsSubset() throws IOException {
+    writeFile("part-00000.csv", "id\na\n");
+    writeFile("part-00002.csv", "id\nc\n");
+    writeFile("other_0.csv", "id\nd\n");
+    assertThatThrownBy(() -> loadRows("csv", directory + "/part-*"))
+        .hasMessageContaining("has no part 1");
+    assertThat(loadRows("csv", directory + "/other_*").count()).isEqualTo(1);
+
+    Path marker = Path.of(writeFile("_SUCCESS", ""));
+    assertThat(loadRows("csv", directory + "/part-*").count()).isEqualTo(2);
+    Files.delete(marker);
+    writeFile("part-00001.csv", "id\nb\n");
+    assertThat(loadRows("csv", directory + "/part-0000[02]*").count()).isEqualTo(2);
+  }
+
+  @Test
+  void globRefusesStalePartThatItMatches() throws IOException {
+    writeFile("data_0.csv", "id\na\n");
+    Files.setLastModifiedTime(Path.of(writeFile("data_1.csv", "id\nb\n")), FileTime.fromMillis(0));
+
+    assertThatThrownBy(() -> loadRows("csv", directory + "/data_*"))
+        .hasMessageContaining("data_1.csv and all later parts");
+    assertThat(loadRows("csv", directory + "/data_0*").count()).isEqualTo(1);
+  }
+
+  @Test
+  void fileColumnOverridesDirectory() throws IOException {
+    for (String format : List.of("parquet", "orc", "csv", "json")) {
+      String root = directory + "/" + format;
+      for (String path :
+          List.of("/all/country=NULL", "/some/COUNTRY=us/day=7/city=Z%C3%BCrich 1+1")) {
+        SESSION
+            .sql("SELECT 'US' AS country, 'a' AS id")
+            .write()
+            .option("header", true)
+            .format(format)
+            .save(root + path);
+      }
+
+      assertThat(loadRows(format, root + "/all").toJSON().collectAsList())
+          .containsExactly("{\"country\":\"US\",\"id\":\"a\"}");
+      assertThat(loadRows(format, root + "/some").toJSON().collectAsList())
+          .containsExactly(
+              "{\"country\":\"US\",\"id\":\"a\",\"day\":7,\"city\":\"Z\u00fcrich 1+1\"}");
+    }
+  }
+
+  @Test
+  void refusesDirectoryColumnThatOnlySomeFilesHave() {
+    SESSION.sql("SELECT 'a' AS id, 'US' AS country").write().parquet(directory + "/country=us");
+    SESSION.sql("SELECT 'b' AS id").write().parquet(directory + "/country=de");
+
+    assertThatThrownBy(() -> loadRows("parquet", directory.toString()))
+        .hasMessageContainingAll("country=de", "other files have");
   }
 
   @Test

@@ -74,11 +74,22 @@ public final class DirectoryChecks {
           getEntries(directory).keySet(),
           name -> getEntries(directory + name + "/").keySet());
       checkCommitted(directory);
-      checkTransactions(directory);
+      checkTransactions(directory, getEntries(directory).keySet());
       Map<String, Instant> files = new TreeMap<>(getEntries(directory));
       files.keySet().removeIf(name -> entriesByDirectory.containsKey(directory + name + "/"));
-      new PartNumberChecks(input, directory, files, findSuccessTime(directory)).checkParts();
+      new PartNumberChecks(input, directory, files, files.keySet(), findSuccessTime(directory))
+          .checkParts();
     }
+  }
+
+  /**
+   * Fails if {@code selectedNames}, the files of the input directory that a glob matches, are stale
+   * or belong to an incomplete job. A part that exists but is not selected is not missing.
+   */
+  public void checkSelectedFiles(Set<String> selectedNames) throws InputException {
+    checkTransactions(root, selectedNames);
+    new PartNumberChecks(input, root, getEntries(root), selectedNames, findSuccessTime(root))
+        .checkParts();
   }
 
   /** Returns the modification time of the newest visible file, or {@link Instant#MIN}. */
@@ -127,10 +138,11 @@ public final class DirectoryChecks {
   }
 
   /** Databricks writes data files in place, and a marker at the start and at the commit. */
-  private void checkTransactions(String directory) throws InputException {
+  private void checkTransactions(String directory, Set<String> selectedNames)
+      throws InputException {
     Set<String> names = getEntries(directory).keySet();
     List<String> transactionIds =
-        names.stream()
+        selectedNames.stream()
             .map(TRANSACTION_FILE::matcher)
             .filter(Matcher::matches)
             .map(match -> match.group(1))

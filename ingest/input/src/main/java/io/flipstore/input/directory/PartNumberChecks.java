@@ -7,8 +7,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,6 +25,14 @@ final class PartNumberChecks {
       Pattern.compile("part-\\d{5}-[-\\p{XDigit}]{36}[-.]c000(\\.\\w+)*");
   // Beam's names have the number of parts.
   private static final Pattern COUNTED_SUFFIX = Pattern.compile("-of-(\\d{5})(\\.\\w+)*");
+  private static final Pattern MAP_REDUCE_NAME = Pattern.compile("part-[mr]-.*");
+  // The part numbers of Snowflake, Redshift and BigQuery, whose prefix may have other digits.
+  private static final Pattern WAREHOUSE_NUMBERS =
+      Pattern.compile(
+          "((_(0|[1-9]\\d{0,8})){3}|\\d{4}_part_\\d{2,9}|(?<!\\d)0{6}\\d{6})(?=(\\.\\w+)*$)");
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+  private static final Pattern JOB_ID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern PARTITION_DIRECTORY = Pattern.compile("=[^/]*/$");
 
   /** Shorter than the interval of a rebuild, and longer than the skew between a job's writers. */
@@ -33,37 +44,79 @@ final class PartNumberChecks {
   private final String directory;
   private final Optional<Instant> successTime;
 
-  /** The files whose names differ only in their first number, by that number. */
+  private final Set<String> selectedNames;
+
+  /** The files whose names differ only in one number, by that number. */
   private final Map<String, NavigableMap<Long, Part>> seriesByTemplate = new TreeMap<>();
 
+  /** The modification times of all parts. */
+  private final NavigableSet<Instant> writeTimes = new TreeSet<>();
+
+  /** The {@link #writeTimes} that no other follows within {@link #MIN_STALE_AGE}. */
+  private final NavigableSet<Instant> idleStartTimes = new TreeSet<>();
+
+  /**
+   * @param timesByName all files of {@code directory}
+   * @param selectedNames the files that the build reads
+   */
   PartNumberChecks(
       String input,
       String directory,
       Map<String, Instant> timesByName,
+      Set<String> selectedNames,
       Optional<Instant> successTime) {
     this.input = input;
     this.directory = directory;
+    this.selectedNames = selectedNames;
     this.successTime = successTime;
     timesByName.forEach((name, time) -> {
+      if (DirectoryChecks.isHidden(name)) {
+        return;
+      }
       Matcher match = NUMBERED_NAME.matcher(name);
-      if (!DirectoryChecks.isHidden(name) && match.matches()) {
-        seriesByTemplate
-            .computeIfAbsent(match.group(1) + "/" + match.group(3), unused -> new TreeMap<>())
-            .put(Long.parseLong(match.group(2)), new Part(name, match.group(3), time));
+      if (match.matches()) {
+        addPart(name, match.start(2), match.end(2), time);
+      }
+      Matcher numbers = WAREHOUSE_NUMBERS.matcher(name);
+      if (numbers.find()) {
+        NUMBER
+            .matcher(name)
+            .region(numbers.start(), numbers.end())
+            .results()
+            .forEach(number -> addPart(name, number.start(), number.end(), time));
       }
     });
+    for (Instant time : writeTimes) {
+      Instant nextTime = writeTimes.higher(time);
+      if (nextTime == null || isMuchOlder(time, nextTime)) {
+        idleStartTimes.add(time);
+      }
+    }
   }
 
   void checkParts() throws InputException {
     boolean hasCommittedSeries = seriesByTemplate.values().stream().anyMatch(this::isCommitted);
     for (NavigableMap<Long, Part> series : seriesByTemplate.values()) {
-      checkNotStale(series);
-      // A copy can write the marker before the parts. That matters only if gaps are ordinary, and
-      // the marker is then ignored only if it belongs to another job in the directory.
+      List<Part> selectedParts =
+          series.values().stream().filter(part -> selectedNames.contains(part.name())).toList();
+      if (selectedParts.isEmpty()) {
+        continue;
+      }
+      String firstName = series.firstEntry().getValue().name();
+      // Parts with one job id belong to one export, whatever their modification times are.
+      if (series.firstKey() == 0
+          && selectedNames.contains(firstName)
+          && !JOB_ID.matcher(firstName).find()) {
+        checkNotStale(selectedParts);
+        checkNotPartlyOverwritten(selectedParts);
+      }
+      // A copy can write the marker shortly before its first part. That matters only if gaps are
+      // ordinary, and the marker is then ignored if it belongs to another job in the directory.
       boolean isCopy =
           successTime.isPresent()
               && !hasCommittedSeries
-              && SPARK_NAME.matcher(series.firstEntry().getValue().name()).matches();
+              && !isMuchOlder(successTime.get(), writeTimes.first())
+              && SPARK_NAME.matcher(firstName).matches();
       // A task writes only to the partitions for which it has rows.
       if (!isCommitted(series) && !isCopy && !PARTITION_DIRECTORY.matcher(directory).find()) {
         checkNoGap(series);
@@ -71,10 +124,24 @@ final class PartNumberChecks {
     }
   }
 
+  private void addPart(String name, int numberStart, int numberEnd, Instant time) {
+    String suffix = name.substring(numberEnd);
+    seriesByTemplate
+        .computeIfAbsent(name.substring(0, numberStart) + "/" + suffix, unused -> new TreeMap<>())
+        .put(Long.parseLong(name, numberStart, numberEnd, 10), new Part(name, suffix, time));
+    writeTimes.add(time);
+  }
+
+  private static boolean isMuchOlder(Instant time, Instant referenceTime) {
+    return time.plus(MIN_STALE_AGE).isBefore(referenceTime);
+  }
+
   private boolean isCommitted(NavigableMap<Long, Part> series) {
-    return successTime.isPresent()
-        && series.values().stream()
-            .allMatch(part -> DirectoryChecks.isCommittedBy(part.time(), successTime.get()));
+    return series.values().stream().allMatch(this::isCommitted);
+  }
+
+  private boolean isCommitted(Part part) {
+    return successTime.isPresent() && DirectoryChecks.isCommittedBy(part.time(), successTime.get());
   }
 
   private void checkNoGap(NavigableMap<Long, Part> series) throws InputException {
@@ -85,7 +152,8 @@ final class PartNumberChecks {
       return;
     }
     // Other programs imitate these names, and count from 1.
-    long start = series.firstKey() == 1 && !isSparkName ? 1 : 0;
+    boolean isZeroBased = isSparkName || MAP_REDUCE_NAME.matcher(first.name()).matches();
+    long start = series.firstKey() == 1 && !isZeroBased ? 1 : 0;
     long end = count.matches() ? start + Long.parseLong(count.group(1)) : series.lastKey();
     for (long number = start; number < end; number++) {
       if (!series.containsKey(number)) {
@@ -103,12 +171,34 @@ final class PartNumberChecks {
     }
   }
 
-  /** An export that overwrites one with more parts leaves the highest numbers in place. */
-  private void checkNotStale(NavigableMap<Long, Part> series) throws InputException {
-    if (series.firstKey() != 0) {
+  /** A rerun that fails replaces some of the parts that the previous marker commits. */
+  private void checkNotPartlyOverwritten(List<Part> parts) throws InputException {
+    List<Part> uncommittedParts = parts.stream().filter(part -> !isCommitted(part)).toList();
+    // A copy writes the marker and the parts in any order, but without an idle hour.
+    if (successTime.isEmpty()
+        || !uncommittedParts.stream()
+            .allMatch(part -> isMuchOlder(successTime.get(), part.time()))) {
       return;
     }
-    List<Part> parts = List.copyOf(series.values());
+    boolean hasNewerPart = false;
+    for (Part part : parts) {
+      if (!isCommitted(part)) {
+        hasNewerPart = true;
+      } else if (hasNewerPart) {
+        throw new InputException(
+            input
+                + ": "
+                + directory
+                + part.name()
+                + " may be left from an earlier export: a part with a lower number is over an hour newer than it and than _SUCCESS. Rerun the job or, if its output is complete, touch "
+                + directory
+                + DirectoryChecks.SUCCESS_MARKER);
+      }
+    }
+  }
+
+  /** An export that overwrites one with more parts leaves the highest numbers in place. */
+  private void checkNotStale(List<Part> parts) throws InputException {
     Instant[] newestFrom = new Instant[parts.size() + 1];
     newestFrom[parts.size()] = Instant.MIN;
     for (int index = parts.size() - 1; index >= 0; index--) {
@@ -117,7 +207,9 @@ final class PartNumberChecks {
     Instant oldestBefore = Instant.MAX;
     for (int index = 1; index < parts.size(); index++) {
       oldestBefore = Collections.min(List.of(oldestBefore, parts.get(index - 1).time()));
-      if (newestFrom[index].plus(MIN_STALE_AGE).isBefore(oldestBefore)) {
+      // While one writer of an export is slow, the others add parts to other series.
+      Instant idleStartTime = idleStartTimes.ceiling(newestFrom[index]);
+      if (idleStartTime != null && idleStartTime.isBefore(oldestBefore)) {
         throw new InputException(
             input
                 + ": "

@@ -9,7 +9,7 @@ decommissioned server could also rejoin on its old directory after a restore.
 purge itself.
 
 **Fix and cost.** A record lists all unerased data directories of its id, and the bucket has a snapshot of the records. Servers that a
-forced restore does without count as unerased until they return. `decommission --disk-erased` clears previous directories without removing
+forced restore does without count as unerased until they return. `decommission --previous-disks-erased` clears previous directories without removing
 the server that now has the id. The cost is that command after each replacement of a data directory, even an erased one: the leader cannot
 tell it from an unmounted one.
 

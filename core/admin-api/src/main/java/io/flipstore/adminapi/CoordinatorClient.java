@@ -287,6 +287,13 @@ public final class CoordinatorClient {
     sendCommand(getServerPath(serverId) + "/disk-erased");
   }
 
+  /**
+   * States that the data directories that a member had before its current one hold no more data.
+   */
+  public void markPreviousDisksErased(String serverId) {
+    sendCommand(getServerPath(serverId) + "/previous-disks-erased");
+  }
+
   /** Rebuilds the cluster's state on the gated coordinator at {@code address}. */
   public RestoreResult restoreCluster(String address, RestoreRequest request) {
     String path = CoordinatorApi.addVersion(CoordinatorApi.RESTORE_PATH);

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * decommissions and unerased disks.
  */
 final class FleetRestorer {
-  /** Lets a server that no operator has decommissioned rejoin with any data directory. */
-  private static final long NO_REFUSED_DISK = -1;
-
   private FleetRestorer() {}
 
   /** Returns {@code state}, which has tables and placements, with the servers added. */
@@ -46,7 +43,7 @@ final class FleetRestorer {
       ServerRecord record = restoreMember(server, stored);
       if (stored != null
           && stored.membership() == Membership.DECOMMISSIONED
-          && stored.diskId() != NO_REFUSED_DISK
+          && !stored.wasOmittedByRestore()
           && fleet != null
           && fleet.revision() > routing.revision()) {
         laterDecommissions.add(stored.withNumber(server.number()));
@@ -67,11 +64,7 @@ final class FleetRestorer {
         ServerRecord record = stored;
         if (stored.membership() != Membership.DECOMMISSIONED) {
           omittedIds.add(stored.id());
-          record =
-              stored
-                  .withUnerasedDisk(tables)
-                  .withDiskId(NO_REFUSED_DISK)
-                  .withStatus(Availability.LOST, Membership.DECOMMISSIONED);
+          record = stored.toOmittedRecord(tables);
         }
         int number = records.containsKey(record.number()) ? records.lastKey() + 1 : record.number();
         records.put(number, record.withNumber(number));
@@ -96,9 +89,7 @@ final class FleetRestorer {
                 server.lookupAddress(),
                 server.httpAddress(),
                 Availability.AVAILABLE,
-                stored != null && stored.membership() == Membership.DRAINING
-                    ? Membership.DRAINING
-                    : Membership.MEMBER)
+                stored == null ? Membership.MEMBER : stored.selectMembershipOnRejoin())
             .withQuorumFlags(
                 server.fields().getValue(ServerInfo.IS_NEW),
                 server.fields().getValue(ServerInfo.HAS_PREDECESSOR));

@@ -385,6 +385,12 @@ public final class Reconciler {
     cluster.requestRevision();
   }
 
+  /** Stops counting the previous data directories of a member as pending in purges. */
+  public void markPreviousDisksErased(String id) {
+    cluster.fleet.markPreviousDisksErased(id);
+    cluster.requestRevision();
+  }
+
   /** Returns the builds of {@code table} that bucket cleanup must not delete. */
   public Set<BuildId> getBuildsToKeep(String table) {
     return retention.getBuildsToKeep(table);

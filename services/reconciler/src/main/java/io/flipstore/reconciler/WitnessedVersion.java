@@ -66,8 +66,22 @@ final class WitnessedVersion {
             .anyMatch(table -> table.getPurgedBuilds().contains(table.getBuildId(number)))) {
       state = VersionState.REMOVED;
     } else {
-      state = phase == VersionPhase.ACTIVATED ? VersionState.ACTIVE : VersionState.RETAINED;
+      state =
+          phase == VersionPhase.ACTIVATED ? getStateOfActivatedVersion() : VersionState.RETAINED;
     }
+  }
+
+  /** A history that is newer than the routing overrides it, if the version has been retired. */
+  private VersionState getStateOfActivatedVersion() {
+    if (stored == null) {
+      // A history omits only its oldest versions.
+      return tables.stream().anyMatch(table -> table.getHistoryRevision() > routing.revision())
+          ? VersionState.REMOVED
+          : VersionState.ACTIVE;
+    }
+    boolean isRetired =
+        stored.stage() == VersionState.RETAINED || stored.stage() == VersionState.REMOVED;
+    return isRetired && storedRevision > routing.revision() ? stored.stage() : VersionState.ACTIVE;
   }
 
   List<WitnessedTable> getUndroppedTables() {

@@ -114,6 +114,20 @@ class PurgeTest {
   }
 
   @Test
+  void previousDisksErasedKeepsAServerThatHasNoPreviousDisk() throws Exception {
+    CoordinatorClient coordinator =
+        CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());
+    String serverId = coordinator.getStatus().servers().getFirst().id();
+
+    CLUSTER.runCommand("decommission", serverId, "--previous-disks-erased").assertSuccess();
+    CLUSTER
+        .runCommand("decommission", serverId, "--previous-disks-erased", "--disk-erased")
+        .assertExitCode(2);
+
+    assertThat(coordinator.getStatus().servers()).anyMatch(server -> server.id().equals(serverId));
+  }
+
+  @Test
   void purgeFailsUntilTheDiskOfDecommissionedServerIsErased() throws Exception {
     CoordinatorClient coordinator =
         CoordinatorClient.create(CLUSTER.getLocalCluster().loadConfiguration());

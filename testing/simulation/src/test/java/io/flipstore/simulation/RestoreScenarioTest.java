@@ -369,7 +369,9 @@ class RestoreScenarioTest extends ScenarioFixture {
     assertThat(getTableStatus().purgePendingServerIds())
         .containsExactly("server-0 (previous disk)");
 
-    getReconciler().markDiskErased(previous.id);
+    getReconciler().markPreviousDisksErased(previous.id);
+    // A repetition succeeds and changes nothing.
+    getReconciler().markPreviousDisksErased(previous.id);
     assertThat(getTableStatus().purgePendingServerIds()).isEmpty();
     assertThat(getReconciler().getServerStatus(previous.id).health())
         .isEqualTo(ServerHealth.SERVING);

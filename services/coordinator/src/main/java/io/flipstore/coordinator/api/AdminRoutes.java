@@ -59,6 +59,7 @@ final class AdminRoutes {
     addServerCommand(router, "undrain", Reconciler::undrainServer);
     addServerCommand(router, "decommission", Reconciler::decommissionServer);
     addServerCommand(router, "disk-erased", Reconciler::markDiskErased);
+    addServerCommand(router, "previous-disks-erased", Reconciler::markPreviousDisksErased);
     router.addRoute("POST", getTableRoute("policy"), this::updatePolicy);
     router.addRoute("POST", getTableRoute("purge"), this::purgeTable);
     router.addRoute("POST", getTableRoute("purge-bucket"), this::purgeBucket);

@@ -111,7 +111,7 @@ public final class Fleet {
             identity.lookupAddress(),
             identity.httpAddress(),
             Availability.AVAILABLE,
-            Membership.MEMBER);
+            previous == null ? Membership.MEMBER : previous.selectMembershipOnRejoin());
     if (previous != null) {
       record = record.withUnerasedDisks(previous.unerasedDiskIds(), previous.unerasedTables());
     }
@@ -129,6 +129,12 @@ public final class Fleet {
     if (server.zone.getServers().isEmpty()) {
       zones.remove(server.zone.name);
     }
+  }
+
+  /** Refuses the last data directory of {@code record}. A disk id of 0 means that it is unknown. */
+  void decommissionOmittedServer(ServerRecord record) {
+    List<Long> diskIds = record.unerasedDiskIds();
+    storeRecord(record.withDiskId(diskIds.isEmpty() ? 0 : diskIds.getLast()));
   }
 
   /** Moves a server that has no assignments to another group of its zone. */
@@ -158,17 +164,25 @@ public final class Fleet {
 
   /** Records an operator's statement that the unerased disks of {@code id} hold no more data. */
   public void markDiskErased(String id) {
-    Server server = servers.get(id);
-    ServerRecord record = server != null ? server.getRecord() : decommissionedRecords.get(id);
-    if (record == null || (server != null && record.unerasedDiskIds().isEmpty())) {
+    ServerRecord record = decommissionedRecords.get(id);
+    if (record == null) {
       throw new AdminException(
           AdminException.Code.REJECTED, "Server '" + id + "' is not decommissioned");
     }
-    if (server != null) {
-      server.setUnerasedDiskIds(List.of());
-    } else {
-      storeRecord(record.withUnerasedDisks(List.of(), List.of()));
+    storeRecord(record.withUnerasedDisks(List.of(), List.of()));
+  }
+
+  /**
+   * Records the same statement for the data directories that a member had before its current one.
+   */
+  public void markPreviousDisksErased(String id) {
+    if (decommissionedRecords.containsKey(id)) {
+      throw new AdminException(
+          AdminException.Code.REJECTED,
+          "Server '%s' is not in the cluster; erase all of its disks and use --disk-erased"
+              .formatted(id));
     }
+    getServer(id).setUnerasedDiskIds(List.of());
   }
 
   public List<ServerRecord> toRecords() {

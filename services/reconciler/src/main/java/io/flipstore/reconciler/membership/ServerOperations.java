@@ -54,7 +54,12 @@ public final class ServerOperations {
   }
 
   public void decommissionServer(String id) {
-    if (cluster.fleet.findDecommissionedRecord(id) != null) {
+    ServerRecord removed = cluster.fleet.findDecommissionedRecord(id);
+    if (removed != null) {
+      if (removed.wasOmittedByRestore()) {
+        cluster.fleet.decommissionOmittedServer(removed);
+        cluster.events.addInfo("Server %s was decommissioned", id);
+      }
       return;
     }
     Server server = cluster.fleet.getServer(id);

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * The durable facts of one server.
  *
- * @param diskId identifies its data directory
+ * @param diskId identifies its data directory, unless {@link #wasOmittedByRestore()}
  * @param unerasedTables the tables whose files the disks in {@code unerasedDiskIds} may still hold
  * @param isNew whether another server may still hold leases under a routing that lacks this one
  * @param hasPredecessor whether a process that had this id on another host may still hold leases
@@ -28,6 +28,10 @@ public record ServerRecord(
     boolean isNew,
     boolean hasPredecessor,
     List<Long> unerasedDiskIds) {
+  // Values of diskId that match no data directory, so that every release lets the server rejoin.
+  private static final long OMITTED_MEMBER_DISK_ID = -1;
+  private static final long OMITTED_DRAINING_DISK_ID = -2;
+
   public ServerRecord {
     // Records of release 0.1.0 lack the field.
     unerasedTables = List.copyOf(Objects.requireNonNullElse(unerasedTables, List.of()));
@@ -78,6 +82,28 @@ public record ServerRecord(
     MEMBER,
     DRAINING,
     DECOMMISSIONED
+  }
+
+  /** Returns whether a restore, and no operator, has removed the server, so that it may rejoin. */
+  public boolean wasOmittedByRestore() {
+    return membership == Membership.DECOMMISSIONED
+        && (diskId == OMITTED_MEMBER_DISK_ID || diskId == OMITTED_DRAINING_DISK_ID);
+  }
+
+  /** Returns the membership with which the server rejoins, or is restored from a routing. */
+  public Membership selectMembershipOnRejoin() {
+    return membership == Membership.DRAINING
+            || (wasOmittedByRestore() && diskId == OMITTED_DRAINING_DISK_ID)
+        ? Membership.DRAINING
+        : Membership.MEMBER;
+  }
+
+  /** Returns the record of a server that no routing lists, whose disk may hold {@code tables}. */
+  public ServerRecord toOmittedRecord(List<String> tables) {
+    return withUnerasedDisk(tables)
+        .withDiskId(
+            membership == Membership.DRAINING ? OMITTED_DRAINING_DISK_ID : OMITTED_MEMBER_DISK_ID)
+        .withStatus(Availability.LOST, Membership.DECOMMISSIONED);
   }
 
   public ServerRecord withStatus(Availability newAvailability, Membership newMembership) {

@@ -154,7 +154,8 @@ final class PurgeCommand extends TableOrDatasetCommand {
       throw createFailure(
           "Files may remain on "
               + formatList(report.pendingServerIds())
-              + "; run the command again. For a decommissioned server or a previous disk, first erase that disk and run 'flipstore decommission ID --disk-erased'."
+              + "; run the command again. For a decommissioned server, first erase its disks and run 'flipstore decommission ID --disk-erased'."
+              + " For a previous disk, first erase it and run 'flipstore decommission ID --previous-disks-erased'."
               + " For a missing disk, first erase or destroy it, run 'flipstore forget-disk PATH --data-dir DIR' on the server's host and restart the server");
     }
     if (!report.isBucketPurged()) {

@@ -118,12 +118,15 @@ final class BlobService implements Closeable {
               + "': expected 3 to 63 lowercase letters, digits, '.' or '-'");
     }
     Path rootDirectory = dataDirectory.resolve("buckets");
+    // S3Proxy creates temporaryDirectory for each write. Creating it here fails on a full disk.
     Path temporaryDirectory =
-        Files.createDirectories(
-            rootDirectory.resolve(bucket, SyncingFileSystemProvider.TEMPORARY_DIRECTORY));
-    try (DirectoryStream<Path> temporaryFiles = Files.newDirectoryStream(temporaryDirectory)) {
-      for (Path file : temporaryFiles) {
-        Files.delete(file);
+        Files.createDirectories(rootDirectory.resolve(bucket))
+            .resolve(SyncingFileSystemProvider.TEMPORARY_DIRECTORY);
+    if (Files.exists(temporaryDirectory)) {
+      try (DirectoryStream<Path> temporaryFiles = Files.newDirectoryStream(temporaryDirectory)) {
+        for (Path file : temporaryFiles) {
+          Files.delete(file);
+        }
       }
     }
     for (Path directory : List.of(rootDirectory, dataDirectory)) {

@@ -63,6 +63,11 @@ public interface BlobStore extends AutoCloseable {
     return List.of();
   }
 
+  /** Returns the index in {@code blob_store.endpoints} of the endpoint that stores {@code key}. */
+  default int getEndpointIndex(String key) {
+    return 0;
+  }
+
   /** Combines {@link #putIfAbsent} and {@link #putWithLongRetries}. */
   default boolean putIfAbsentWithLongRetries(String key, byte[] content) throws IOException {
     return putIfAbsent(key, content);

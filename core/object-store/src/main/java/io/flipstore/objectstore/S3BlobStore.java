@@ -104,6 +104,11 @@ final class S3BlobStore implements BlobStore {
     return bucket.createKeysOnOtherEndpoints(key);
   }
 
+  @Override
+  public int getEndpointIndex(String key) {
+    return bucket.getEndpointIndex(key);
+  }
+
   private boolean createObject(String key, byte[] content, Set<PutOption> options)
       throws IOException {
     try {

@@ -85,7 +85,10 @@ final class S3Bucket implements AutoCloseable {
     return keys;
   }
 
-  private int getEndpointIndex(String key) {
+  int getEndpointIndex(String key) {
+    if (endpoints.isEmpty()) {
+      return 0;
+    }
     long hash = ENDPOINT_HASHER.hashKey((prefix + key).getBytes(UTF_8));
     return KeyHasher.getPartition(hash, endpoints.size());
   }

@@ -50,6 +50,19 @@ class EndpointConditionTest {
     }
   }
 
+  @Test
+  void endpointIndexIdentifiesTheServiceThatStoresTheKey() throws IOException {
+    try (TestBlobService first = new TestBlobService(directory.resolve("0"), _ -> {});
+        TestBlobService second = new TestBlobService(directory.resolve("1"), _ -> {});
+        BlobStore store = openStore(first.getEndpoint(), second.getEndpoint())) {
+      for (String key : List.of("key", store.createKeysOnOtherEndpoints("key").getFirst())) {
+        store.put(key, new byte[1]);
+        assertThat(directory.resolve(store.getEndpointIndex(key) + "/buckets/bucket", key))
+            .exists();
+      }
+    }
+  }
+
   private static BlobStore openStore(String... endpoints) throws IOException {
     return BlobStore.open(TestBlobService.createSettings("", List.of(endpoints)));
   }

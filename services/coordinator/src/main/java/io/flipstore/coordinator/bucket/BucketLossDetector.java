@@ -9,7 +9,9 @@ import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Detects a bucket that is older than the coordinators' state, such as an empty directory in place
@@ -19,14 +21,14 @@ import java.util.List;
  * deletion, and before they acknowledge it.
  */
 final class BucketLossDetector {
-  /** More than one, because each of several endpoints stores only some of the records. */
+  /** The minimum number of checked records, and the limit on concurrent requests. */
   private static final int CHECKED_RECORD_COUNT = 8;
 
   private BucketLossDetector() {}
 
   /** Fails if one of the newest publish records of {@code state} is missing from {@code store}. */
   static void checkRecords(BlobStore store, ClusterState state) throws IOException {
-    List<Publication> newest = findNewestRecords(state);
+    List<Publication> newest = selectCheckedRecords(store, findNewestRecords(state));
     List<Boolean> isStored =
         BucketFunction.mapConcurrently(
             newest, CHECKED_RECORD_COUNT, record -> store.head(getKey(record)).isPresent());
@@ -44,6 +46,22 @@ final class BucketLossDetector {
     }
   }
 
+  /**
+   * Returns a prefix of {@code newestFirst} that includes the newest record of each endpoint. It
+   * has no gaps, because an accepted loss covers all older records and must be found before them.
+   */
+  private static List<Publication> selectCheckedRecords(
+      BlobStore store, List<Publication> newestFirst) {
+    int count = Math.min(CHECKED_RECORD_COUNT, newestFirst.size());
+    Set<Integer> endpointIndexes = new HashSet<>();
+    for (int index = 0; index < newestFirst.size(); index++) {
+      if (endpointIndexes.add(store.getEndpointIndex(getKey(newestFirst.get(index))))) {
+        count = Math.max(count, index + 1);
+      }
+    }
+    return newestFirst.subList(0, count);
+  }
+
   private static List<Publication> findNewestRecords(ClusterState state) {
     return state.tables().stream()
         .flatMap(table -> table.versions().stream())
@@ -56,7 +74,6 @@ final class BucketLossDetector {
                 .thenComparingLong(version -> version.publication().version())
                 .thenComparing(version -> version.publication().table())
                 .reversed())
-        .limit(CHECKED_RECORD_COUNT)
         .map(VersionRecord::publication)
         .toList();
   }

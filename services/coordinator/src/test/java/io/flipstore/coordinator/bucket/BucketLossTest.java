@@ -47,7 +47,7 @@ class BucketLossTest {
 
   @BeforeEach
   void startTerm() throws IOException {
-    List<VersionRecord> versions = List.of(createVersion(1), createVersion(2));
+    List<VersionRecord> versions = List.of(createVersion(store, 1), createVersion(store, 2));
     TableRecord table =
         new TableRecord(TABLE, 2, false, false, TablePolicy.DEFAULTS, Map.of(), versions);
     store.put(BucketLayout.getPublishRecordKey(TABLE, 1), new byte[1]);
@@ -78,7 +78,7 @@ class BucketLossTest {
   @Test
   void publishFailsUntilTheLossIsAccepted() throws IOException {
     PublishService service = new PublishService(loop, store, deleter);
-    var request = PublishRequest.create(TABLE, writeBuild(3)).toDatasetRequest();
+    var request = PublishRequest.create(TABLE, writeBuild(store, 3)).toDatasetRequest();
     Callable<Boolean> isDecided =
         () -> {
           PublishResult result = service.publishBuilds(request);
@@ -121,8 +121,8 @@ class BucketLossTest {
     await().atMost(Duration.ofMinutes(1)).until(condition);
   }
 
-  private VersionRecord createVersion(long number) throws IOException {
-    var build = new BuildChecker(store).checkBuild(TABLE, writeBuild(number)).toSummary();
+  static VersionRecord createVersion(InMemoryBlobStore store, long number) throws IOException {
+    var build = new BuildChecker(store).checkBuild(TABLE, writeBuild(store, number)).toSummary();
     return new VersionRecord(
         new Publication(
             TABLE,
@@ -148,7 +148,7 @@ class BucketLossTest {
         null);
   }
 
-  private BuildId writeBuild(long id) throws IOException {
+  private static BuildId writeBuild(InMemoryBlobStore store, long id) throws IOException {
     BuildId buildId = new BuildId(id);
     byte[] content = new byte[4096];
     store.put(BucketLayout.getPartitionKey(TABLE, buildId, 0), content);

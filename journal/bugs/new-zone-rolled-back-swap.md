@@ -7,6 +7,7 @@
 **Cause.** A zone blocked the first flip as soon as the live build was placed there, although it did not hold that build yet.
 
 **Fix.** A zone that never flipped to its version and does not cover it holds back no other zone. It flips when it has the new version, or at the deadline.
-A table's first version still waits for every reachable zone, because the state does not say which zones existed at its publish.
+A model testing this fix showed that a new zone still failed a table's first version, or one whose small predecessor it held (`recheck-2`). At the deadline, a zone that joined after the publish
+no longer counts either. Only the leader's memory says when it joined, so those two cases remain after a change of leader.
 
 **Tests.** `SavedVersionScenarioTest.zoneThatJoinsDuringADownloadDoesNotHoldBackTheOthers`.

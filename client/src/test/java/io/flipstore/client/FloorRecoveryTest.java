@@ -15,6 +15,7 @@ import io.flipstore.protocol.routing.VersionRouting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -70,13 +71,10 @@ class FloorRecoveryTest {
     cluster.publishVersions(2, Map.of("a", 1L));
     EmbeddedClient client = cluster.startGatewayClient(true);
     waitUntil(client::isReady);
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .during(Duration.ofMillis(2500))
-        .untilAsserted(() ->
-            assertThatThrownBy(() -> client.get(TABLE, "key"))
-                .isInstanceOf(VersionUnavailableException.class)
-                .hasMessageContaining("may be out of date"));
+    assertHoldsThroughout(() ->
+        assertThatThrownBy(() -> client.get(TABLE, "key"))
+            .isInstanceOf(VersionUnavailableException.class)
+            .hasMessageContaining("may be out of date"));
 
     cluster.servers.get(1).routingAgeMillis = 0;
     long firstVersion =
@@ -128,12 +126,18 @@ class FloorRecoveryTest {
 
   private static void assertStaysUnready(EmbeddedClient client) {
     waitUntil(() -> client.getMetrics().routingRevision() > 0);
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .during(Duration.ofMillis(2500))
-        .until(() -> !client.isReady());
+    assertHoldsThroughout(() -> assertThat(client.isReady()).isFalse());
     assertThatThrownBy(() -> client.get(TABLE, "key"))
         .isInstanceOf(UnavailableException.class)
         .hasMessageContaining("may be out of date");
+  }
+
+  /** Fails at the first violation. */
+  private static void assertHoldsThroughout(Runnable assertion) {
+    long endNanos = System.nanoTime() + Duration.ofMillis(2500).toNanos();
+    do {
+      assertion.run();
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+    } while (System.nanoTime() < endNanos);
   }
 }

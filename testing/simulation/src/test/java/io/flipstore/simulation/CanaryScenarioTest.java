@@ -97,6 +97,18 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertOutcome(version, SwapOutcome.ROLLED_BACK);
   }
 
+  /** The results of one zone reach the minimum in 10 s, as when an outage has split the traffic. */
+  @ParameterizedTest
+  @ValueSource(doubles = {10, 1000})
+  void checkWaitsForEnoughLookupsAlsoIfTheyAreSplitBetweenZones(double serverLookupsPerSecond) {
+    swapTo(createSmallBuild());
+    traffic.zones.retainAll(Set.of("a", "b"));
+    traffic.lookupsPerSecond = serverLookupsPerSecond;
+    traffic.sampledLookupCount = 1;
+    cluster.scheduler.runFor(1_000);
+    assertOutcome(cluster.startSwap(TABLE, createBadBuild()), SwapOutcome.ROLLED_BACK);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
   void rollbackThatMissesItsDeadlineRestoresTheLastFullyLiveBuild(int soakMinutes) {

@@ -13,6 +13,7 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.VersionRecord;
 import java.util.Collections;
 import java.util.HashSet;
@@ -103,11 +104,27 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail("The state does not say which zones existed at a first publish")
-  void zoneThatJoinsDuringAFirstDownloadDoesNotHoldBackTheOthers() {
+  @ExpectedToFail("The state does not say which zones existed at a publish")
+  void newLeaderKnowsThatAZoneJoinedAfterThePublish() {
     long version = cluster.startSwap(TABLE, createLargeBuild(60));
     cluster.scheduler.runFor(10_000);
     cluster.addServer("d").downloadRateFactor = 0.01;
+    cluster.scheduler.runFor(10_000);
+    cluster.electLeader();
+    assertOutcome(version, SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void zoneThatJoinsAfterThePublishDoesNotFailIt(boolean hasSmallLiveVersion) {
+    if (hasSmallLiveVersion) {
+      swapTo(createSmallBuild());
+    }
+    long version = cluster.startSwap(TABLE, createLargeBuild(60));
+    cluster.scheduler.runFor(10_000);
+    SimulatedServer joining = cluster.addServer("d");
+    joining.downloadRateFactor = 0.01;
+    checker.recordUncertainty("d", Timing.DISTANT_FUTURE); // P4 does not cover such a zone.
     assertOutcome(version, SwapOutcome.LIVE);
   }
 

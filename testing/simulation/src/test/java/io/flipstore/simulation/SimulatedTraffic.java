@@ -21,6 +21,9 @@ final class SimulatedTraffic {
   /** The lookups that each sample adds to a server's canary results. */
   int sampledLookupCount = 1000;
 
+  /** The rate that each server with traffic reports. */
+  double lookupsPerSecond = 1000;
+
   private final String table;
 
   /** A server reports by version number, so only one table can have traffic. */
@@ -41,7 +44,7 @@ final class SimulatedTraffic {
         || server.findServedVersion(table, number) == null) {
       return;
     }
-    server.lookupRates.put(number, 1000.0);
+    server.lookupRates.put(number, lookupsPerSecond);
     List<VersionRouting> activated =
         routing.versions().stream()
             .filter(version -> version.phase() == VersionPhase.ACTIVATED)

@@ -37,6 +37,7 @@ class ReleasedRecordsTest {
     putText(BucketWitness.MARKER_KEY, "{\"format_version\":1,\"cluster_id\":\"test\",\"zxid\":8}");
     TableSettings settings = witness.settings.readTable(TABLE, errors::add).settings();
 
+    assertThat(witness.readHighestZxid()).as("the zxid of the drop record").isEqualTo(9);
     witness.settings.writeSettings(TABLE, settings, 10);
     assertThat(witness.updateDropRecord(TABLE, 0, 10)).isEqualTo(3);
     witness.writeMarker(1);

@@ -42,15 +42,18 @@ final class CanaryCheck {
             .toList();
   }
 
-  /** Returns whether a flipped zone will see enough lookups within the soak time to judge them. */
+  /**
+   * Returns whether the flipped zones will see enough lookups within the soak time to judge them.
+   */
   boolean hasEnoughTraffic() {
-    return flippedZones.stream().anyMatch(this::hasEnoughTraffic);
+    return hasEnoughTraffic(
+        flippedZones.stream().flatMap(zone -> zone.getServers().stream()).toList());
   }
 
-  private boolean hasEnoughTraffic(Zone zone) {
+  private boolean hasEnoughTraffic(List<Server> servers) {
+
     double lookupsPerSecond =
-        Stream.concat(
-                getReports(zone.getServers(), previous), getReports(zone.getServers(), version))
+        Stream.concat(getReports(servers, previous), getReports(servers, version))
             .mapToDouble(VersionReport::lookupsPerSecond)
             .sum();
     return lookupsPerSecond * policy.soakMillis() / 1000 >= policy.minLookupCount();
@@ -62,11 +65,20 @@ final class CanaryCheck {
    */
   boolean isAwaitingResults() {
     return hasRestartedServer
+        || isSoakWithoutVerdict()
         || flippedZones.stream()
             .anyMatch(zone ->
                 zone.getServers().stream()
                         .anyMatch(server -> server.heartbeat == null && server.isAwaited())
-                    || (hasEnoughTraffic(zone) && hasTooFewResults(sumResults(zone))));
+                    || (hasEnoughTraffic(zone.getServers()) && hasTooFewResults(sumResults(zone))));
+  }
+
+  /** The lookups can be fewer than the traffic predicted, as when a server has failed since. */
+  private boolean isSoakWithoutVerdict() {
+    return version.soakStartMillis != null
+        && !version.isJudged
+        && flippedZones.stream()
+            .allMatch(zone -> sumResults(zone).lookupCount() < policy.minLookupCount());
   }
 
   /** Once enough lookups have named only a few distinct keys, waiting adds no evidence. */

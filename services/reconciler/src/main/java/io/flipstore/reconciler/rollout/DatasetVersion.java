@@ -34,6 +34,9 @@ public final class DatasetVersion {
   /** The deadline that applies while the dataset has no older version whose expiry sets one. */
   long initialDeadlineMillis = Timing.DISTANT_FUTURE;
 
+  /** When this leader committed the version. */
+  long commitMillis = Timing.DISTANT_PAST;
+
   /** When a flip first waited for {@link CacheWarmUp}. */
   @Nullable Long cacheWaitStartMillis;
 

@@ -60,7 +60,9 @@ public final class DownloadPhase {
     boolean isLate = remainingMillis <= cluster.timing.rollbackMarginMillis;
     if (!coveredZones.isEmpty()
         && ((version.isRollback() && (coveredZones.size() >= MIN_ROLLBACK_ZONE_COUNT || isLate))
-            || getEstablishedZones(version).noneMatch(zone -> isBlocking(zone, version)))) {
+            || getEstablishedZones(version)
+                .filter(zone -> !isLate || !hasJoinedSincePublish(zone, version))
+                .noneMatch(zone -> isBlocking(zone, version)))) {
       Zone firstZone = coveredZones.getFirst();
       if (remainingMillis > cluster.timing.downloadMarginMillis
           && CacheWarmUp.delaysFlip(cluster, version, firstZone)) {
@@ -139,6 +141,11 @@ public final class DownloadPhase {
     List<BuildId> liveBuilds =
         version.getDataset().getFallbackVersions().stream().map(live -> live.buildId).toList();
     return version.getTableVersions().stream().filter(next -> !liveBuilds.contains(next.buildId));
+  }
+
+  /** Admission did not plan for such a zone, so it is no reason for a rollback. */
+  private boolean hasJoinedSincePublish(Zone zone, DatasetVersion version) {
+    return zone.createdMillis > Math.max(version.commitMillis, cluster.termStartMillis);
   }
 
   private boolean isBlocking(Zone zone, DatasetVersion version) {

@@ -80,6 +80,7 @@ public final class VersionLedger {
         tableVersion.table.markStagedBuildPublished();
       }
     }
+    version.commitMillis = cluster.nowMillis;
     version.initialDeadlineMillis = expiryMillis;
     version.markPublished(epochMillis);
     cluster.updatePlacementRoles();

@@ -296,8 +296,9 @@ class LookupServerTest {
       // Beyond its 1,000 block reads, only the values that fit the socket buffers were read.
       assertThat(server.getStatistics().getDiskReadCount()).isLessThan(2 * 200 + 1000 + 100);
     }
+    // The timeout is below the server's own, which would also close the connection.
     await()
-        .atMost(Duration.ofMinutes(1))
+        .atMost(Duration.ofSeconds(20))
         .until(() -> server.getStatistics().getConnectionCount() == 1);
   }
 

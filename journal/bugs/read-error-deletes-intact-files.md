@@ -11,6 +11,6 @@ A retained build requires no partitions, so it looked unused while its disk was 
 and a replacement is downloaded. Repeating only that read, instead of verifying the whole file, returns a large disk to service quickly; lookups still verify every block.
 A build is removed only when the routing keeps none of its partitions.
 
-**Cost.** A file with a bad sector keeps its space until its replacement is complete.
+**Cost.** A file with a bad sector keeps its space until its replacement is complete, unless [the replacement needs that space](unreadable-file-blocks-its-replacement.md).
 
 **Tests.** `IntactFilesTest`.

@@ -234,8 +234,28 @@ final class DownloadScheduler {
                   ByteSize.format(sizeBytes),
                   ByteSize.format(targets.stream().mapToLong(freeBytes).max().orElse(0))));
       errorLog.warn("The disk has no space for build " + build.key);
+      requestEvictions(build, usedBytes);
     }
     return best;
+  }
+
+  /** Marks the unreadable files of {@code build} that occupy the space of their replacements. */
+  private void requestEvictions(LocalBuild build, long usedBytes) {
+    for (UnreadableFile file : build.unreadableFiles.values()) {
+      int partition = file.key.partition();
+      if (file.key.isManifest()
+          || partition >= requireNonNull(build.manifest).getPartitionCount()
+          || build.downloads.containsKey(partition)
+          || !targets.contains(file.volume)) {
+        continue;
+      }
+      long unallocatedBytes = files.getUnallocatedBytes(file.volume) - file.sizeBytes;
+      if (context.volumes().getWritableBytes(file.volume, usedBytes, unallocatedBytes)
+          >= build.getPartitionBytes(partition)) {
+        file.requestEviction(
+            new SourceCheck(sources.locateFile(file.key), build.getPartitionInfo(partition)));
+      }
+    }
   }
 
   private boolean isSaturated(Volume volume) {

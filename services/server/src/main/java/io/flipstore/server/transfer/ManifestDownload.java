@@ -4,6 +4,7 @@ import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
 import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.source.FileSources;
 import io.flipstore.server.source.SourceException;
@@ -14,13 +15,19 @@ import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Fetches a build's manifest and stores it, for restarts and for peers. */
 final class ManifestDownload extends Transfer {
+  private static final RepeatedErrorLog ERRORS =
+      new RepeatedErrorLog(LoggerFactory.getLogger(ManifestDownload.class));
+
   private final FileKey file;
   private final FileSources.RemoteFile remoteFile;
   private final Volume volume;
@@ -69,11 +76,26 @@ final class ManifestDownload extends Transfer {
               .namesOtherBuild(file.build(), BuildIdentity.fromManifest(result))) {
             throw new SourceException("the manifest is of another build with the same id");
           }
-          DataDirectory directory = volume.getDirectory();
-          directory.createBuildDirectory(file.build());
-          Volume.awaitOperation(
-              volume.submitChange(() -> AtomicFiles.write(directory.getFile(file), content)));
-          storedAtMillis = Files.getLastModifiedTime(directory.getFile(file)).toMillis();
+          storeManifest(content);
         });
+  }
+
+  private void storeManifest(byte[] content) throws IOException {
+    DataDirectory directory = volume.getDirectory();
+    directory.createBuildDirectory(file.build());
+    Path path = directory.getFile(file);
+    try {
+      Volume.awaitOperation(volume.submitChange(() -> AtomicFiles.write(path, content)));
+      storedAtMillis = Files.getLastModifiedTime(path).toMillis();
+    } catch (FileSystemException e) {
+      if (Files.isRegularFile(path) || Files.notExists(path)) {
+        throw e;
+      }
+      // Only fsck can free the name of a corrupt inode. Until then, each start repeats the
+      // download.
+      volume.verifyIdentity();
+      ERRORS.warn("Keeping a manifest in memory only, because " + volume + " needs fsck", e);
+      storedAtMillis = System.currentTimeMillis();
+    }
   }
 }

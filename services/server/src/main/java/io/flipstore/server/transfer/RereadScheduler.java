@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rereads each {@link UnreadableFile} until it is back in service, proved corrupt or replaced.
- * Owned by the reconciler's thread.
+ * Rereads each {@link UnreadableFile} until it is back in service, proved corrupt, replaced or
+ * evicted. Owned by the reconciler's thread.
  */
 final class RereadScheduler {
   private static final int MAX_RUNNING_PER_DISK = 4;
@@ -57,7 +57,8 @@ final class RereadScheduler {
         files.addFoundFile(build, file.volume, found);
         files.requestReport();
       }
-    } else if (failure instanceof CorruptFileException
+    } else if ((failure instanceof CorruptFileException
+            || (file.isEvictable() && file.volume.isHealthy()))
         && !build.isDownloading(file.key.partition(), file.volume)) {
       // A running download could have given the path to an intact file.
       build.unreadableFiles.remove(file.path);

@@ -2,6 +2,7 @@ package io.flipstore.server.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.format.CorruptFileException;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.PacedFile;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * attempt repeats the failed read and opens the file again.
  */
 final class UnreadableFile extends Transfer {
+  /** The retry delays between this many attempts add up to 6 s, which outlasts a brief fault. */
+  private static final int PERSISTENT_FAILURE_COUNT = 8;
+
   final Volume volume;
   final FileKey key;
   final Path path;
@@ -24,6 +28,9 @@ final class UnreadableFile extends Transfer {
   private final OpenPartition.Range failedRange;
   private @Nullable FoundFile result;
   private final PartitionOpener opener;
+  private volatile @Nullable SourceCheck sourceCheck;
+  private int failureCount;
+  private boolean isEvictable;
 
   UnreadableFile(
       Volume volume,
@@ -45,6 +52,21 @@ final class UnreadableFile extends Transfer {
     return result;
   }
 
+  /** Notes that the replacement needs this file's space. Only the first {@code check} is used. */
+  void requestEviction(SourceCheck check) {
+    if (sourceCheck == null) {
+      sourceCheck = check;
+    }
+  }
+
+  /**
+   * After a failed attempt, returns whether the failure is persistent, the replacement needs this
+   * file's space, and a source has an intact copy.
+   */
+  boolean isEvictable() {
+    return isEvictable;
+  }
+
   /** Each read of a bad sector can occupy the disk for seconds. */
   @Override
   long getMaxRetryDelayNanos() {
@@ -53,6 +75,21 @@ final class UnreadableFile extends Transfer {
 
   @Override
   void runAttempt() throws IOException {
+    isEvictable = false;
+    try {
+      rereadFile();
+    } catch (CorruptFileException e) {
+      throw e;
+    } catch (IOException e) {
+      SourceCheck check = sourceCheck;
+      if (++failureCount >= PERSISTENT_FAILURE_COUNT && check != null) {
+        isEvictable = check.verifySource(this::isPauseRequested);
+      }
+      throw e;
+    }
+  }
+
+  private void rereadFile() throws IOException {
     try {
       repeatFailedRead();
       FoundFile found = VolumeScan.loadFile(volume, opener, key.build(), path);

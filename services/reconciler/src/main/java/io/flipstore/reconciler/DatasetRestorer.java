@@ -241,6 +241,8 @@ final class DatasetRestorer {
       warnings.accept(
           "The bucket has no history of table %s, which releases up to 0.3.0 do not write. Its idempotency keys are lost, and versions that no server holds are no rollback targets; 'flipstore publish --force' serves their builds"
               .formatted(table.name));
+    } else if (history != null) {
+      warnOfLostKeys(table, history.value().highestVersion());
     }
     return new TableRecord(
         table.name,
@@ -263,6 +265,19 @@ final class DatasetRestorer {
             ? failuresByTable.get(table.name)
             : table.witness.settings().failedPublish(),
         List.of());
+  }
+
+  private void warnOfLostKeys(WitnessedTable table, long highestStoredVersion) {
+    List<Long> numbers =
+        table.versionsWithoutKind.stream()
+            .filter(number -> number > highestStoredVersion)
+            .sorted()
+            .toList();
+    if (!numbers.isEmpty()) {
+      warnings.accept(
+          "The idempotency keys of versions %s of table %s are lost, because a leader of a release up to 0.3.0 accepted them. Do not retry their jobs, which would publish again"
+              .formatted(numbers, table.name));
+    }
   }
 
   private @Nullable StagedBuildRecord findStagedBuild(

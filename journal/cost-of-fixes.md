@@ -19,3 +19,6 @@ Lookups are `bench load --keys 100000 --clients-per-zone 8 --rate 20000`, for 4 
 
 The publish took about 0.2 s longer in each pair of runs, and the closed loop answered 2 to 12% fewer lookups in each. The other differences are within the ranges.
 The runs are short and the data fits in memory. Spark builds and large values were not timed.
+
+On 6b86b41f, 600 clients behind a link with 50% spare capacity recovered from a one-second dip in three of three runs. No lookup failed from 5 s after the dip.
+Before that, 0, 7 and 11 of about 75,000 failed, against 3, 4 and 8 with 0.3.0.

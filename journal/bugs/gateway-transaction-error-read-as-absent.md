@@ -9,8 +9,11 @@
 **Fix.** `EXEC` returns an array with the error once for each command. Every command in a transaction gets `QUEUED` and is counted, even if it is refused for its size, its token or lack of memory, so that the array matches what the client sent.
 
 Lettuce's source showed a second case. After a reconnect it sends the rest of an open transaction without `MULTI`, and the error `EXEC without MULTI` completes the earlier
-commands with null. The gateway cannot know their number, so a caller that names itself Lettuce (6.3 and later do) gets that error 10,000 times, the limit on keys.
+commands with null. The gateway cannot know their number, so the reply has that error 10,000 times, the limit on keys.
 
-**Cost.** Clients that raised the error of `EXEC` itself, such as Jedis and ioredis, now report it for each command, as they do with Redis.
+At first only a caller that named itself Lettuce got that array, which left out releases before 6.3 and a custom library name. The rule now needs no name: it applies to an `EXEC` that precedes
+every other `MULTI` and `EXEC` of its connection, the only one that can end an earlier connection's transaction. Closing the connection instead would make Lettuce resend `EXEC` without end (by reading).
+
+**Cost.** Clients that raised the error of `EXEC` itself, such as Jedis and ioredis, now report it for each command, as they do with Redis. A stray `EXEC` on a new connection, such as from `redis-cli`, prints 10,000 errors.
 
 **Tests.** `RespTransactionTest`.

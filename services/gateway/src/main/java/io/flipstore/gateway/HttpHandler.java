@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -77,6 +78,7 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
     boolean isKeepAlive = request.isKeepAlive();
     boolean needsConnectionHeader =
         !isKeepAlive || !request.head().protocolVersion().isKeepAliveDefault();
+    boolean isHead = request.head().method().equals(HttpMethod.HEAD);
     Consumer<HttpResponse> sender =
         response -> {
           if (needsConnectionHeader) {
@@ -85,6 +87,9 @@ final class HttpHandler extends SimpleChannelInboundHandler<ReceivedRequest> {
                 .set(
                     HttpHeaderNames.CONNECTION,
                     isKeepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+          }
+          if (isHead && response instanceof FullHttpResponse full) {
+            full.content().skipBytes(full.content().readableBytes());
           }
           context.write(response, context.voidPromise());
         };

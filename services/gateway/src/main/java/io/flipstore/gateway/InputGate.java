@@ -27,7 +27,7 @@ final class InputGate extends ChannelDuplexHandler {
   /** How long both directions may be blocked before the connection closes. */
   static final long DEADLOCK_TIMEOUT_MILLIS = 10_000;
 
-  private static final int SLICE_BYTES = 1024;
+  static final int SLICE_BYTES = 1024;
 
   private static final int MIN_SLICE_BYTES = 16;
 

@@ -3,6 +3,7 @@ package io.flipstore.gateway;
 import io.flipstore.runtime.http.HttpException;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -49,9 +50,15 @@ final class MemoryAccount {
           }
         };
     inputWait = new StallTimer(channel, listener);
-    outputWait = new StallTimer(channel, listener, this::hasSentRecently);
+    outputWait =
+        new StallTimer(channel, listener.andThen(this::reportOutputStall), this::isCallerReading);
     versionWait = new StallTimer(channel, listener);
-    channel.closeFuture().addListener(_ -> reportStall());
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          reportStall();
+          reportOutputStall(false);
+        });
   }
 
   static HttpException createOverloadError() {
@@ -123,12 +130,26 @@ final class MemoryAccount {
   }
 
   /**
-   * Returns whether the kernel has sent data within the stall interval. A write completes only once
-   * a third of the send buffer is free, which takes a slow reader longer than that.
+   * Returns whether the kernel has sent data within the stall interval, or has none left to send. A
+   * write completes only once a third of the send buffer is free, which takes a slow reader longer
+   * than that, and a delayed event loop lets the buffer run empty.
    */
-  private boolean hasSentRecently() {
-    return channel instanceof EpollSocketChannel socket
-        && socket.tcpInfo().lastDataSent() < StallTimer.INTERVAL_MILLIS;
+  private boolean isCallerReading() {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return false;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    // The backoff counts the probes of a closed window.
+    return info.lastDataSent() < StallTimer.INTERVAL_MILLIS
+        || (info.unacked() == 0 && info.backoff() == 0);
+  }
+
+  private void reportOutputStall(boolean isStalled) {
+    if (isStalled && getHeldBytes() > MemoryBudget.EXEMPT_BYTES) {
+      budget.stalledReaders.addChannel(channel, getHeldBytes());
+    } else {
+      budget.stalledReaders.removeChannel(channel);
+    }
   }
 
   private void reportStall() {

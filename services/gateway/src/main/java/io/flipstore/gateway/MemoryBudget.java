@@ -28,6 +28,7 @@ final class MemoryBudget implements TransferBudget {
   private record Candidate(MemoryAccount account, long heldBytes) {}
 
   final long capacityBytes;
+  final StalledConnections stalledReaders;
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** Bytes of evicted connections, which their event loops are about to release. */
@@ -38,7 +39,12 @@ final class MemoryBudget implements TransferBudget {
   private long nextSearchNanos = System.nanoTime();
 
   MemoryBudget(long capacityBytes) {
+    this(capacityBytes, /* maxStalledBytes= */ capacityBytes);
+  }
+
+  private MemoryBudget(long capacityBytes, long maxStalledBytes) {
     this.capacityBytes = capacityBytes;
+    stalledReaders = new StalledConnections(maxStalledBytes);
   }
 
   /**
@@ -46,7 +52,8 @@ final class MemoryBudget implements TransferBudget {
    * size.
    */
   static MemoryBudget createForHeap(long heapBytes) {
-    return new MemoryBudget(Math.max(3L * Limits.MAX_VALUE_BYTES, heapBytes / 8 * 3));
+    return new MemoryBudget(
+        Math.max(3L * Limits.MAX_VALUE_BYTES, heapBytes / 8 * 3), heapBytes / 4);
   }
 
   /** Returns the limit on the values of one request, which equals the client's for one batch. */

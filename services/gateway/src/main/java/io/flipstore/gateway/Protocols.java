@@ -3,18 +3,13 @@ package io.flipstore.gateway;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.redis.RedisDecoder;
 
 /** Adds the handlers of each protocol to a new connection. */
 record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints monitoring) {
   /** Fits the longest key with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
-
-  /**
-   * The reply queue limits pipelining by pausing reads, where the codec would close the connection.
-   */
-  private static final int MAX_PIPELINE_DEPTH = Integer.MAX_VALUE;
 
   void addRespHandlers(ChannelPipeline pipeline, ReplyQueue queue) {
     Session session = addSession(pipeline, queue);
@@ -28,12 +23,12 @@ record Protocols(Backend backend, BrowserGuard browserGuard, MonitoringEndpoints
     Session session = addSession(pipeline, queue);
     HttpHeadersFactory headers = HttpRequestAggregator.createHeadersFactory(queue.partialRequest);
     pipeline.addLast(
-        new HttpServerCodec(
+        new HttpResponseEncoder(),
+        new HttpDecoder(
             new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setHeadersFactory(headers)
-                .setTrailersFactory(headers),
-            MAX_PIPELINE_DEPTH),
+                .setTrailersFactory(headers)),
         new HttpRequestAggregator(session, queue),
         new HttpHandler(backend, queue, session, browserGuard, monitoring));
   }

@@ -34,16 +34,10 @@ final class RespConnectionCommands {
   private final RespWriter writer;
   private final long connectionId = LAST_CONNECTION_ID.incrementAndGet();
   private byte @Nullable [] clientName;
-  private boolean isLettuce;
 
   RespConnectionCommands(Session session, RespWriter writer) {
     this.session = session;
     this.writer = writer;
-  }
-
-  /** Returns whether the caller has named Lettuce as its library. */
-  boolean isLettuce() {
-    return isLettuce;
   }
 
   /** Runs the command and returns the writer of its result, or null if {@code name} is unknown. */
@@ -125,13 +119,7 @@ final class RespConnectionCommands {
         yield () -> writer.writeBytes(name);
       }
       case "ID" -> () -> writer.writeInteger(connectionId);
-      case "SETINFO" -> {
-        if (command.getArgumentCount() == 3 && command.getKeyword(2).equals("LIB-NAME")) {
-          isLettuce = command.getKeyword(3).startsWith("LETTUCE");
-        }
-        yield writer::writeOk;
-      }
-      case "NO-EVICT", "NO-TOUCH" -> writer::writeOk;
+      case "SETINFO", "NO-EVICT", "NO-TOUCH" -> writer::writeOk;
       default -> throw createUnknownSubcommand(command);
     };
   }

@@ -33,6 +33,9 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
   /** The commands since MULTI, or null outside a transaction. */
   private @Nullable RespTransaction transaction;
 
+  /** Until its first MULTI or EXEC, a connection may continue the transaction of an earlier one. */
+  private boolean mayContinueTransaction = true;
+
   RespHandler(Backend backend, ReplyQueue queue, Session session) {
     this.queue = queue;
     this.session = session;
@@ -94,7 +97,8 @@ final class RespHandler extends SimpleChannelInboundHandler<RespCommand> {
   private Reply createReply(String name, RespCommand command) {
     // After a reconnect, Lettuce sends the rest of an open transaction without MULTI. Each command
     // that gets no element of EXEC's reply then completes with null. Surplus elements are harmless.
-    boolean needsErrorArray = name.equals("EXEC") && connectionCommands.isLettuce();
+    boolean needsErrorArray = name.equals("EXEC") && mayContinueTransaction;
+    mayContinueTransaction &= !name.equals("MULTI") && !name.equals("EXEC");
     Reply reply =
         new Reply(
             command.countBytes(),

@@ -30,6 +30,7 @@ final class GatewayFixture implements AfterEachCallback {
   private final EventLoopGroup eventLoops = BusyPollStrategy.createEventLoops(2, Duration.ZERO);
   MemoryBudget budget = MemoryBudget.createForHeap(512 << 20);
   SslContext sslContext;
+  int maxConnections = 100;
   Listeners listeners;
   int respPort;
   int httpPort;
@@ -44,7 +45,7 @@ final class GatewayFixture implements AfterEachCallback {
             new BrowserGuard(true),
             new MonitoringEndpoints(new PrometheusRegistry(), () -> "no routing"));
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listeners = new Listeners(eventLoops, backend, sslContext, 100);
+    listeners = new Listeners(eventLoops, backend, sslContext, maxConnections);
     respPort = listeners.bindAddress(address, protocols::addRespHandlers);
     httpPort = listeners.bindAddress(address, protocols::addHttpHandlers);
   }

@@ -2,7 +2,6 @@ package io.flipstore.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.flipstore.client.LookupResult;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** The heap that a connection retains after its last reply, which no budget counts. */
 class IdleConnectionMemoryTest {
   private static final int WARM_UP_CONNECTION_COUNT = 10;
-  private static final int CONNECTION_COUNT = 80;
   private static final int VALUE_BYTES = 300;
 
   @RegisterExtension final GatewayFixture gateway = new GatewayFixture();
@@ -28,6 +26,7 @@ class IdleConnectionMemoryTest {
 
   @BeforeEach
   void startListeners() throws IOException {
+    gateway.maxConnections = 10_000;
     gateway.startListeners(null, null, false);
     LookupResult result = new LookupResult(1, "x".repeat(VALUE_BYTES).getBytes(ISO_8859_1));
     gateway.client.callHandler =
@@ -46,27 +45,25 @@ class IdleConnectionMemoryTest {
     String request = GatewayFixture.encodeCommands("MGET" + " t:a".repeat(10_000));
     int replyBytes = "*10000\r\n".length() + 10_000 * (VALUE_BYTES + "$300\r\n\r\n".length());
 
-    assertThat(measureBytesPerConnection(gateway.respPort, request, replyBytes)).isLessThan(40_000);
+    assertThat(measureBytesPerConnection(80, gateway.respPort, request, replyBytes))
+        .isLessThan(40_000);
   }
 
-  /** Expected to fail. The measurement is too noisy for this limit, so a failure aborts. */
   @Test
   void retainsNoBufferOfALongHttpHead() throws IOException {
     String request = "GET /v1/tables/t/keys/a?x=" + "a".repeat(15_000) + " HTTP/1.1\r\n\r\n";
-    long byteCount = measureBytesPerConnection(gateway.httpPort, request, /* replyBytes= */ 1);
-    try {
-      assertThat(byteCount).isLessThan(12_000);
-    } catch (AssertionError e) {
-      abort("Known issue: Netty's HTTP decoder keeps its line buffer. " + e.getMessage());
-    }
+
+    // More connections make the collector's granularity small beside this limit.
+    assertThat(measureBytesPerConnection(1000, gateway.httpPort, request, /* replyBytes= */ 1))
+        .isLessThan(12_000);
   }
 
-  private long measureBytesPerConnection(int port, String request, int replyBytes)
-      throws IOException {
+  private long measureBytesPerConnection(
+      int connectionCount, int port, String request, int replyBytes) throws IOException {
     openConnections(WARM_UP_CONNECTION_COUNT, port, request, replyBytes);
     long initialBytes = measureLiveHeap();
-    openConnections(CONNECTION_COUNT, port, request, replyBytes);
-    return (measureLiveHeap() - initialBytes) / CONNECTION_COUNT;
+    openConnections(connectionCount, port, request, replyBytes);
+    return (measureLiveHeap() - initialBytes) / connectionCount;
   }
 
   private void openConnections(int connectionCount, int port, String request, int replyBytes)

@@ -86,4 +86,14 @@ class RespTransactionTest {
     assertThat(gateway.runCommands("CLIENT SETINFO lib-name Lettuce", "EXEC", "GET t:a"))
         .isEqualTo("+OK *10000 " + "-ERR EXEC without MULTI ".repeat(10_000) + "$1 a");
   }
+
+  /** Lettuce before 6.3 does not name itself, and resends its unacknowledged commands first. */
+  @Test
+  void failsEveryCommandOfATransactionThatAnUnnamedClientBeganOnAnotherConnection()
+      throws IOException {
+    gateway.startListeners(null, null, false);
+    String error = "-ERR EXEC without MULTI ";
+    assertThat(gateway.runCommands("PING", "GET t:a", "EXEC", "EXEC", "GET t:b"))
+        .isEqualTo("+PONG $1 a *10000 " + error.repeat(10_000) + error + "$1 b");
+  }
 }

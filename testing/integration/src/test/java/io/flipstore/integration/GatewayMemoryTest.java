@@ -93,7 +93,8 @@ class GatewayMemoryTest {
     List<Caller> mix = createMix();
     Random random = new Random(SEED);
 
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    // Virtual threads are not preempted, so some readers would starve others into a real stall.
+    try (ExecutorService executor = Executors.newCachedThreadPool();
         Jedis small =
             new Jedis(
                 HostAndPort.from(gateway.getRespAddress()),
@@ -113,8 +114,7 @@ class GatewayMemoryTest {
           Thread.sleep(20);
         }
         for (Future<String> outcome : readers) {
-          // A reader that gets no CPU time for a second counts as stalled, and may be closed.
-          assertThat(outcome.get()).isIn("200", "503", "504", "closed");
+          assertThat(outcome.get()).isIn("200", "503", "504");
         }
 
         // The stalled callers are still connected, and must give way.

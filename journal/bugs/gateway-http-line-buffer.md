@@ -1,0 +1,14 @@
+# Idle HTTP connections kept their longest line outside the memory budget
+
+**Found by** a model that tested the gateway (`gateway-2`).
+
+**How it showed.** After one request line of 15 KB, an idle connection kept 20 KB of heap. For the 10,000 permitted connections that is 200 MB beside a budget of 192 MB, on a heap of 512 MB.
+
+**Cause.** Netty's HTTP decoder copies each line into a private buffer that never shrinks.
+
+**Fix.** `HttpDecoder` replaces itself at the end of a request that had a line above 2 KiB. `HttpServerCodec` is final, so the decoder and the encoder are now separate, and `HttpHandler` omits the body of a response to `HEAD`.
+Charging the buffer to the budget would let idle connections occupy most of it, and closing the connection would break pipelines with long keys.
+
+**Cost.** One new decoder for each request with a long line. Not timed.
+
+**Tests.** `IdleConnectionMemoryTest.retainsNoBufferOfALongHttpHead` (20,520 bytes without the fix), and `LongHttpLineTest` for pipelines across a replacement.

@@ -10,7 +10,7 @@
 
 A permanent loss must not block the cluster forever. `coordinator accept-bucket-loss` writes an object into the accepted bucket itself. A setting was rejected, because it would stay on and disable the check.
 
-Before the first publish there is no record to miss, and [an endpoint that holds no record](unmounted-endpoint-accepted.md) is not covered.
+[Markers](unmounted-endpoint-accepted.md) cover an endpoint that holds no record, and the time before the first publish.
 
 **Cost.** Up to eight concurrent `HEAD` requests for each such acknowledgement, and every 3 s; not timed. After a permanent loss, publishes need one more command.
 

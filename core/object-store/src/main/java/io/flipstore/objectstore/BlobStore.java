@@ -63,6 +63,11 @@ public interface BlobStore extends AutoCloseable {
     return List.of();
   }
 
+  /** Returns the length of {@code blob_store.endpoints}, or 1 if it is empty. */
+  default int getEndpointCount() {
+    return 1;
+  }
+
   /** Returns the index in {@code blob_store.endpoints} of the endpoint that stores {@code key}. */
   default int getEndpointIndex(String key) {
     return 0;

@@ -19,11 +19,13 @@ import java.util.Locale;
  * tables/TABLE/versions/settings.json            freeze, policy and dataset
  * tables/TABLE/versions/snapshots/ZXID-REVISION.json   settings and version history
  * servers/ZXID-REVISION.json                      registered servers
+ * endpoints/COUNT/marker-K.json, complete-K.json  see {@link EndpointMarkers}
  * </pre>
  */
 public final class BucketLayout {
   public static final String TABLES_PREFIX = "tables/";
   public static final String SERVERS_PREFIX = "servers/";
+  static final String ENDPOINTS_PREFIX = "endpoints/";
   public static final String MANIFEST_FILE_NAME = "manifest.json";
   static final String PATCH_SUFFIX = ".patch";
 

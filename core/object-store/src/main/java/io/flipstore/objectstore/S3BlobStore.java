@@ -105,6 +105,11 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
+  public int getEndpointCount() {
+    return Math.max(1, bucket.settings.endpoints().size());
+  }
+
+  @Override
   public int getEndpointIndex(String key) {
     return bucket.getEndpointIndex(key);
   }

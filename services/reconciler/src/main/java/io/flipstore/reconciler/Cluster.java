@@ -63,6 +63,7 @@ public final class Cluster {
   long requestedRevision;
 
   final AppliedRequests appliedRequests;
+  boolean hasEndpointMarkers;
   private ClusterState state;
 
   Cluster(String id, long epoch, SwapSettings settings, ReconcilerClock clock, ClusterState state) {
@@ -79,6 +80,7 @@ public final class Cluster {
     fleet = new Fleet(state.servers(), termStartMillis);
     earlierLeases = new EarlierLeases(this, state.control().maxLeaseMillis());
     appliedRequests = new AppliedRequests(state.control().appliedRequestIds());
+    hasEndpointMarkers = state.control().hasEndpointMarkers();
     for (PlacementRecord record : state.placements()) {
       placements.put(record.buildId(), Placement.fromRecord(record, fleet));
     }
@@ -221,7 +223,10 @@ public final class Cluster {
             tables.values().stream().map(Table::toRecord).toList(),
             placements.values().stream().map(Placement::toRecord).toList(),
             events.getDurableEvents(),
-            new ControlRecord(appliedRequests.getRequestIds(), earlierLeases.getMaxLeaseMillis()));
+            new ControlRecord(
+                appliedRequests.getRequestIds(),
+                earlierLeases.getMaxLeaseMillis(),
+                hasEndpointMarkers));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

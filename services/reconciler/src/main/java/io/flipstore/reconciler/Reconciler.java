@@ -137,6 +137,11 @@ public final class Reconciler {
     cluster.historyGaps.recordBucketCheck();
   }
 
+  /** Notes that every endpoint of the bucket has received its marker. */
+  public void recordEndpointMarkers() {
+    cluster.hasEndpointMarkers = true;
+  }
+
   /**
    * Records a heartbeat. Its cost depends on that server's assignments, not on the fleet's size.
    */

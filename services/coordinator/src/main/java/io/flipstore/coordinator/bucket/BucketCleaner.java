@@ -5,6 +5,7 @@ import io.flipstore.coordinator.leader.TablePolicies;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.StoredBuild;
+import io.flipstore.reconciler.Reconciler;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
@@ -71,8 +72,10 @@ public final class BucketCleaner {
     }
   }
 
-  private void checkState() throws IOException {
+  void checkState() throws IOException {
     BucketWitness.RecordedState recorded = witness.readRecordedState();
+    witness.markEndpoints(loop.getCommittedState());
+    loop.runCommand(Reconciler::recordEndpointMarkers);
     loop.checkRecordedRevision(recorded.revision());
     loop.checkRecordedVersions(recorded.tables());
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.EndpointMarkers;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord;
@@ -12,10 +13,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Detects a bucket that is older than the coordinators' state, such as an empty directory in place
- * of an unmounted disk. Publish records are never deleted, so the newest ones must exist.
+ * of an unmounted disk. Publish records and {@link EndpointMarkers} are never deleted, so the
+ * newest records and all markers must exist.
  *
  * <p>A request can be retried across a restart of the store. So callers check after a write or a
  * deletion, and before they acknowledge it.
@@ -26,8 +29,49 @@ final class BucketLossDetector {
 
   private BucketLossDetector() {}
 
-  /** Fails if one of the newest publish records of {@code state} is missing from {@code store}. */
+  /**
+   * Fails if {@code store} lacks a marker or one of the newest publish records of {@code state}.
+   */
   static void checkRecords(BlobStore store, ClusterState state) throws IOException {
+    checkPublishRecords(store, state);
+    checkMarkers(store, state.control().hasEndpointMarkers());
+  }
+
+  /** Writes the markers, unless they were written before. Fails as {@link #checkRecords} does. */
+  static void markEndpoints(BlobStore store, ClusterState state) throws IOException {
+    checkRecords(store, state);
+    EndpointMarkers markers = new EndpointMarkers(store);
+    List<Integer> unmarkedIndexes = markers.findUnmarkedEndpoints();
+    if (!state.control().hasEndpointMarkers() && !markers.hasCompletionRecord()) {
+      for (int index : unmarkedIndexes) {
+        markers.writeMarker(index);
+      }
+    }
+    markers.writeCompletionRecords();
+  }
+
+  /** Unless {@code wereMarkersWritten}, only a completion record shows that a marker was lost. */
+  static void checkMarkers(BlobStore store, boolean wereMarkersWritten) throws IOException {
+    EndpointMarkers markers = new EndpointMarkers(store);
+    if (!wereMarkersWritten && !markers.hasCompletionRecord()) {
+      return;
+    }
+    int index =
+        BucketFunction.mapConcurrently(
+                IntStream.range(0, store.getEndpointCount()).boxed().toList(),
+                CHECKED_RECORD_COUNT,
+                markers::hasMarker)
+            .indexOf(false);
+    if (index >= 0) {
+      throw new IOException(
+          ("Endpoint %d of %d of the bucket has lost its objects. Check that its disk is mounted and"
+                  + " that blob_store is unchanged. If the loss is permanent, run"
+                  + " 'flipstore coordinator accept-bucket-loss'")
+              .formatted(index + 1, store.getEndpointCount()));
+    }
+  }
+
+  private static void checkPublishRecords(BlobStore store, ClusterState state) throws IOException {
     List<Publication> newest = selectCheckedRecords(store, findNewestRecords(state));
     List<Boolean> isStored =
         BucketFunction.mapConcurrently(

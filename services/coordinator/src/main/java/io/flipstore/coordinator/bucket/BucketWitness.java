@@ -98,12 +98,16 @@ public final class BucketWitness {
         new SnapshotStore<>(store, BucketLayout.SERVERS_PREFIX, ServersSnapshot.class);
   }
 
-  /** Returns the highest transaction id in the marker and in the newest records of every kind. */
+  /**
+   * Returns the highest transaction id in the marker and in the newest records of every kind. Fails
+   * if an endpoint has lost its objects, since it may have had newer records.
+   */
   public long readHighestZxid() throws IOException {
     long zxid = Math.max(readMarkerZxid(), serverSnapshots.readNewestCommit().zxid());
     for (TableRecords records : readAllRecords(repository.listTables())) {
       zxid = Math.max(zxid, records.commit().zxid());
     }
+    BucketLossDetector.checkMarkers(store, /* wereMarkersWritten= */ false);
     return zxid;
   }
 
@@ -193,7 +197,12 @@ public final class BucketWitness {
             .reduce(serverSnapshots.readNewestCommit().revision(), Math::max));
   }
 
-  /** Fails if the bucket has lost a publish record of {@code state}. */
+  /** Marks each endpoint once. Fails as {@link #checkForLoss} does. */
+  void markEndpoints(ClusterState state) throws IOException {
+    BucketLossDetector.markEndpoints(store, state);
+  }
+
+  /** Fails if the bucket has lost an endpoint's objects, or a publish record of {@code state}. */
   void checkForLoss(ClusterState state) throws IOException {
     BucketLossDetector.checkRecords(store, state);
   }

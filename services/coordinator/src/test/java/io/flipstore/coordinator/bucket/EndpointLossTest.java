@@ -1,23 +1,27 @@
 package io.flipstore.coordinator.bucket;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.EndpointMarkers;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of two endpoints loses all its objects, as after a restart on an empty mount point. */
 class EndpointLossTest {
@@ -27,8 +31,14 @@ class EndpointLossTest {
   /** Endpoint 1 stores the partition files and the publish record of version 2. */
   private static final class TwoEndpointStore extends InMemoryBlobStore {
     @Override
+    public int getEndpointCount() {
+      return 2;
+    }
+
+    @Override
     public int getEndpointIndex(String key) {
       return key.endsWith(".partition")
+              || (key.startsWith("endpoints/") && key.endsWith("-1.json"))
               || key.endsWith(SECOND_ENDPOINT_SUFFIX)
               || key.equals(BucketLayout.getPublishRecordKey(TABLE, 2))
           ? 1
@@ -67,17 +77,80 @@ class EndpointLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only publish records are checked, and endpoint 1 stores none",
-      withExceptions = AssertionError.class)
   void detectsLossOfAnEndpointWithoutPublishRecords() throws IOException {
-    ClusterState state = publishVersions(1);
+    ClusterState state = startLeader(store, publishVersions(1));
     BucketLossDetector.checkRecords(store, state);
 
     clearSecondEndpoint();
 
     assertThatThrownBy(() -> BucketLossDetector.checkRecords(store, state))
-        .isInstanceOf(IOException.class);
+        .hasMessageContaining("Endpoint 2 of 2");
+  }
+
+  @Test
+  void detectsLossOfTheOnlyEndpointBeforeTheFirstPublish() {
+    ClusterState state = startLeader(new InMemoryBlobStore(), ClusterState.EMPTY);
+    InMemoryBlobStore emptyStore = new InMemoryBlobStore();
+
+    assertThatThrownBy(() -> BucketLossDetector.markEndpoints(emptyStore, state))
+        .hasMessageContaining("Endpoint 1 of 1");
+  }
+
+  @Test
+  void coordinatorWithoutStateDetectsTheLoss() throws IOException {
+    startLeader(store, ClusterState.EMPTY);
+    clearSecondEndpoint();
+    BucketWitness witness = new BucketWitness(store, "test");
+
+    assertThatThrownBy(() -> witness.markEndpoints(ClusterState.EMPTY))
+        .hasMessageContaining("Endpoint 2 of 2");
+    assertThatThrownBy(witness::readHighestZxid).hasMessageContaining("Endpoint 2 of 2");
+  }
+
+  @Test
+  void interruptedMarkingResumes() throws IOException {
+    EndpointMarkers markers = new EndpointMarkers(store);
+    markers.writeMarker(0);
+
+    startLeader(store, ClusterState.EMPTY);
+
+    assertThat(markers.findUnmarkedEndpoints()).isEmpty();
+  }
+
+  @Test
+  void acceptedLossOfAnEndpointPassesTheCheck() throws IOException {
+    ClusterState state = startLeader(store, publishVersions(1));
+    EndpointMarkers markers = new EndpointMarkers(store);
+    assertThatThrownBy(markers::acceptLoss).hasMessageContaining("No endpoint");
+    clearSecondEndpoint();
+
+    assertThat(markers.acceptLoss()).containsExactly(1);
+
+    assertThatCode(() -> BucketLossDetector.checkRecords(store, state)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptedLossOfARecordCoversItsEndpoint() throws IOException {
+    ClusterState state = startLeader(store, publishVersions(2));
+    clearSecondEndpoint();
+
+    new BuildRepository(store).acceptRecordLoss(TABLE, 2);
+
+    assertThatCode(() -> BucketLossDetector.checkRecords(store, state)).doesNotThrowAnyException();
+  }
+
+  /** Returns the state of a leader that has compared {@code state} with {@code store}. */
+  private static ClusterState startLeader(InMemoryBlobStore store, ClusterState state) {
+    try (RunningLoop term = new RunningLoop(state)) {
+      BucketCleaner cleaner =
+          new BucketCleaner(
+              term.loop,
+              store,
+              new BucketWitness(store, "test"),
+              new BuildDeleter(term.loop, store));
+      await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(cleaner::checkState);
+      return term.loop.getCommittedState();
+    }
   }
 
   private void clearSecondEndpoint() throws IOException {

@@ -10,6 +10,6 @@ By reading, uploads and canary probes also read the disk on virtual threads, whe
 **Fix.** Buffers of running reads are counted per disk. Each disk may hold a quarter of the server's budget in each of two size classes. This acts at once, whereas failing the reads of an
 `unavailable` disk would take 10 s and could not free their memory. HTTP handlers read the disk through `BlockingCalls`.
 
-**Cost.** At most about 64 MiB of large values are read from one disk at once; the effect on throughput was not measured. Two hung disks can still take the whole budget.
+**Cost.** At most about 64 MiB of large values are read from one disk at once; the effect on throughput was not measured. [A later fix](several-hung-disks-exhaust-buffers.md) made the share depend on the other disks.
 
 **Tests.** `ReadPathFaultTest` and `BlockingCallsTest`.

@@ -23,13 +23,18 @@ public final class BufferBudget {
   /** The part of the budget that values of {@link Lane#LARGE_VALUE} leave to smaller ones. */
   private static final long RESERVED_BYTES = MAX_BYTES / 8;
 
-  /** What the running reads of one disk and size class may hold. On a hung disk they never end. */
-  private static final long MAX_READING_BYTES = MAX_BYTES / 4;
+  /**
+   * The running reads of one disk and size class may hold this fraction of what all running reads
+   * leave of the budget, and one more buffer. On a hung disk they never end, so each further hung
+   * disk gets less.
+   */
+  private static final long READING_SHARE_DIVISOR = 8;
 
   private static final int MAX_RESERVED_BUFFER_BYTES = 2 * Lane.INTERACTIVE.getMaxReadBytes();
 
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLongArray readingBytes = new AtomicLongArray(2 * Disk.MAX_COUNT);
+  private final AtomicLong totalReadingBytes = new AtomicLong();
   private final AtomicLong refusalCount = new AtomicLong();
 
   /**
@@ -37,7 +42,10 @@ public final class BufferBudget {
    * #releaseBytes}, or null if there is no room.
    */
   @Nullable ByteBuf allocateBuffer(ByteBufAllocator allocator, int capacity, Disk disk) {
-    if (readingBytes.getAndAdd(getReadingIndex(capacity, disk), capacity) >= MAX_READING_BYTES) {
+    long shareBytes =
+        Math.max(0, MAX_BYTES - RESERVED_BYTES - totalReadingBytes.getAndAdd(capacity))
+            / READING_SHARE_DIVISOR;
+    if (readingBytes.getAndAdd(getReadingIndex(capacity, disk), capacity) > shareBytes) {
       endRead(capacity, disk);
       return null;
     }
@@ -57,6 +65,7 @@ public final class BufferBudget {
 
   void endRead(int capacity, Disk disk) {
     readingBytes.addAndGet(getReadingIndex(capacity, disk), -capacity);
+    totalReadingBytes.addAndGet(-capacity);
   }
 
   void releaseBytes(int capacity) {

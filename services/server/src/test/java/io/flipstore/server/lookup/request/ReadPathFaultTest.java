@@ -89,9 +89,20 @@ class ReadPathFaultTest {
   }
 
   @Test
-  @ExpectedToFail("Each hung disk keeps its part of the budget for large values")
   void severalHungDisksLeaveBufferBudgetToAnotherDisk() throws IOException {
     assertReadsLargeValueBesideHungDisks(4);
+  }
+
+  @Test
+  void tenHungDisksLeaveBufferBudgetToAnotherDisk() throws IOException {
+    assertReadsLargeValueBesideHungDisks(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "The buffer of a running read cannot be reclaimed, and 14 of 15 MiB fill the budget")
+  void fourteenHungDisksLeaveBufferBudgetToAnotherDisk() throws IOException {
+    assertReadsLargeValueBesideHungDisks(14);
   }
 
   private void assertReadsLargeValueBesideHungDisks(int hungDiskCount) throws IOException {

@@ -7,6 +7,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.nio.charset.Charset;
+import java.nio.file.FileSystemException;
 
 /** Linux error numbers. The JDK reports them only as text, in the language of the locale. */
 public enum Errno {
@@ -15,6 +16,7 @@ public enum Errno {
   ENFILE(23),
   EMFILE(24),
   ENOSPC(28),
+  ELOOP(40),
   /** A checksum of file system metadata is wrong. */
   EBADMSG(74),
   /** File system metadata is corrupt. */
@@ -26,6 +28,15 @@ public enum Errno {
   Errno(int number) {
     this.number = number;
     description = getDescription(number);
+  }
+
+  /** Returns whether {@code failure} shows that a path stays unusable until it is repaired. */
+  public static boolean isCorruptPath(Throwable failure) {
+    return EBADMSG.isCauseOf(failure)
+        || EUCLEAN.isCauseOf(failure)
+        // The JDK appends a text of its own to this description.
+        || (failure instanceof FileSystemException e
+            && String.valueOf(e.getReason()).startsWith(ELOOP.description));
   }
 
   /** Returns whether the message of {@code failure} ends with this error's text or number. */

@@ -9,7 +9,9 @@ import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.runtime.Errno;
 import io.flipstore.runtime.RepeatedErrorLog;
+import io.flipstore.server.storage.FileKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -72,6 +74,10 @@ public final class RoutingStore {
   }
 
   private final Path file;
+
+  /** Is written while {@link #file} has a corrupt inode, whose name only fsck can free. */
+  private final Path replacementFile;
+
   private final DurableWriter writer;
   private final String clusterId;
   private final String serverId;
@@ -84,10 +90,11 @@ public final class RoutingStore {
   public RoutingStore(Path file, DurableWriter writer, String clusterId, String serverId)
       throws IOException {
     this.file = file;
+    replacementFile = Path.of(file + FileKey.REPLACEMENT_SUFFIX);
     this.writer = writer;
     this.clusterId = clusterId;
     this.serverId = serverId;
-    storedRevision = readFile().revision();
+    storedRevision = readNewestFile().revision();
   }
 
   /**
@@ -132,7 +139,7 @@ public final class RoutingStore {
 
   /** Returns the newest routing that this process or an earlier one has seen. */
   public synchronized ServerWitness getWitness() throws IOException {
-    return getRevision() == 0 ? readFile() : createWitness(getRevision(), getSnapshot());
+    return getRevision() == 0 ? readNewestFile() : createWitness(getRevision(), getSnapshot());
   }
 
   private void storeIfDue(Routing routing, long nowNanos) {
@@ -150,7 +157,7 @@ public final class RoutingStore {
         .put(SNAPSHOT_OFFSET, snapshot);
     content.putInt(CHECKSUM_OFFSET, computeChecksum(content.array()));
     try {
-      writer.writeFile(file, content.array());
+      writeFile(content.array());
       storedRevision = routing.revision();
       storedAtNanos = nowNanos;
       storedState = state;
@@ -162,22 +169,48 @@ public final class RoutingStore {
     isUnstored = !state.equals(storedState);
   }
 
-  private ServerWitness readFile() throws IOException {
-    if (Files.notExists(file)) {
+  private void writeFile(byte[] content) throws IOException {
+    try {
+      writer.writeFile(file, content);
+    } catch (IOException e) {
+      if (!Errno.isCorruptPath(e)) {
+        throw e;
+      }
+      writer.writeFile(replacementFile, content);
+    }
+  }
+
+  private ServerWitness readNewestFile() throws IOException {
+    ServerWitness usual = readFile(file);
+    ServerWitness replacement = readFile(replacementFile);
+    return replacement.revision() > usual.revision() ? replacement : usual;
+  }
+
+  private ServerWitness readFile(Path path) throws IOException {
+    if (Files.notExists(path)) {
       return createWitness(0, new byte[0]);
     }
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(path);
+    } catch (IOException e) {
+      if (!Errno.isCorruptPath(e)) {
+        throw e;
+      }
+      ERRORS.warn("Ignoring " + path + ", whose file system needs fsck", e);
+      return createWitness(0, new byte[0]);
+    }
     ByteBuffer content = ByteBuffer.wrap(bytes);
     if (bytes.length < SNAPSHOT_OFFSET
         || content.getInt(0) != MAGIC
         || content.getInt(CHECKSUM_OFFSET) != computeChecksum(bytes)) {
-      ERRORS.warn("Ignoring " + file + ": its header or checksum is invalid");
+      ERRORS.warn("Ignoring " + path + ": its header or checksum is invalid");
       return createWitness(0, new byte[0]);
     }
     if (content.getInt(VERSION_OFFSET) != FORMAT_VERSION) {
       throw new IOException(
           "%s has format version %d, expected %d"
-              .formatted(file, content.getInt(VERSION_OFFSET), FORMAT_VERSION));
+              .formatted(path, content.getInt(VERSION_OFFSET), FORMAT_VERSION));
     }
     return createWitness(
         content.getLong(REVISION_OFFSET), Arrays.copyOfRange(bytes, SNAPSHOT_OFFSET, bytes.length));

@@ -2,6 +2,7 @@ package io.flipstore.server.storage;
 
 import io.flipstore.protocol.BuildId;
 import io.flipstore.runtime.AtomicFiles;
+import io.flipstore.runtime.Errno;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.FilePermissions;
 import io.flipstore.runtime.Json;
@@ -13,9 +14,11 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +39,14 @@ import org.slf4j.LoggerFactory;
  * tables/TABLE/BUILD_ID/00000.partition      verified and synced before it got this name
  * tables/TABLE/BUILD_ID/*.replacement        the same, if the usual name cannot be replaced
  * tables/TABLE/BUILD_ID/*.partial, *.deleted being downloaded or deleted
+ * tables/TABLE@replacement/BUILD_ID/         a build whose usual directory has a corrupt inode
  * </pre>
  */
 public final class DataDirectory {
   private static final int FORMAT_VERSION = 1;
+
+  /** No table name contains this character. */
+  private static final String REPLACEMENT_SUFFIX = "@replacement";
 
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
@@ -48,6 +55,8 @@ public final class DataDirectory {
   private final Path root;
   private final String clusterId;
   private final String serverId;
+  private final Set<String> corruptTables = ConcurrentHashMap.newKeySet();
+  private final Set<BuildKey> replacedBuilds = ConcurrentHashMap.newKeySet();
 
   public DataDirectory(Path root, String clusterId, String serverId) {
     this.root = root;
@@ -120,21 +129,35 @@ public final class DataDirectory {
         .resolve(file.getFileName() + "." + suffix + "." + extension);
   }
 
+  /** Lists the builds, and determines the directory of each. */
   public List<BuildKey> listBuilds() throws IOException {
-    List<BuildKey> builds = new ArrayList<>();
+    Set<BuildKey> builds = new LinkedHashSet<>();
+    corruptTables.clear();
     for (Path tableDirectory : listEntries(getTablesDirectory())) {
+      String name = tableDirectory.getFileName().toString();
+      String table = name.replace(REPLACEMENT_SUFFIX, "");
+      if (isCorrupt(tableDirectory)) {
+        corruptTables.add(table);
+        continue;
+      }
       for (Path directory : listEntries(tableDirectory)) {
         try {
-          builds.add(
-              new BuildKey(
-                  tableDirectory.getFileName().toString(),
-                  BuildId.parse(directory.getFileName().toString())));
+          BuildKey build = new BuildKey(table, BuildId.parse(directory.getFileName().toString()));
+          builds.add(build);
+          if (!name.equals(table) || isCorrupt(directory)) {
+            replacedBuilds.add(build);
+          }
         } catch (IllegalArgumentException e) {
           LOG.warn("Ignoring {}: {}", directory, e.getMessage());
         }
       }
     }
-    return builds;
+    return List.copyOf(builds);
+  }
+
+  /** Returns whether the disk may hold builds that {@link #listBuilds} could not list. */
+  public boolean hasCorruptTableDirectory() {
+    return !corruptTables.isEmpty();
   }
 
   public List<Path> listFiles(BuildKey build) throws IOException {
@@ -144,17 +167,34 @@ public final class DataDirectory {
   /** Throws if the disk is not mounted, and so creates nothing beneath its mount point. */
   public synchronized void createBuildDirectory(BuildKey build) throws IOException {
     readDiskId();
-    createDirectory(getBuildDirectory(build));
+    try {
+      createDirectory(getBuildDirectory(build));
+    } catch (IOException e) {
+      if (Errno.isCorruptPath(e)) {
+        // The inode has become corrupt since the scan. Later downloads use the other directory.
+        replacedBuilds.add(build);
+      }
+      throw e;
+    }
   }
 
   public void syncBuildDirectory(BuildKey build) throws IOException {
     AtomicFiles.syncPath(getBuildDirectory(build));
   }
 
-  /** Deletes the directory of a build, with its remaining files, and that of its table if empty. */
+  /** Deletes the directories of a build, with their remaining files, and their parents if empty. */
   public synchronized void deleteBuildDirectory(BuildKey build) throws IOException {
+    deleteDirectory(getBuildDirectory(build, REPLACEMENT_SUFFIX));
+    if (!corruptTables.contains(build.table())) {
+      // This fails for a corrupt inode, so the build stays reported and its purge waits for fsck.
+      deleteDirectory(getBuildDirectory(build, ""));
+    }
+    replacedBuilds.remove(build);
+  }
+
+  private static void deleteDirectory(Path buildDirectory) throws IOException {
     IOException failure = null;
-    for (Path file : listFiles(build)) {
+    for (Path file : listEntries(buildDirectory)) {
       try {
         Files.deleteIfExists(file);
       } catch (IOException e) {
@@ -165,8 +205,8 @@ public final class DataDirectory {
     if (failure != null) {
       throw failure;
     }
-    Files.deleteIfExists(getBuildDirectory(build));
-    Path tableDirectory = getTablesDirectory().resolve(build.table());
+    Files.deleteIfExists(buildDirectory);
+    Path tableDirectory = Objects.requireNonNull(buildDirectory.getParent());
     if (listEntries(tableDirectory).isEmpty()) {
       Files.deleteIfExists(tableDirectory);
     }
@@ -181,7 +221,29 @@ public final class DataDirectory {
   }
 
   private Path getBuildDirectory(BuildKey build) {
-    return getTablesDirectory().resolve(build.table()).resolve(build.buildId().toString());
+    boolean isReplaced = replacedBuilds.contains(build) || corruptTables.contains(build.table());
+    return getBuildDirectory(build, isReplaced ? REPLACEMENT_SUFFIX : "");
+  }
+
+  private Path getBuildDirectory(BuildKey build, String tableSuffix) {
+    return getTablesDirectory()
+        .resolve(build.table() + tableSuffix)
+        .resolve(build.buildId().toString());
+  }
+
+  /** Throws for any other failure, because that may be transient or affect the whole disk. */
+  private static boolean isCorrupt(Path directory) throws IOException {
+    try {
+      listEntries(directory);
+      return false;
+    } catch (IOException e) {
+      if (!Errno.isCorruptPath(e)) {
+        throw e;
+      }
+      LOG.warn(
+          "Skipping a corrupt directory, whose file system needs fsck: {}", Errors.describe(e));
+      return true;
+    }
   }
 
   private StoredIdentity readIdentity() throws IOException {
@@ -205,7 +267,7 @@ public final class DataDirectory {
     } catch (NoSuchFileException | NotDirectoryException e) {
       return List.of();
     } catch (UncheckedIOException e) {
-      throw new IOException(e.getCause());
+      throw e.getCause();
     }
   }
 

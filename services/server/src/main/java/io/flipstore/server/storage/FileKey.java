@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record FileKey(BuildKey build, int partition) {
   public static final int MANIFEST = -1;
 
-  /** Ends the name of a partition file whose usual name belongs to a corrupt inode. */
-  static final String REPLACEMENT_SUFFIX = ".replacement";
+  /** Ends the name of a file whose usual name belongs to a corrupt inode. */
+  public static final String REPLACEMENT_SUFFIX = ".replacement";
 
   private static final Pattern PARTITION_NAME =
       Pattern.compile("([0-9]{5})\\.partition(?:" + Pattern.quote(REPLACEMENT_SUFFIX) + ")?");

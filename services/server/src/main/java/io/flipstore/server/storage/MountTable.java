@@ -2,25 +2,55 @@ package io.flipstore.server.storage;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The mount points that a host declares and those that it has, both in the format of fstab(5). */
-record MountTable(Path declaredFile, Path mountedFile) {
+/**
+ * The mount points that a host declares and those that it has. Both files have the format of
+ * fstab(5), and {@code unitDirectory} holds units in that of systemd.mount(5).
+ */
+record MountTable(Path declaredFile, Path unitDirectory, Path mountedFile) {
   static final MountTable SYSTEM =
-      new MountTable(Path.of("/etc/fstab"), Path.of("/proc/self/mounts"));
+      new MountTable(
+          Path.of("/etc/fstab"), Path.of("/etc/systemd/system"), Path.of("/proc/self/mounts"));
 
+  private static final Pattern UNIT_MOUNT_POINT =
+      Pattern.compile("(?m)^\\h*Where\\h*=\\h*(/.*?)/*\\h*$");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
   /** Throws if {@code path} is beneath a declared mount point at which nothing is mounted. */
   void checkMounted(Path path) throws IOException {
-    if (!Files.isReadable(declaredFile) || !Files.isReadable(mountedFile)) {
+    if (!Files.isReadable(mountedFile)) {
       return;
     }
-    for (String declared : readMountPoints(declaredFile)) {
+    if (Files.isReadable(declaredFile)) {
+      checkMounted(path, readMountPoints(declaredFile), declaredFile);
+    }
+    if (Files.isReadable(unitDirectory)) {
+      try (DirectoryStream<Path> units = Files.newDirectoryStream(unitDirectory, "*.mount")) {
+        for (Path unit : units) {
+          if (Files.isReadable(unit)) {
+            checkMounted(
+                path,
+                UNIT_MOUNT_POINT
+                    .matcher(readText(unit))
+                    .results()
+                    .map(match -> match.group(1))
+                    .toList(),
+                unit);
+          }
+        }
+      }
+    }
+  }
+
+  private void checkMounted(Path path, List<String> mountPoints, Path sourceFile)
+      throws IOException {
+    for (String declared : mountPoints) {
       // Compared as text, because another entry may be no valid path in this locale.
       if (!declared.isEmpty() && (path + "/").startsWith(declared + "/")) {
         Path mountPoint = Path.of(declared);
@@ -28,15 +58,19 @@ record MountTable(Path declaredFile, Path mountedFile) {
             || !readMountPoints(mountedFile).contains(mountPoint.toRealPath().toString())) {
           throw new IOException(
               "no file system is mounted at %s. Mount it, or remove it from %s"
-                  .formatted(mountPoint, declaredFile));
+                  .formatted(mountPoint, sourceFile));
         }
       }
     }
   }
 
+  private static String readText(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+  }
+
   /** Returns the mount points without a trailing slash. */
   private static List<String> readMountPoints(Path file) throws IOException {
-    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+    return readText(file)
         .lines()
         .map(line -> line.strip().split("\\s+", -1))
         .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))

@@ -80,6 +80,9 @@ public final class Volume implements AutoCloseable {
   private Future<?> readProbe = CompletableFuture.completedFuture(true);
   private Future<?> writeProbe = readProbe;
 
+  /** Confined to {@link #writeThread}. */
+  private Path writeProbeFile;
+
   Volume(
       DataDirectory directory,
       Initializer initializer,
@@ -90,6 +93,7 @@ public final class Volume implements AutoCloseable {
     this.initializer = initializer;
     this.disk = disk;
     this.settings = settings;
+    writeProbeFile = directory.getWriteProbeFile();
     pacer = new DiskPacer(RateLimiter.UNLIMITED, serverBudget);
     health = new DiskHealth(directory.getRoot());
   }
@@ -326,12 +330,15 @@ public final class Volume implements AutoCloseable {
             : Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     int blockBytes = PartitionIndex.ALIGNMENT_BYTES;
     try (Arena arena = Arena.ofConfined();
-        FileChannel channel =
-            FileChannel.open(directory.getWriteProbeFile(), options, OWNER_ONLY)) {
+        FileChannel channel = FileChannel.open(writeProbeFile, options, OWNER_ONLY)) {
       channel.write(arena.allocate(blockBytes, blockBytes).asByteBuffer(), 0);
     } catch (IOException e) {
-      // An eviction can make room on a full disk.
-      if (!Errno.ENOSPC.isCauseOf(e)) {
+      if (Errno.isCorruptPath(e) && writeProbeFile.equals(directory.getWriteProbeFile())) {
+        ERRORS.warn("The file system of " + this + " needs fsck", e);
+        writeProbeFile = Path.of(writeProbeFile + FileKey.REPLACEMENT_SUFFIX);
+        writeProbeBlock();
+      } else if (!Errno.ENOSPC.isCauseOf(e)) {
+        // An eviction can make room on a full disk.
         throw e;
       }
     }

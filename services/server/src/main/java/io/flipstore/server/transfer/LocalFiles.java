@@ -262,7 +262,10 @@ final class LocalFiles {
               .sum());
     }
     boolean hasUnscannedDisk =
-        !loadedVolumes.containsAll(volumes.getAll()) || !volumes.findUnlistedDisks().isEmpty();
+        !loadedVolumes.containsAll(volumes.getAll())
+            || !volumes.findUnlistedDisks().isEmpty()
+            || loadedVolumes.stream()
+                .anyMatch(volume -> volume.getDirectory().hasCorruptTableDirectory());
     Inventory inventory =
         new Inventory(snapshots, getUsedBytes(), usedBytesByVolume, hasUnscannedDisk);
     if (!inventory.equals(state.getInventory())) {

@@ -12,6 +12,7 @@ import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.runtime.AtomicFiles;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,27 @@ class RoutingStoreTest {
   private RoutingStore openStore() throws IOException {
     return new RoutingStore(
         directory.resolve("routing.bin"), AtomicFiles::write, "cluster", "server");
+  }
+
+  @Test
+  void storesRoutingBesideCorruptInode() throws IOException {
+    openStore().applyUpdates(createSnapshot("cluster", 5), 0);
+    Path file = directory.resolve("routing.bin");
+    RoutingStore.DurableWriter writer =
+        (path, content) -> {
+          if (path.equals(file)) {
+            throw new FileSystemException(path.toString(), null, "errno 117");
+          }
+          AtomicFiles.write(path, content);
+        };
+    RoutingStore store = new RoutingStore(file, writer, "cluster", "server");
+
+    store.applyUpdates(createSnapshot("cluster", 6), 0);
+
+    assertThat(store.getPosition().isUnstored()).isFalse();
+    assertThat(openStore().getHighestRevision()).isEqualTo(6);
+    openStore().applyUpdates(createSnapshot("cluster", 7), 0);
+    assertThat(openStore().getHighestRevision()).isEqualTo(7);
   }
 
   private static List<byte[]> createSnapshot(String clusterId, long revision) {

@@ -28,6 +28,7 @@ class MountTableTest {
     MountTable table =
         new MountTable(
             Files.writeString(root.resolve("fstab"), declared.replace("ROOT", root.toString())),
+            root.resolve("absent"),
             Files.writeString(root.resolve("mounts"), "/dev/e " + root + "/mounted ext4 rw 0 0\n"));
 
     assertThatThrownBy(() -> table.checkMounted(root.resolve("new disk/flipstore")))
@@ -35,5 +36,20 @@ class MountTableTest {
     for (String name : new String[] {"link/flipstore", "comment", "new disk 2"}) {
       assertThatCode(() -> table.checkMounted(root.resolve(name))).doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void refusesPathBeneathMountUnitThatIsNotMounted(@TempDir Path directory) throws IOException {
+    Path root = directory.toRealPath();
+    Path disk = Files.createDirectory(root.resolve("disk"));
+    Files.writeString(root.resolve("disk.mount"), "[Mount]\nWhat=/dev/d\nWhere = " + disk + "/\n");
+    Files.createSymbolicLink(root.resolve("dangling.mount"), root.resolve("absent"));
+    Path mounts = Files.createFile(root.resolve("mounts"));
+    MountTable table = new MountTable(root.resolve("absent"), root, mounts);
+
+    assertThatThrownBy(() -> table.checkMounted(disk.resolve("flipstore")))
+        .hasMessageContaining("no file system is mounted at " + disk + ".");
+    Files.writeString(mounts, "/dev/d " + disk + " ext4 rw 0 0\n");
+    assertThatCode(() -> table.checkMounted(disk.resolve("flipstore"))).doesNotThrowAnyException();
   }
 }

@@ -32,8 +32,9 @@ public interface Connection {
   long getNanosSinceInput(long nowNanos);
 
   /**
-   * Returns how long the large value for {@code requestId} will still take at the rate of the value
-   * in transfer, or 0 unless one has been in transfer for {@code minSampleNanos}.
+   * Returns how long the large value for {@code requestId} will still take at the {@linkplain
+   * TransferMeter estimated rate} of the value in transfer, or 0 unless one has been in transfer
+   * for {@code minSampleNanos}.
    */
   long predictValueNanos(int requestId, long minSampleNanos, long nowNanos);
 

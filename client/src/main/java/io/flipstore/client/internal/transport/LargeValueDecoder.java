@@ -22,14 +22,16 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
     final byte @Nullable [] bytes;
 
     private final TransferBudget budget;
-    private final long startNanos = System.nanoTime();
+    private final TransferMeter.Transfer transfer;
     private volatile int receivedCount;
 
-    Value(int requestId, int length, TransferBudget budget) {
+    Value(int requestId, int length, TransferBudget budget, TransferMeter meter) {
       this.requestId = requestId;
       this.length = length;
       this.budget = budget;
       bytes = budget.tryReserveBytes(length) ? new byte[length] : null;
+      // This comes last, since the allocation may throw.
+      transfer = meter.startTransfer(System.nanoTime());
     }
 
     void releaseBudget() {
@@ -40,29 +42,34 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
   }
 
   private final TransferBudget budget;
+  private final TransferMeter meter;
   private volatile @Nullable Value current;
 
-  LargeValueDecoder(TransferBudget budget) {
+  LargeValueDecoder(TransferBudget budget, TransferMeter meter) {
+    this.meter = meter;
     this.budget = budget;
   }
 
   /** Implements {@link Connection#predictValueNanos} on any thread. */
   long predictValueNanos(int requestId, long minSampleNanos, long nowNanos) {
     Value value = current;
-    if (value == null || nowNanos - value.startNanos < minSampleNanos) {
+    if (value == null) {
       return 0;
     }
-    int receivedCount = value.receivedCount;
-    // A value that has not started is assumed to be as long as the one ahead of it.
-    double remainingBytes =
-        (value.requestId == requestId ? 1.0 : 2.0) * value.length - receivedCount;
-    return (long)
-        (remainingBytes / Math.max(1, receivedCount) * (double) (nowNanos - value.startNanos));
+    double rate = meter.estimateBytesPerNano(value.transfer, minSampleNanos, nowNanos);
+    // A value that has not started is assumed to be as long as the one ahead of it, but needs only
+    // the time for a sample of its own and a hedge.
+    double queuedValueNanos =
+        value.requestId == requestId
+            ? 0
+            : Math.min(value.length / rate, 2 * (double) minSampleNanos);
+    return (long) ((value.length - value.receivedCount) / rate + queuedValueNanos);
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
     if (current != null) {
+      meter.endTransfer(current.transfer, System.nanoTime());
       current.releaseBudget();
       current = null;
     }
@@ -84,7 +91,8 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
           new Value(
               Frames.getRequestId(in, frameIndex),
               in.getInt(frameIndex) - Frames.HEADER_BYTES,
-              budget);
+              budget,
+              meter);
       in.skipBytes(Frames.HEADER_BYTES);
     }
     Value value = current;
@@ -96,8 +104,10 @@ final class LargeValueDecoder extends ByteToMessageDecoder {
       in.readBytes(value.bytes, receivedCount, byteCount);
     }
     value.receivedCount = receivedCount + byteCount;
+    meter.recordBytes(byteCount, System.nanoTime());
     if (value.receivedCount == value.length) {
       out.add(value);
+      meter.endTransfer(value.transfer, System.nanoTime());
       current = null;
     }
   }

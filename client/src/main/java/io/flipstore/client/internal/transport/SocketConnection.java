@@ -417,7 +417,8 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
         }
         if (endpoint.isForLargeValues) {
           pool.state.addLargeValueChannel(channelEnd);
-          LargeValueDecoder decoder = new LargeValueDecoder(pool.state.transferBudget);
+          LargeValueDecoder decoder =
+              new LargeValueDecoder(pool.state.transferBudget, pool.state.transferMeter);
           largeValueDecoder = decoder;
           created.pipeline().addFirst(new PrefaceSender()).addLast(decoder);
         }

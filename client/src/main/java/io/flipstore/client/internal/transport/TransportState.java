@@ -17,6 +17,7 @@ public final class TransportState {
   public final LongAdder pingCount = new LongAdder();
   public volatile TransferBudget transferBudget = TransferBudget.UNLIMITED;
   final ClientSettings settings;
+  final TransferMeter transferMeter = new TransferMeter();
 
   private final RoutingLog routingLog;
   private List<EventLoop> largeValueLoops = List.of();

@@ -11,8 +11,8 @@ zero-filled files and extra fields were accepted.
 validation pass before Spark's parser would have left its changes to valid input, and could only have refused those files.
 
 **Other options.** An option that converts values adds a comparison of the keys of both parsers. An option that changes the syntax
-gets the checks that hold in any dialect (`TextChecks`), and column pruning is off. With such an option, an unclosed quote is
-still accepted.
+gets the checks that hold in any dialect (`TextChecks`), and column pruning is off. For its quotes, see
+[spark-syntax-option-accepts-open-quote.md](spark-syntax-option-accepts-open-quote.md).
 
 **Cost.** One task reads each file. Spark used to split uncompressed JSON, and CSV with `multiLine=false`. The jar also has four
 Apache Commons libraries.

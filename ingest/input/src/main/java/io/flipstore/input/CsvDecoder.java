@@ -32,6 +32,9 @@ final class CsvDecoder extends TextDecoder {
     this.buffers = buffers;
     file = content.getFile();
     hasHeaderRow = settings.csv().columnNames().isEmpty();
+    if (settings.csv().replacesHeader()) {
+      readHeader();
+    }
     header =
         hasHeaderRow ? readHeader() : new Header(getFileName(), settings.csv().columnNames(), "");
   }

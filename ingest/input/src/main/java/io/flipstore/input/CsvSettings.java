@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param delimiter null selects a comma for CSV and a tab for TSV
  * @param hasQuoting whether a double quote at the start of a field opens a quoted field
  * @param isTrimming whether spaces around fields are removed
- * @param columnNames if not empty, the files have no header row
+ * @param columnNames if not empty, the files have no header row, unless {@code replacesHeader}
  * @param escape null reads RFC 4180, but refuses a field that another dialect would read
  *     differently
  * @param nullTexts the unquoted fields that mean null. If the list is null none does, and {@code
  *     \N} is refused as ambiguous
  * @param allowsHeaderRows whether a row that repeats the header's names, or a last row of sums, is
  *     data
+ * @param replacesHeader whether the files have a header row, which {@code columnNames} replaces
  */
 public record CsvSettings(
     @Nullable Character delimiter,
@@ -25,7 +26,8 @@ public record CsvSettings(
     List<String> columnNames,
     @Nullable CsvEscape escape,
     @Nullable List<String> nullTexts,
-    boolean allowsHeaderRows)
+    boolean allowsHeaderRows,
+    boolean replacesHeader)
     implements Serializable {
 
   public static final CsvSettings DEFAULTS = new CsvSettings(null, true, false, List.of());
@@ -47,7 +49,7 @@ public record CsvSettings(
       List<String> columnNames,
       @Nullable CsvEscape escape,
       @Nullable List<String> nullTexts) {
-    this(delimiter, hasQuoting, isTrimming, columnNames, escape, nullTexts, false);
+    this(delimiter, hasQuoting, isTrimming, columnNames, escape, nullTexts, false, false);
   }
 
   public CsvSettings {

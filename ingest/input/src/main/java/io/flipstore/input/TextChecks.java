@@ -1,17 +1,24 @@
 package io.flipstore.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The checks of a text file that hold in every dialect, for a file that another parser reads. */
 public final class TextChecks {
+  /** The limit of a row, in bytes or in characters. */
+  public static final int MAX_ROW_LENGTH = TextSplitter.MAX_RECORD_BYTES;
+
   private static final int MAX_CHARACTER_BYTES = 4;
 
   private TextChecks() {}
@@ -70,6 +77,17 @@ public final class TextChecks {
       }
     } catch (JsonProcessingException e) {
       return;
+    }
+  }
+
+  /** Opens the decompressed text of a file that has passed {@link #checkText}. */
+  public static Reader openReader(StreamedFile file, Charset encoding) throws IOException {
+    FileContent content = new FileContent(file);
+    try {
+      return new InputStreamReader(openText(content, encoding), UTF_8);
+    } catch (IOException | RuntimeException e) {
+      content.close();
+      throw e;
     }
   }
 

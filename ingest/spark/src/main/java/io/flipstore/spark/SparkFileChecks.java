@@ -30,10 +30,16 @@ final class SparkFileChecks {
 
   private SparkFileChecks() {}
 
-  /** Fails on damaged text, and on JSON values that Spark would ignore. */
+  /**
+   * Fails on damaged text, on JSON values that Spark would ignore, and on unclosed quotes of CSV.
+   *
+   * @param readerOptions the options of Spark's reader, whose keys ignore case
+   */
   static void checkText(
-      SparkSession session, SparkListing listing, boolean isJson, TextOptions options)
+      SparkSession session, SparkListing listing, String format, Map<String, String> readerOptions)
       throws IOException {
+    TextOptions options = new TextOptions(format.equals("csv"), readerOptions);
+    CsvQuoteCheck quoteCheck = new CsvQuoteCheck(readerOptions);
     String encodingName = options.getEncoding().name();
     boolean isOneDocument = options.isEnabled("multiLine");
     mapFiles(
@@ -41,7 +47,9 @@ final class SparkFileChecks {
         List.copyOf(listing.createStreamedFiles().keySet()),
         file -> {
           TextChecks.checkText(file, Charset.forName(encodingName));
-          if (isJson) {
+          if (format.equals("csv")) {
+            quoteCheck.checkFile(file, Charset.forName(encodingName));
+          } else if (format.equals("json")) {
             TextChecks.checkJsonValues(file, Charset.forName(encodingName), isOneDocument);
           }
           return true;

@@ -12,12 +12,15 @@ import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -60,6 +63,9 @@ final class SparkInput {
           Map.of(),
           "xml",
           Map.of("mode", "FAILFAST"));
+
+  /** Spark decodes each percent escape as one character, but PyArrow and DuckDB escape UTF-8. */
+  private static final Charset SPARK_PATH_CHARSET = StandardCharsets.ISO_8859_1;
 
   private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
   private static final Set<String> SCHEMA_FORMATS = Set.of("parquet", "orc", "avro");
@@ -105,8 +111,10 @@ final class SparkInput {
     }
     TextOptions text = new TextOptions(format.equals("csv"), options);
     if (!(format.equals("csv") || format.equals("json")) || !text.hasSupportedSyntax()) {
-
-      SparkFileChecks.checkText(session, listing, format.equals("json"), text);
+      Map<String, String> readerOptions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      readerOptions.putAll(requireNonNull(FILE_FORMAT_OPTIONS.get(format)));
+      readerOptions.putAll(options);
+      SparkFileChecks.checkText(session, listing, format, readerOptions);
       return selectRows(keyColumn, valueColumns);
     }
     StreamedInput input =
@@ -200,11 +208,10 @@ final class SparkInput {
     }
     Header header = new Header("DataFrame", List.of(rows.columns()), "");
     StructField[] fields = rows.schema().fields();
-    Column fileUrl = rows.metadataColumn("_metadata").getField("file_path");
+    Column fileUrl = getFileUrl(rows);
     Set<String> stringColumns = findStringColumns();
     for (String name : listing.findDirectoryColumns()) {
-      UDF1<String, @Nullable String> parseText = url -> parseDirectoryText(url, name);
-      Column text = functions.udf(parseText, DataTypes.StringType).apply(fileUrl);
+      Column text = createDirectoryColumn(fileUrl, name);
       if (!sharedColumns.contains(name)) {
         rows = rows.withColumn(name, stringColumns.contains(name) ? text : text.cast("long"));
       } else if (format.equals("json") || format.equals("xml")) {
@@ -217,6 +224,15 @@ final class SparkInput {
       }
     }
     return convertNullDirectories(rows, options.get("nullValue"), sharedColumns);
+  }
+
+  private static Column getFileUrl(Dataset<Row> rows) {
+    return rows.metadataColumn("_metadata").getField("file_path");
+  }
+
+  private static Column createDirectoryColumn(Column fileUrl, String name) {
+    UDF1<String, @Nullable String> parseText = url -> parseDirectoryText(url, name);
+    return functions.udf(parseText, DataTypes.StringType).apply(fileUrl);
   }
 
   private static @Nullable String parseDirectoryText(String fileUrl, String columnName) {
@@ -309,16 +325,13 @@ final class SparkInput {
   private StructType correctDirectoryTypes(StructType schema) throws IOException {
     Set<String> stringColumns = findStringColumns();
     Map<String, DataType> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    for (String name : listing.findDirectoryColumns()) {
-      DataType inferred =
-          schema
-              .fields()[
-              new Header("DataFrame", List.of(schema.fieldNames()), "").getColumnIndex(name)]
-              .dataType();
+    Header header = new Header("DataFrame", List.of(schema.fieldNames()), "");
+    for (Map.Entry<String, String> names : findSparkDirectoryNames().entrySet()) {
+      DataType inferred = schema.fields()[header.getColumnIndex(names.getValue())].dataType();
       // A date keeps its text.
-      if ((stringColumns.contains(name) && !inferred.equals(DataTypes.DateType))
+      if ((stringColumns.contains(names.getKey()) && !inferred.equals(DataTypes.DateType))
           || inferred.equals(DataTypes.NullType)) {
-        types.put(name, DataTypes.StringType);
+        types.put(names.getValue(), DataTypes.StringType);
       }
     }
     return new StructType(
@@ -330,35 +343,38 @@ final class SparkInput {
             .toArray(StructField[]::new));
   }
 
-  /** Spark decodes each percent escape as one character, but PyArrow and DuckDB escape UTF-8. */
-  private Dataset<Row> decodeDirectories(Dataset<Row> rows) {
-    Map<String, Map<String, String>> correctionsByColumn =
-        new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    for (String path : listing.getRelativePaths().values()) {
-      Map<String, String> sparkTexts = PartitionPath.parsePath(path, StandardCharsets.ISO_8859_1);
-      PartitionPath.parsePath(path)
-          .forEach((name, text) -> {
-            String sparkText = sparkTexts.getOrDefault(name, text);
-            if (!sparkText.equals(text)) {
-              correctionsByColumn
-                  .computeIfAbsent(name, unused -> new TreeMap<>())
-                  .put(sparkText, text);
-            }
-          });
+  /** Returns the name that Spark gives to each directory column. */
+  private Map<String, String> findSparkDirectoryNames() {
+    String path = listing.getRelativePaths().values().iterator().next();
+    Map<String, String> sparkNames = new LinkedHashMap<>();
+    for (String directory : path.split("(?<=/)", -1)) {
+      for (String sparkName : PartitionPath.parsePath(directory, SPARK_PATH_CHARSET).keySet()) {
+        PartitionPath.parsePath(directory)
+            .keySet()
+            .forEach(name -> sparkNames.put(name, sparkName));
+      }
     }
+    return sparkNames;
+  }
+
+  /**
+   * Corrects the names and values of directory columns that have percent escapes of UTF-8. A value
+   * comes from its file's path, because Spark gives {@code %FC} and U+00FC the same text.
+   */
+  private Dataset<Row> decodeDirectories(Dataset<Row> rows) {
     Dataset<Row> decoded = rows;
-    for (String name : rows.columns()) {
-      Map<String, String> corrections = correctionsByColumn.get(name);
-      if (corrections != null) {
-        Column texts =
-            functions.map_from_arrays(
-                functions.lit(corrections.keySet().toArray(String[]::new)),
-                functions.lit(corrections.values().toArray(String[]::new)));
-        decoded =
-            decoded.withColumn(
-                name,
-                functions.coalesce(
-                    functions.try_element_at(texts, getColumn(name)), getColumn(name)));
+    for (Map.Entry<String, String> names : findSparkDirectoryNames().entrySet()) {
+      String name = names.getKey();
+      String sparkName = names.getValue();
+      if (listing.getRelativePaths().values().stream()
+          .anyMatch(path ->
+              !Objects.equals(
+                  PartitionPath.parsePath(path).get(name),
+                  PartitionPath.parsePath(path, SPARK_PATH_CHARSET).get(sparkName)))) {
+        decoded = decoded.withColumn(sparkName, createDirectoryColumn(getFileUrl(rows), name));
+      }
+      if (!name.equals(sparkName)) {
+        decoded = decoded.withColumnRenamed(sparkName, name);
       }
     }
     return decoded;

@@ -47,6 +47,9 @@ final class TextOptions {
       Pattern.compile(
           "(?i)inferSchema|inferTimestamp|primitivesAsString|prefersDecimal|dropFieldIfAllNull|emptyValue");
 
+  /** The name that Spark gives to a column whose header field is empty. */
+  private static final Pattern GENERATED_NAME = Pattern.compile("_c\\d+");
+
   /** The options that the messages of Flipstore's readers name, with Spark's equivalents. */
   private static final List<Map.Entry<String, String>> TRANSLATIONS =
       List.of(
@@ -118,12 +121,15 @@ final class TextOptions {
       escape = options.get("escape").equals("\\") ? CsvEscape.BACKSLASH : CsvEscape.QUOTE;
     }
     String nullText = options.get("nullValue");
+    // A header without names has only delimiters, which the readers would not count as a row.
+    boolean replacesHeader =
+        hasHeader() && !columnNames.stream().allMatch(GENERATED_NAME.asMatchPredicate());
     return new InputSettings(
         keyColumn,
         valueColumns,
         isCsv ? InputFormat.CSV : InputFormat.JSONL,
         getEncoding(),
-        hasPositionalColumns() && hasHeader() ? 1 : 0,
+        hasPositionalColumns() && hasHeader() && !replacesHeader ? 1 : 0,
         new CsvSettings(
             options.containsKey("sep") || options.containsKey("delimiter") ? character : null,
             hasQuoting,
@@ -131,7 +137,8 @@ final class TextOptions {
             columnNames,
             hasQuoting || escape == null ? escape : CsvEscape.NONE,
             nullText == null ? null : List.of(nullText),
-            options.containsKey("enforceSchema")));
+            options.containsKey("enforceSchema"),
+            replacesHeader));
   }
 
   /** Any value of the option nullValue decides whether a name=NULL directory is null. */

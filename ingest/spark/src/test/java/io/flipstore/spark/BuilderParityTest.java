@@ -29,7 +29,6 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Gives valid inputs, invalid inputs and the samples, if they are present, to the shaded jar on a
@@ -92,7 +91,6 @@ class BuilderParityTest {
   }
 
   @Test
-  @ExpectedToFail("With an option that changes the syntax, only Spark's parser reads the quotes")
   void unclosedQuoteIsRefusedWithSyntaxOption() throws IOException {
     assertThat(Files.readString(directory.resolve(ParityCases.OPEN_QUOTE_TABLE + ".result")))
         .contains("a quote is not closed");

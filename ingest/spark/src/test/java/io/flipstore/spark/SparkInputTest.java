@@ -1,5 +1,6 @@
 package io.flipstore.spark;
 
+import static io.flipstore.spark.SelectedRecords.readRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -105,6 +106,12 @@ class SparkInputTest {
         .hasMessageContaining("nullValue=\\N");
     assertThat(loadRows("csv", Map.of("escape", "\\", "nullValue", "\\N"), output).collectAsList())
         .containsExactly(RowFactory.create("C:\\dir, x", null));
+
+    assertThatThrownBy(() -> readCsv(Map.of(), output)).hasMessageContaining("escape=\\");
+    assertThatThrownBy(() -> readCsv(Map.of("escape", "\\"), output))
+        .hasMessageContainingAll("\\N", "--option nullValue=");
+    assertThat(readCsv(Map.of("escape", "\\", "nullValue", "\\N"), output))
+        .containsExactly("C:\\dir, x=");
   }
 
   @Test
@@ -117,6 +124,12 @@ class SparkInputTest {
     String copy = writeFile("a.tsv", "id\tv\na\tx\\ny\nb\t\\N\n");
     assertThatThrownBy(() -> loadRows("csv", Map.of("sep", "\t", "nullValue", "\\N"), copy))
         .hasMessageContaining("--escape postgres");
+
+    assertThatThrownBy(() -> readCsv(Map.of(), concatenated))
+        .hasMessageContainingAll("repeats the header", "--option enforceSchema=false");
+    assertThat(readCsv(Map.of("enforceSchema", "false"), concatenated)).hasSize(3);
+    assertThatThrownBy(() -> readCsv(Map.of("sep", "\t", "nullValue", "\\N"), copy))
+        .hasMessageContaining("'--escape postgres' is only in 'flipstore build'");
   }
 
   @Test
@@ -126,6 +139,8 @@ class SparkInputTest {
     ColumnMapping mapping =
         new ColumnMapping(List.of("id", "v"), 0, List.of(1), List.of("v"), true);
     assertThatThrownBy(() -> EncodedRows.selectRows(rows, mapping).validateRows(0))
+        .hasMessageContaining("orient='records'");
+    assertThatThrownBy(() -> readJson(Map.of(), directory + "/a.json"))
         .hasMessageContaining("orient='records'");
   }
 
@@ -137,6 +152,7 @@ class SparkInputTest {
     writeFile("export/manifest", "{\"entries\":[{\"url\":\"s3://b/day=1/q[1].json\"}]}");
     assertThat(loadRows("json", directory + "/export").collectAsList())
         .containsExactly(RowFactory.create("a", 1));
+    assertThat(readJson(Map.of(), directory + "/export")).containsExactly("a=1");
     writeFile("snapshot/snapshot-1", "{}");
     assertThatThrownBy(() -> loadRows("json", directory + "/export"))
         .hasMessageContaining("Paimon");
@@ -150,6 +166,13 @@ class SparkInputTest {
         .hasMessageContaining("nullValue=NULL");
     assertThat(loadRows("json", Map.of("nullValue", "NULL"), directory.toString()).collectAsList())
         .containsExactlyInAnyOrder(RowFactory.create("a", null), RowFactory.create("b", "gold"));
+
+    assertThatThrownBy(() -> readJson(Map.of(), directory.toString()))
+        .hasMessageContainingAll("NULL", "--option nullValue=");
+    assertThat(readJson(Map.of("nullValue", "NULL"), directory.toString()))
+        .containsExactlyInAnyOrder("a=", "b=gold");
+    assertThat(readJson(Map.of("nullValue", ""), directory.toString()))
+        .containsExactlyInAnyOrder("a=NULL", "b=gold");
   }
 
   @Test
@@ -164,6 +187,12 @@ class SparkInputTest {
             loadRows("csv", Map.of("basePath", directory.toString()), directory + "/id=0*")
                 .collectAsList())
         .containsExactly(RowFactory.create("x", "02134", "09", 7));
+
+    String firstRecord = "02134={\"v\":\"x\",\"month\":\"09\",\"day\":7}";
+    assertThat(readCsv(Map.of(), directory.toString()))
+        .containsExactlyInAnyOrder(firstRecord, "10001={\"v\":\"y\",\"month\":\"10\",\"day\":8}");
+    assertThat(readCsv(Map.of("basePath", directory.toString()), directory + "/id=0*"))
+        .containsExactly(firstRecord);
   }
 
   @Test
@@ -173,6 +202,7 @@ class SparkInputTest {
     assertThatThrownBy(() -> loadRows("csv", directory + "/venue_"))
         .hasMessageContaining("append *");
     assertThat(loadRows("csv", directory + "/venue_*").count()).isEqualTo(1);
+    assertThat(readCsv(Map.of(), directory + "/venue_*")).containsExactly("a=");
   }
 
   @Test
@@ -189,6 +219,8 @@ class SparkInputTest {
     Files.delete(marker);
     writeFile("part-00001.csv", "id\nb\n");
     assertThat(loadRows("csv", directory + "/part-0000[02]*").count()).isEqualTo(2);
+    assertThat(readCsv(Map.of(), directory + "/part-0000[02]*"))
+        .containsExactlyInAnyOrder("a=", "c=");
   }
 
   @Test
@@ -220,6 +252,10 @@ class SparkInputTest {
       assertThat(loadRows(format, root + "/some").toJSON().collectAsList())
           .containsExactly(
               "{\"country\":\"US\",\"id\":\"a\",\"day\":7,\"city\":\"Z\u00fcrich 1+1\"}");
+      assertThat(readRecords(SESSION, format, Map.of(), root + "/all", "id"))
+          .containsExactly("a=US");
+      assertThat(readRecords(SESSION, format, Map.of(), root + "/some", "id"))
+          .containsExactly("a={\"country\":\"US\",\"day\":7,\"city\":\"Z\u00fcrich 1+1\"}");
     }
   }
 
@@ -291,6 +327,17 @@ class SparkInputTest {
     return Files.writeString(directory.resolve(name), text).toString();
   }
 
+  private static List<String> readCsv(Map<String, String> options, String input)
+      throws IOException {
+    return readRecords(SESSION, "csv", options, input, "id");
+  }
+
+  private static List<String> readJson(Map<String, String> options, String input)
+      throws IOException {
+    return readRecords(SESSION, "json", options, input, "id");
+  }
+
+  /** Uses Spark's parser, which a build selects for text only with certain options. */
   private static Dataset<Row> loadRows(String format, String input) throws IOException {
     return loadRows(format, Map.of(), input);
   }

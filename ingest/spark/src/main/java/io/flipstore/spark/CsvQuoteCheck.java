@@ -1,0 +1,130 @@
+package io.flipstore.spark;
+
+import com.univocity.parsers.common.TextParsingException;
+import com.univocity.parsers.csv.CsvParser;
+import com.univocity.parsers.csv.CsvParserSettings;
+import com.univocity.parsers.csv.UnescapedQuoteHandling;
+import io.flipstore.input.InputException;
+import io.flipstore.input.StreamedFile;
+import io.flipstore.input.TextChecks;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Serializable;
+import java.io.StringReader;
+import java.nio.charset.Charset;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.spark.api.python.PythonUtils;
+import org.apache.spark.sql.catalyst.csv.CSVOptions;
+
+/**
+ * Refuses an unclosed quote in any dialect of Spark's CSV parser, which would merge the following
+ * rows into one field.
+ *
+ * <p>That parser accepts the end of a file inside quotes. So the check appends a delimiter and a
+ * sentinel to the text: the delimiter becomes part of the last field only if a quote is open.
+ */
+final class CsvQuoteCheck implements Serializable {
+  private static final long serialVersionUID = 1L;
+  private static final char SENTINEL = '\uffff';
+
+  /** The options of Spark's reader, with the builder's defaults. Keys ignore case. */
+  private final Map<String, String> options;
+
+  CsvQuoteCheck(Map<String, String> options) {
+    this.options = options;
+  }
+
+  void checkFile(StreamedFile file, Charset encoding) throws IOException {
+    CSVOptions sparkOptions = new CSVOptions(PythonUtils.toScalaMap(options), false, "UTC");
+    boolean isMultiLine = sparkOptions.multiLine();
+    if (!isMultiLine && !"FAILFAST".equalsIgnoreCase(options.get("mode"))) {
+      // Spark parses each line separately, and the user has allowed malformed lines.
+      return;
+    }
+    CsvParserSettings settings = sparkOptions.asParserSettings();
+    settings.setMaxColumns(settings.getMaxColumns() + 1);
+    settings.setLineSeparatorDetectionEnabled(!options.containsKey("lineSep"));
+    if (!options.containsKey("unescapedQuoteHandling")) {
+      // By default, the opening quote of a later row would close the field.
+      settings.setUnescapedQuoteHandling(UnescapedQuoteHandling.RAISE_ERROR);
+    }
+    String suffix = settings.getFormat().getDelimiterString() + SENTINEL;
+    CsvParser parser = new CsvParser(settings);
+    long lastValidLine = 0;
+    try (SuffixedReader text = new SuffixedReader(TextChecks.openReader(file, encoding), suffix)) {
+      parser.beginParsing(text);
+      for (String[] row = parser.parseNext(); row != null; row = parser.parseNext()) {
+        String lastField = row[row.length - 1];
+        if (lastField != null && lastField.endsWith(suffix)) {
+          throw createError(file, lastValidLine, "");
+        }
+        if (!isMultiLine
+            && Stream.of(row).anyMatch(field -> field != null && field.indexOf('\n') >= 0)) {
+          throw createError(
+              file, lastValidLine, " on its line; for quoted line breaks, omit multiLine=false");
+        }
+        lastValidLine = parser.getContext().currentLine();
+        text.rowLength = 0;
+      }
+    } catch (TextParsingException e) {
+      if (e.getCause() instanceof RowLengthException) {
+        throw createError(
+            file,
+            lastValidLine,
+            ", or the row exceeds the limit of " + TextChecks.MAX_ROW_LENGTH + " characters");
+      }
+      if (e.getCause() != null && !(e.getCause() instanceof TextParsingException)) {
+        throw new InputException(file.name() + ": cannot read the file: " + e.getMessage(), e);
+      }
+      throw createError(
+          file,
+          lastValidLine,
+          ", or text follows a closing quote; double the quotes inside a field, or pass --option 'escape=\\' for Spark's escaping, or --option quote= if quotes are data");
+    }
+  }
+
+  private static InputException createError(StreamedFile file, long lastValidLine, String detail) {
+    return new InputException(
+        file.name()
+            + (lastValidLine == 0 ? ": in the first row" : ": after line " + lastValidLine)
+            + ", a quote is not closed"
+            + detail);
+  }
+
+  private static final class RowLengthException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  /** Appends a suffix to a text, and bounds the memory of the parser's current row. */
+  private static final class SuffixedReader extends Reader {
+    private final Reader text;
+    private final Reader suffix;
+
+    /** The characters read since the parser returned a row. */
+    long rowLength;
+
+    SuffixedReader(Reader text, String suffix) {
+      this.text = text;
+      this.suffix = new StringReader(suffix);
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      if (rowLength > TextChecks.MAX_ROW_LENGTH) {
+        throw new RowLengthException();
+      }
+      int count = text.read(buffer, offset, length);
+      if (count < 0) {
+        return suffix.read(buffer, offset, length);
+      }
+      rowLength += count;
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      text.close();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.flipstore.spark;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.flipstore.input.InputException;
+import io.flipstore.input.row.LiveManifestLookup;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+
+/** Reads an input as a build does, with the parser that its options select. */
+final class SelectedRecords {
+  private SelectedRecords() {}
+
+  /** Validates {@code input}, and returns each record as KEY=VALUE. */
+  static List<String> readRecords(
+      SparkSession session,
+      String format,
+      Map<String, String> options,
+      String input,
+      String keyColumn)
+      throws IOException {
+    SparkRecords records;
+    try {
+      records =
+          new SparkInput(session, format, options, LiveManifestLookup.NONE, input)
+              .selectRecords(keyColumn, List.of())
+              .records();
+      records.validateRows(0);
+    } catch (InputException e) {
+      throw TextOptions.translateOptions(e);
+    }
+    return HashShuffle.sortRecords(records, 0, 1)
+        .map(row ->
+            new String(row.getBinary(HashShuffle.KEY_INDEX), UTF_8)
+                + "="
+                + new String(row.getBinary(HashShuffle.VALUE_INDEX), UTF_8))
+        .collect();
+  }
+}

@@ -1,0 +1,161 @@
+package io.flipstore.spark;
+
+import static io.flipstore.spark.SelectedRecords.readRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.input.InputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** CSV options and directory names that Spark's readers interpret differently from Flipstore's. */
+class SparkDialectTest {
+  @AutoClose private static final SparkSession SESSION = ExportJob.createLocalSession();
+
+  @TempDir Path directory;
+
+  static Stream<Arguments> createUnclosedQuotes() {
+    return Stream.of(
+        Arguments.of("comment=#", "key,value\na,\"1\nb,2\n"),
+        Arguments.of("comment=#", "key,value\na,\"1\nb,\"2\nc,3\n"),
+        Arguments.of("comment=#", "key,value\na,\"1\nb,\"2\"\n"),
+        Arguments.of("mode=DROPMALFORMED", "key,value\r\na,\"1\"\"\r\nb,2"),
+        Arguments.of("quote='", "key,value\na,'1\nb,2\n"),
+        Arguments.of("sep=||", "key||value\na||\"1\nb||2\n"),
+        Arguments.of("comment=# escape=\\", "key,value\na,\"1\\\"\nb,2\n"),
+        Arguments.of("lineSep=;", "key,value;a,\"1;b,2;"),
+        Arguments.of("ignoreLeadingWhiteSpace=true", "key,value\na, \"1\nb,2\n"),
+        Arguments.of("unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", "key,value\na,\"1\nb,2\n"),
+        Arguments.of("comment=# multiLine=false", "key,value\na,\"1\nb,2\"\n"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createUnclosedQuotes")
+  void refusesUnclosedQuote(String options, String text) {
+    assertThatThrownBy(() -> readCsv(options, text))
+        .isInstanceOf(InputException.class)
+        .hasMessageContainingAll("a.csv", "after line 1", "a quote is not closed");
+  }
+
+  @Test
+  void refusesUnclosedQuoteAtRowLimit() {
+    String text = "key,value\na,\"1\n" + "b,2\n".repeat(11 << 20);
+
+    assertThatThrownBy(() -> readCsv("comment=#", text))
+        .hasMessageContainingAll("a quote is not closed", "exceeds the limit");
+  }
+
+  static Stream<Arguments> createValidQuotes() {
+    return Stream.of(
+        Arguments.of("comment=#", "#,\"x\nkey,value\na,\"1\n#\"\"\"\n#,\"x", "1\n#\""),
+        Arguments.of("comment=#", "key,value\r\na,\"1,2\"", "1,2"),
+        Arguments.of("comment=#", "key,value\na,5\" disk", "5\" disk"),
+        Arguments.of("comment=# quote=", "key,value\na,\"1\n", "\"1"),
+        Arguments.of("quote='", "key,value\na,\"1\n", "\"1"),
+        Arguments.of("sep=||", "key||value\na||1|\n", "1|"),
+        Arguments.of("comment=# escape=\\", "key,value\na,\"1\\\"\\\\\"\n", "1\"\\"),
+        Arguments.of("comment=# maxColumns=2", "key,value\na,1", "1"),
+        Arguments.of("comment=# multiLine=false", "key,value\r\na,\"1,2\"\n", "1,2"),
+        Arguments.of("mode=DROPMALFORMED multiLine=false", "key,value\n\"b,2\na,1\n", "1"),
+        Arguments.of(
+            "unescapedQuoteHandling=STOP_AT_DELIMITER", "key,value\na,\"1\"x\n", "\"1\"x"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createValidQuotes")
+  void readsValidQuotes(String options, String text, String expectedValue) throws IOException {
+    assertThat(readCsv(options, text)).containsExactly("a=" + expectedValue);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\n\n", "\ufeff\n\n\n"})
+  void enforcedSchemaSkipsHeaderAfterBlankLines(String prefix) throws IOException {
+    writeFile("b.csv", prefix + "id,\"other\nname\"\nb,2\n");
+    writeFile("c.csv", "\r\n\r\nkey,value\r\nc,3\r\n");
+
+    assertThat(readCsv("enforceSchema=true", prefix + "key,value\na,1\n"))
+        .containsExactlyInAnyOrder("a=1", "b=2", "c=3");
+  }
+
+  @Test
+  void enforcedSchemaKeepsFirstRowBelowUnnamedHeader() throws IOException {
+    writeFile("a.csv", ",\na,1\n");
+
+    assertThat(
+            readRecords(
+                SESSION, "csv", parseOptions("enforceSchema=true"), directory.toString(), "_c0"))
+        .containsExactly("a=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void decodesEachDirectoryValue(String format) throws IOException {
+    Map<String, String> valuesByText =
+        Map.of(
+            "%C3%BC", "\u00fc",
+            "\u00c3\u00bc", "\u00c3\u00bc",
+            "%FC", "%FC",
+            "\u00fc", "\u00fc",
+            "%2541", "%41",
+            "100%", "100%",
+            "a%2Fb%3Dc+d e", "a/b=c+d e",
+            "__HIVE_DEFAULT_PARTITION__", "");
+    List<String> texts = List.copyOf(valuesByText.keySet());
+    for (String text : texts) {
+      writeKey(format, "in%20put/value=" + text, "k" + texts.indexOf(text));
+    }
+
+    assertThat(readRecords(SESSION, format, Map.of(), directory + "/in%20put", "key"))
+        .containsExactlyInAnyOrderElementsOf(
+            texts.stream()
+                .map(text -> "k" + texts.indexOf(text) + "=" + valuesByText.get(text))
+                .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void decodesDirectoryColumnNames(String format) throws IOException {
+    writeKey(format, "gr%C3%B6%C3%9Fe=07/a%20b=1/l%C3%A4nge=2/stra%C3%9Fe=%C3%BC", "a");
+
+    assertThat(readRecords(SESSION, format, Map.of(), directory.toString(), "key"))
+        .containsExactly(
+            "a={\"gr\u00f6\u00dfe\":\"07\",\"a b\":1,\"l\u00e4nge\":2,\"stra\u00dfe\":\"\u00fc\"}");
+  }
+
+  private void writeKey(String format, String path, String key) {
+    SESSION
+        .sql("SELECT '" + key + "' AS key")
+        .write()
+        .option("header", true)
+        .format(format)
+        .save(directory + "/" + path);
+  }
+
+  private void writeFile(String name, String text) throws IOException {
+    Files.writeString(directory.resolve(name), text);
+  }
+
+  private List<String> readCsv(String options, String text) throws IOException {
+    writeFile("a.csv", text);
+    return readRecords(SESSION, "csv", parseOptions(options), directory.toString(), "key");
+  }
+
+  private static Map<String, String> parseOptions(String options) {
+    return Stream.of(options.split(" ", -1))
+        .map(option -> option.split("=", 2))
+        .collect(Collectors.toMap(option -> option[0], option -> option[1]));
+  }
+}

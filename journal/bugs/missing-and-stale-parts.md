@@ -14,7 +14,14 @@ Snowflake, Redshift and BigQuery forms a series. Other numbers do not, because t
 
 **Cost.** Correcting one part by hand now needs a `touch` of `_SUCCESS`.
 
-**Undetectable.** A failed rerun that replaced only the highest parts looks like an append.
+**Undetectable.** Take yesterday's parts 0 and 1, yesterday's `_SUCCESS` and today's part 2. A rerun that replaced only part 2
+before it failed leaves these files. So does an append of part 2, which is complete. The builder gets the same names, bytes and
+times, so no rule can refuse only the first.
+
+**Changed test.** This fix changed the case `copy` of `acceptsOrdinaryGapsAndTimes`, and a model that had not written the change
+reviewed it. The earlier case accepted Spark's parts 0 and 5 with a marker a day older than both. That is the reported bug, so the
+test was wrong, and `refusesGapInSparkPartsLongAfterMarker` now requires the refusal. The new case still requires that a gap is
+accepted with a marker older than every part, and the other six cases are unchanged. It is as strict.
 
 **Test.** `WholeExportTest`: `refusesGapInSparkPartsLongAfterMarker`, `refusesMapReduceOutputWithoutFirstPart`,
 `refusesPartlyOverwrittenExportUntilMarkerIsUpdated` and `refusesStalePartOfWarehouseExport`.

@@ -59,16 +59,6 @@ final class InputLister implements AutoCloseable {
       Matcher url = S3_URL.matcher(input);
       Map<String, InputFile> files =
           url.matches() ? listObjects(input, url.group(1), url.group(2)) : listLocalFiles(input);
-      files
-          .keySet()
-          .retainAll(
-              ExportMetadata.selectDataFiles(
-                  input,
-                  files.keySet(),
-                  path -> {
-                    InputFile file = requireNonNull(files.get(path));
-                    return file.openRange(0, file.sizeBytes());
-                  }));
       if (files.isEmpty()) {
         throw new InputException(input + ": no input files found");
       }
@@ -140,8 +130,23 @@ final class InputLister implements AutoCloseable {
       }
     }
     ancestorChecks.checkAncestors(input, "/" + key, checks.getDataTime());
-    checks.checkEntries();
+    retainDataFiles(input, files);
+    checks.checkEntries(files.keySet());
     return files;
+  }
+
+  private static void retainDataFiles(String input, Map<String, InputFile> files)
+      throws IOException {
+    files
+        .keySet()
+        .retainAll(
+            ExportMetadata.selectDataFiles(
+                input,
+                files.keySet(),
+                path -> {
+                  InputFile file = requireNonNull(files.get(path));
+                  return file.openRange(0, file.sizeBytes());
+                }));
   }
 
   /**
@@ -187,7 +192,8 @@ final class InputLister implements AutoCloseable {
     try {
       Path root = Path.of(input);
       addLocalFiles(root, root, checks, files);
-      checks.checkEntries();
+      retainDataFiles(input, files);
+      checks.checkEntries(files.keySet());
       localAncestorChecks.checkAncestors(input, root.toRealPath().toString(), checks.getDataTime());
     } catch (NoSuchFileException e) {
       throw new InputException(e.getFile() + ": no such file or directory", e);

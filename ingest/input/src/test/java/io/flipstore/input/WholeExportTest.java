@@ -17,11 +17,14 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An input must be the whole, finished export that the user named, on a disk and in a bucket. */
 class WholeExportTest {
@@ -106,6 +109,66 @@ class WholeExportTest {
     assertFileCount("a", 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"part-%05d", "part-r-%05d.gz", "part-m-%05d"})
+  void acceptsSlowFirstTasksOfCommittedHadoopJob(String nameFormat) throws IOException {
+    createFiles(today.minus(Duration.ofHours(11)), "a/" + nameFormat.formatted(2));
+    createFiles(today, "a/" + nameFormat.formatted(0), "a/" + nameFormat.formatted(1));
+    assertRefused("a", "and all later parts");
+
+    createFiles(today, "a/_SUCCESS");
+    assertFileCount("a", 3);
+  }
+
+  @Test
+  void refusesHadoopExportThatWasCopiedOverLargerOne() throws IOException {
+    createFiles(today, "daily/part-00000", "daily/_SUCCESS", "hourly/part-00000");
+    createFiles(yesterday, "daily/part-00001");
+    // A copy in the order of the names writes the marker first.
+    createFiles(today.minusSeconds(1), "hourly/_SUCCESS");
+    createFiles(today.minus(Duration.ofHours(2)), "hourly/part-00001");
+
+    assertRefused("daily", "part-00001 and all later parts");
+    assertRefused("hourly", "part-00001 and all later parts");
+  }
+
+  @Test
+  void acceptsSlowFirstPartOfCountedSeries() throws IOException {
+    createFiles(today, "a/out-00000-of-00002.csv", "b/out-00000-of-00002.csv");
+    createFiles(today.minus(Duration.ofHours(11)), "a/out-00001-of-00002.csv");
+    createFiles(yesterday, "b/out-00001-of-00002.csv");
+
+    assertFileCount("a", 2);
+    assertRefused("b", "and all later parts");
+  }
+
+  @Test
+  void manifestDecidesWhetherOlderPartsAreStale() throws IOException {
+    createFiles(yesterday, "a/venue_0001_part_00");
+    createFiles(today, "a/venue_0000_part_00");
+    createManifest(yesterday, "a/venue_manifest", "venue_0000_part_00", "venue_0001_part_00");
+    assertRefused("a", "and all later parts");
+
+    createManifest(today, "a/venue_manifest", "venue_0000_part_00");
+    assertRefused("a", "manifest does not list venue_0001_part_00");
+
+    createFiles(today, "a/venue_manifest");
+    assertRefused("a", "and all later parts");
+
+    createManifest(today, "a/venue_manifest", "venue_0000_part_00", "venue_0001_part_00");
+    assertFileCount("a", 2);
+    assertThat(listFiles("s3://bucket/a/venue_")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("An export over a larger one leaves the same names and times, and is refused")
+  void acceptsSlowFirstWriterWithoutCommitRecord() throws IOException {
+    createFiles(today.minus(Duration.ofHours(2)), "a/data_1.csv");
+    createFiles(today, "a/data_0.csv");
+
+    assertFileCount("a", 2);
+  }
+
   @Test
   void refusesGapInSparkPartsLongAfterMarker() throws IOException {
     createFiles(yesterday, "a/_SUCCESS");
@@ -166,7 +229,11 @@ class WholeExportTest {
     "cookies, cookies_0000_part_00 cookies_0000_part_00.bak",
     "cookies_2025, cookies_2025-03-01.csv",
     "run1, run10.csv run11.csv",
-    "run1, run100000_part_00"
+    "run1, run100000_part_00",
+    "run1, run1000.csv",
+    "run1, run1000.csv run1001.csv",
+    "run10, run10000_part_00",
+    "day20270108, day202701080000.csv day202701081200.csv"
   })
   void similarNamesDoNotReplaceMissingInput(String prefix, String names) throws IOException {
     createFiles(today, names.split(" ", -1));
@@ -182,6 +249,11 @@ class WholeExportTest {
     "users, users_0_0_0.csv.gz users_0_1_0.csv.gz",
     "users-, users-000000000000.csv users-000000000001.csv",
     "part-, part-00000" + JOB + " part-00003" + JOB + " _SUCCESS",
+    "run1, run10000_part_00 run10001_part_00",
+    "run1_, run1_000.gz run1_001.gz",
+    "venue_00, venue_0001_part_00 venue_0003_part_00",
+    "v2, v2000000000000.csv v2000000000001.csv",
+    "part-00, part-00000 part-00001",
     "part-0000, part-00000 part-00001"
   })
   void prefixSelectsPartsOfOneExport(String prefix, String names) throws IOException {
@@ -208,12 +280,25 @@ class WholeExportTest {
 
   private void createFiles(Instant time, String... names) throws IOException {
     for (String name : names) {
-      Path file = directory.resolve(name);
-      Files.createDirectories(file.getParent());
-      store.putFile(name, Files.writeString(file, "key\n"));
-      Files.setLastModifiedTime(file, FileTime.from(time));
-      timesByKey.put(name, time);
+      createFile(time, name, "key\n");
     }
+  }
+
+  private void createManifest(Instant time, String name, String... partNames) throws IOException {
+    createFile(
+        time,
+        name,
+        Stream.of(partNames)
+            .map(partName -> "{\"url\":\"s3://bucket/a/" + partName + "\"}")
+            .collect(Collectors.joining(",", "{\"entries\":[", "]}")));
+  }
+
+  private void createFile(Instant time, String name, String text) throws IOException {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    store.putFile(name, Files.writeString(file, text));
+    Files.setLastModifiedTime(file, FileTime.from(time));
+    timesByKey.put(name, time);
   }
 
   private Map<InputFile, String> listFiles(String input) throws IOException {

@@ -223,14 +223,14 @@ final class SparkListing {
         files.put("", match);
       }
       ancestorChecks.checkAncestors(input, path.toUri().getPath(), checks.getDataTime());
-      if (!isStreamingOutput) {
-        checks.checkEntries();
-      }
       Set<String> dataPaths =
           ExportMetadata.selectDataFiles(
               input,
               files.keySet(),
               file -> fileSystem.open(requireNonNull(files.get(file)).getPath()));
+      if (!isStreamingOutput) {
+        checks.checkEntries(dataPaths);
+      }
       if (files.keySet().retainAll(dataPaths)) {
         metadataDirectories.add(path);
       }

@@ -65,8 +65,12 @@ public final class DirectoryChecks {
     return isVisible;
   }
 
-  /** Fails if the entries show a table format or a job that has not committed its output. */
-  public void checkEntries() throws IOException {
+  /**
+   * Fails if the entries show a table format or a job that has not committed its output.
+   *
+   * @param dataPaths the result of {@link ExportMetadata#selectDataFiles} for the visible files
+   */
+  public void checkEntries(Set<String> dataPaths) throws IOException {
     for (String directory : entriesByDirectory.keySet()) {
       TableFormat.checkNoMarker(
           input,
@@ -77,7 +81,16 @@ public final class DirectoryChecks {
       checkTransactions(directory, getEntries(directory).keySet());
       Map<String, Instant> files = new TreeMap<>(getEntries(directory));
       files.keySet().removeIf(name -> entriesByDirectory.containsKey(directory + name + "/"));
-      new PartNumberChecks(input, directory, files, files.keySet(), findSuccessTime(directory))
+      Optional<Instant> manifestTime =
+          files.entrySet().stream()
+              .filter(file ->
+                  file.getKey().endsWith(ExportMetadata.MANIFEST_SUFFIX)
+                      && !isHidden(file.getKey())
+                      && !dataPaths.contains(directory.substring(root.length()) + file.getKey()))
+              .map(Map.Entry::getValue)
+              .min(Instant::compareTo);
+      new PartNumberChecks(
+              input, directory, files, files.keySet(), findSuccessTime(directory), manifestTime)
           .checkParts();
     }
   }
@@ -88,7 +101,8 @@ public final class DirectoryChecks {
    */
   public void checkSelectedFiles(Set<String> selectedNames) throws InputException {
     checkTransactions(root, selectedNames);
-    new PartNumberChecks(input, root, getEntries(root), selectedNames, findSuccessTime(root))
+    new PartNumberChecks(
+            input, root, getEntries(root), selectedNames, findSuccessTime(root), Optional.empty())
         .checkParts();
   }
 

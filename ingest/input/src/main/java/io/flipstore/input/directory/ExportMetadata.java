@@ -27,7 +27,7 @@ public final class ExportMetadata {
   private static final Pattern ATHENA_FILE =
       Pattern.compile(
           "(\\.(csv|txt)\\.metadata|(^|/)[-\\p{XDigit}]{36}(\\.metadata|-manifest\\.csv))$");
-  private static final String MANIFEST_SUFFIX = "manifest";
+  static final String MANIFEST_SUFFIX = "manifest";
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
   private static final int MAX_KEY_LENGTH = 1_024;
 

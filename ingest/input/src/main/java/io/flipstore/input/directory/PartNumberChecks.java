@@ -38,12 +38,17 @@ final class PartNumberChecks {
   /** Shorter than the interval of a rebuild, and longer than the skew between a job's writers. */
   private static final Duration MIN_STALE_AGE = Duration.ofHours(1);
 
+  /**
+   * Replaces {@link #MIN_STALE_AGE} for a committed job. It still finds a daily copy's leftovers.
+   */
+  private static final Duration MAX_TASK_SKEW = Duration.ofHours(12);
+
   private record Part(String name, String suffix, Instant time) {}
 
   private final String input;
   private final String directory;
   private final Optional<Instant> successTime;
-
+  private final Optional<Instant> manifestTime;
   private final Set<String> selectedNames;
 
   /** The files whose names differ only in one number, by that number. */
@@ -58,13 +63,16 @@ final class PartNumberChecks {
   /**
    * @param timesByName all files of {@code directory}
    * @param selectedNames the files that the build reads
+   * @param manifestTime the time of a manifest that lists exactly the files of {@code directory}
    */
   PartNumberChecks(
       String input,
       String directory,
       Map<String, Instant> timesByName,
       Set<String> selectedNames,
-      Optional<Instant> successTime) {
+      Optional<Instant> successTime,
+      Optional<Instant> manifestTime) {
+    this.manifestTime = manifestTime;
     this.input = input;
     this.directory = directory;
     this.selectedNames = selectedNames;
@@ -103,11 +111,13 @@ final class PartNumberChecks {
         continue;
       }
       String firstName = series.firstEntry().getValue().name();
-      // Parts with one job id belong to one export, whatever their modification times are.
+      // Parts with one job id, or in a later manifest, belong to one export whatever their ages.
       if (series.firstKey() == 0
           && selectedNames.contains(firstName)
-          && !JOB_ID.matcher(firstName).find()) {
-        checkNotStale(selectedParts);
+          && !JOB_ID.matcher(firstName).find()
+          && !followsParts(manifestTime, selectedParts)) {
+        checkNotStale(
+            selectedParts, isOutputOfOneJob(selectedParts) ? MAX_TASK_SKEW : MIN_STALE_AGE);
         checkNotPartlyOverwritten(selectedParts);
       }
       // A copy can write the marker shortly before its first part. That matters only if gaps are
@@ -134,6 +144,22 @@ final class PartNumberChecks {
 
   private static boolean isMuchOlder(Instant time, Instant referenceTime) {
     return time.plus(MIN_STALE_AGE).isBefore(referenceTime);
+  }
+
+  private static boolean followsParts(Optional<Instant> time, List<Part> parts) {
+    // The listing of a local marker has only milliseconds.
+    return time.isPresent()
+        && parts.stream().allMatch(part -> part.time().toEpochMilli() <= time.get().toEpochMilli());
+  }
+
+  /**
+   * Hadoop refuses an existing output directory and writes its marker last, whereas a copy starts
+   * with the marker. A larger export of Beam has other names.
+   */
+  private boolean isOutputOfOneJob(List<Part> parts) {
+    Part first = parts.get(0);
+    return COUNTED_SUFFIX.matcher(first.suffix()).matches()
+        || (HADOOP_NAME.matcher(first.name()).matches() && followsParts(successTime, parts));
   }
 
   private boolean isCommitted(NavigableMap<Long, Part> series) {
@@ -198,7 +224,7 @@ final class PartNumberChecks {
   }
 
   /** An export that overwrites one with more parts leaves the highest numbers in place. */
-  private void checkNotStale(List<Part> parts) throws InputException {
+  private void checkNotStale(List<Part> parts, Duration minAge) throws InputException {
     Instant[] newestFrom = new Instant[parts.size() + 1];
     newestFrom[parts.size()] = Instant.MIN;
     for (int index = parts.size() - 1; index >= 0; index--) {
@@ -209,7 +235,9 @@ final class PartNumberChecks {
       oldestBefore = Collections.min(List.of(oldestBefore, parts.get(index - 1).time()));
       // While one writer of an export is slow, the others add parts to other series.
       Instant idleStartTime = idleStartTimes.ceiling(newestFrom[index]);
-      if (idleStartTime != null && idleStartTime.isBefore(oldestBefore)) {
+      if (idleStartTime != null
+          && idleStartTime.isBefore(oldestBefore)
+          && newestFrom[index].plus(minAge).isBefore(oldestBefore)) {
         throw new InputException(
             input
                 + ": "

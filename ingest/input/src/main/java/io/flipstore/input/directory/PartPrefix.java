@@ -13,11 +13,15 @@ public final class PartPrefix {
   private static final Pattern NUMBERED =
       Pattern.compile("([-_]?(?:(?:part|data)[-_]?)?)(\\d+)(.*)");
   // Redshift omits the files of empty slices, so the first slice number need not be 0.
-  private static final Pattern REDSHIFT = Pattern.compile("[-_]?\\d{0,4}_part_\\d+(\\.\\w+)*");
+  private static final Pattern REDSHIFT = Pattern.compile("([-_]?)(\\d{0,4})_part_\\d+(\\.\\w+)*");
   private static final Pattern TRAILING_DIGITS = Pattern.compile("(?<!\\d)\\d+$");
+  private static final int REDSHIFT_SLICE_DIGITS = 4;
 
-  /** The shortest padded part number, which Redshift writes with PARALLEL OFF. */
-  private static final int MIN_PADDED_DIGITS = 3;
+  /** The width of the part numbers that Redshift writes with PARALLEL OFF. */
+  private static final int REDSHIFT_PART_DIGITS = 3;
+
+  private static final int BIGQUERY_PART_DIGITS = 12;
+  private static final int MIN_DATE_DIGITS = 6;
 
   private PartPrefix() {}
 
@@ -43,7 +47,15 @@ public final class PartPrefix {
       if (forms.size() > 1) {
         throw createError(input, key);
       }
-      if (REDSHIFT.matcher(remainder).matches()) {
+      Matcher redshift = REDSHIFT.matcher(remainder);
+      if (redshift.matches()) {
+        // The prefix run10 must not match the slice 0000 of run1.
+        int sliceDigits = redshift.group(2).length();
+        if (redshift.group(1).isEmpty()
+            && sliceDigits % REDSHIFT_SLICE_DIGITS != 0
+            && sliceDigits + prefixDigits.length() > REDSHIFT_SLICE_DIGITS) {
+          throw createError(input, key);
+        }
         continue;
       }
       Matcher match = NUMBERED.matcher(remainder);
@@ -51,7 +63,7 @@ public final class PartPrefix {
         throw createError(input, key);
       }
       boolean isInsideNumber =
-          match.group(1).isEmpty() && match.group(2).length() < MIN_PADDED_DIGITS;
+          match.group(1).isEmpty() && !isPartNumber(prefixDigits, match.group(2));
       String digits = (isInsideNumber ? prefixDigits : "") + match.group(2);
       digitCounts.add(digits.length());
       numbers.add(digits.replaceFirst("^0+(?=\\d)", ""));
@@ -65,11 +77,20 @@ public final class PartPrefix {
     }
   }
 
+  /**
+   * Returns whether {@code digits}, directly after {@code prefixDigits}, are too long to continue a
+   * run number, as in run1000, or a date, as in 202701080000.
+   */
+  private static boolean isPartNumber(String prefixDigits, String digits) {
+    return digits.length() >= BIGQUERY_PART_DIGITS
+        || (digits.length() == REDSHIFT_PART_DIGITS && prefixDigits.length() >= MIN_DATE_DIGITS);
+  }
+
   private static InputException createError(String input, String key) {
     return new InputException(
         input
             + ": no object or directory has this name, and as a prefix it matches "
             + key
-            + ", which is not one of a series of parts numbered from 0. Give the whole name, or the prefix up to the part number");
+            + ", which is not one of a series of parts numbered from 0. Give the whole name of each file, or the prefix up to the part number");
   }
 }

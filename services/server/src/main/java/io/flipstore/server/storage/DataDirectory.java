@@ -85,6 +85,18 @@ public final class DataDirectory {
     return Files.notExists(getIdentityFile()) ? null : readDiskId();
   }
 
+  /**
+   * Returns the disk id at {@code root}, whichever server it belongs to, or null if it is
+   * unreadable.
+   */
+  static @Nullable Long findStoredDiskId(Path root) {
+    try {
+      return new DataDirectory(root, "", "").readIdentity().diskId();
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
   /** Throws unless the directory is initialized and belongs to this server. */
   long readDiskId() throws IOException {
     StoredIdentity identity = readIdentity();

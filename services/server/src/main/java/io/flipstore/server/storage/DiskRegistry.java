@@ -69,13 +69,22 @@ public final class DiskRegistry {
           "Data directory %s has no record of disk %s, only of %s"
               .formatted(dataDirectory, path, entries.stream().map(Entry::path).toList()));
     }
-    if (Files.exists(DataDirectory.getTablesDirectory(path))) {
+    // Release 0.3.0 recorded a disk that had taken a missing disk's path beside that disk.
+    Long presentId = DataDirectory.findStoredDiskId(path);
+    List<Entry> unerased =
+        entries.stream().filter(entry -> entry.path().equals(path) && !entry.isErased()).toList();
+    boolean keepsPresentDisk =
+        presentId != null
+            && unerased.size() > 1
+            && unerased.stream().anyMatch(entry -> presentId.equals(entry.diskId()));
+    if (!keepsPresentDisk && Files.exists(DataDirectory.getTablesDirectory(path))) {
       throw new IOException(
           "Disk %s is not erased: %s exists. Delete %s, or unmount and destroy the disk"
               .formatted(path, DataDirectory.getTablesDirectory(path), path.resolve("*")));
     }
     entries.replaceAll(entry ->
         entry.path().equals(path)
+                && !(keepsPresentDisk && Objects.equals(presentId, entry.diskId()))
             ? new Entry(path, entry.diskId(), entry.mountPoint(), true)
             : entry);
     writeEntries(dataDirectory, entries);
@@ -139,6 +148,10 @@ public final class DiskRegistry {
         new ArrayList<>(
             Files.notExists(getFile(dataDirectory)) ? entries : readEntries(dataDirectory));
     if (!stored.contains(entry)) {
+      stored.stream()
+          .filter(other -> Objects.equals(other.diskId(), entry.diskId()))
+          .findAny()
+          .ifPresent(previous -> exchangePaths(stored, previous, entry.path()));
       stored.removeIf(other ->
           Objects.equals(other.diskId(), entry.diskId())
               || (other.path().equals(entry.path())
@@ -147,6 +160,19 @@ public final class DiskRegistry {
       writeEntries(dataDirectory, stored);
     }
     entries = List.copyOf(stored);
+  }
+
+  /**
+   * Gives the path that {@code moved} has vacated to the disks that were recorded at {@code
+   * newPath}. Without an entry, the vacated path would count as a new disk.
+   */
+  private static void exchangePaths(List<Entry> stored, Entry moved, Path newPath) {
+    if (!moved.path().equals(newPath)) {
+      stored.replaceAll(other ->
+          other.path().equals(newPath)
+              ? new Entry(moved.path(), other.diskId(), moved.mountPoint(), other.isErased())
+              : other);
+    }
   }
 
   /** Returns the mount point of the file system on which {@code path} is, or would be created. */

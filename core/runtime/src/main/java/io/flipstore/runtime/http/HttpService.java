@@ -36,6 +36,9 @@ public final class HttpService implements AutoCloseable {
 
   private static final int ACCEPT_BACKLOG = 4096;
 
+  private static final String MAX_CONNECTIONS_PROPERTY = "jdk.httpserver.maxConnections";
+  private static final int DEFAULT_MAX_CONNECTION_COUNT = 30_000;
+
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   static {
@@ -52,8 +55,8 @@ public final class HttpService implements AutoCloseable {
             // error.
             "sun.net.httpserver.drainAmount",
             Integer.toString(2 * Exchange.MAX_NODE_BODY_BYTES),
-            "jdk.httpserver.maxConnections",
-            "30000",
+            MAX_CONNECTIONS_PROPERTY,
+            Integer.toString(DEFAULT_MAX_CONNECTION_COUNT),
             "sun.net.httpserver.idleInterval",
             "60",
             "sun.net.httpserver.maxReqTime",
@@ -109,6 +112,11 @@ public final class HttpService implements AutoCloseable {
       server.stop(0);
       throw new ListenException(address, e);
     }
+    int maxConnectionCount = Integer.getInteger(MAX_CONNECTIONS_PROPERTY, 0);
+    SilentConnections.applyLimit(
+        server,
+        Math.ceilDiv(
+            maxConnectionCount > 0 ? maxConnectionCount : DEFAULT_MAX_CONNECTION_COUNT, 6));
     server.setExecutor(request -> executor.execute(() -> limits.runRequest(request)));
     server.createContext("/", this::handleRequest);
   }

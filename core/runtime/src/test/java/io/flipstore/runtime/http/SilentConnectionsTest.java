@@ -16,21 +16,19 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SilentConnectionsTest {
   private static final int MAX_CONNECTION_COUNT = 20;
 
   /** The JDK reads its connection limit once, so a second JVM runs the service. */
   @Test
-  @ExpectedToFail(
-      "The JDK server cannot close a connection that has sent nothing before its timeout")
   void silentConnectionsAtTheLimitLockOutNoCaller(@TempDir Path directory) throws Exception {
     Path log = directory.resolve("log");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Djdk.httpserver.maxConnections=" + MAX_CONNECTION_COUNT,
+                "--add-opens=jdk.httpserver/sun.net.httpserver=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Scenario.class.getName())

@@ -38,9 +38,10 @@ class ReleasedRecordsTest {
     TableSettings settings = witness.settings.readTable(TABLE, errors::add).settings();
 
     assertThat(witness.readHighestZxid()).as("the zxid of the drop record").isEqualTo(9);
-    witness.settings.writeSettings(TABLE, settings, 10);
     assertThat(witness.updateDropRecord(TABLE, 0, 10)).isEqualTo(3);
     witness.writeMarker(1);
+    assertThat(witness.readHighestZxid()).as("the same, after its rewrite").isEqualTo(9);
+    witness.settings.writeSettings(TABLE, settings, 10);
 
     for (BlobInfo object : store.list("")) {
       assertThat(store.get(object.key()).orElseThrow()).asString(UTF_8).startsWith("{\"checksum\"");

@@ -12,7 +12,7 @@ A connection has one subscriber, which `SUBSCRIBE` updates in place.
 
 The lookup port had the same mistake twice more: neither its authenticated connections nor the total of their unread replies had a limit. Both now do.
 `PING`, `HELLO` and `REPORT` were already bounded by back pressure or by fixed slots.
-Refused changes could also fill a coordinator's disk with audit lines, so a token's responses are delayed beyond 4 KiB of lines per second.
+Refused changes could also fill a coordinator's disk with audit lines, so a token is [limited](audit-throttle-delays-applied-change.md) to 4 KiB of lines per second.
 
 **Cost.** A token with more than about 170 concurrent API requests gets status 503, which commands retry. A publish request names its table in the body, so up to 64 KiB is still read before its right is checked.
 

@@ -67,8 +67,20 @@ final class AuditLog {
     }
   }
 
-  /** Records and refuses a caller who lacks the right, so that its body need not be read. */
+  /**
+   * Records and refuses a caller who lacks the right, so that its body need not be read. A token
+   * that has exceeded the rate of lines gets status 503 first, and no line.
+   */
   void requireRight(Exchange exchange, Change change) {
+    String tokenName = exchange.authenticate().name();
+    long delayNanos = throttle.getDelayNanos(tokenName, System.nanoTime());
+    if (delayNanos > 0) {
+      throw new HttpException(
+          503,
+          "unavailable",
+          "Token '%s' has exceeded the rate of audit lines. Retry in %d s"
+              .formatted(tokenName, TimeUnit.NANOSECONDS.toSeconds(delayNanos) + 1));
+    }
     try {
       change.rightScopes().forEach(scope -> exchange.requireRight(change.right(), scope));
     } catch (HttpException e) {
@@ -83,14 +95,7 @@ final class AuditLog {
       Exchange exchange, Change change, @Nullable Object result, @Nullable String error) {
     String line = formatEntry(exchange, change, result, error);
     files.appendLine(line);
-    long delayNanos =
-        throttle.reserveDelayNanos(
-            exchange.authenticate().name(), line.length(), System.nanoTime());
-    try {
-      TimeUnit.NANOSECONDS.sleep(delayNanos);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    throttle.reserveDelayNanos(exchange.authenticate().name(), line.length(), System.nanoTime());
   }
 
   private static String formatEntry(

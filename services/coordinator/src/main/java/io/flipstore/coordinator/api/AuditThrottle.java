@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the rate at which one token makes the audit log grow, which shares a disk with the state.
- * No line is dropped: responses are delayed, and a token has a limited number of running requests.
+ * No line is dropped: the token's requests are refused until its lines are within the rate again.
  * Thread-safe.
  */
 final class AuditThrottle {
@@ -16,7 +16,12 @@ final class AuditThrottle {
   /** When each token's lines would all have been written at {@link #BYTES_PER_SECOND}. */
   private final Map<String, Long> endNanosByToken = new HashMap<>();
 
-  /** Counts a line, and returns how long its response must wait. */
+  /** Returns how long the token's next change must wait. */
+  long getDelayNanos(String tokenName, long nowNanos) {
+    return reserveDelayNanos(tokenName, 0, nowNanos);
+  }
+
+  /** Counts a line, and returns how long the token's next change must wait. */
   synchronized long reserveDelayNanos(String tokenName, long byteCount, long nowNanos) {
     long backlogNanos =
         Math.max(0, endNanosByToken.getOrDefault(tokenName, nowNanos) - nowNanos)

@@ -40,6 +40,7 @@ public final class HostCertificate implements AutoCloseable {
 
   private volatile SSLContext context;
   private volatile Instant expiry;
+  private volatile TlsSettings.Contents contents;
 
   HostCertificate(TlsSettings settings) {
     this.settings = settings;
@@ -48,6 +49,7 @@ public final class HostCertificate implements AutoCloseable {
             "a file of the tls settings",
             List.of(
                 settings.caFile(), settings.requireCertificateFile(), settings.requireKeyFile()));
+    contents = settings.readContents();
     initialContext = settings.createSslContext();
     context = initialContext;
     expiry = settings.readEarliestExpiry();
@@ -59,8 +61,9 @@ public final class HostCertificate implements AutoCloseable {
     return expiry.isBefore(Instant.now().plus(EXPIRY_WARNING_PERIOD));
   }
 
-  public TlsSettings getSettings() {
-    return settings;
+  /** Returns what was loaded last, which the files may no longer hold. */
+  public TlsSettings.Contents getContents() {
+    return contents;
   }
 
   /** Returns when the loaded certificate or its CA expires, whichever is first. */
@@ -97,6 +100,7 @@ public final class HostCertificate implements AutoCloseable {
   }
 
   private void reloadFiles() {
+    TlsSettings.Contents reloadedContents = settings.readContents();
     SSLContext reloaded = settings.createSslContext();
     Instant reloadedExpiry = settings.readEarliestExpiry();
     checkHandshake(reloaded, reloaded, null, false);
@@ -111,6 +115,10 @@ public final class HostCertificate implements AutoCloseable {
         throw new ConfigurationException(settings.certificateFile() + " " + check.failure());
       }
     }
+    if (!reloadedContents.equals(settings.readContents())) {
+      throw new ConfigurationException("A file of the tls settings changed while it was checked");
+    }
+    contents = reloadedContents;
     context = reloaded;
     expiry = reloadedExpiry;
     reloadListeners.forEach(Runnable::run);

@@ -5,6 +5,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -22,6 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The PEM files of the {@code tls} section. Clients need only {@code caFile}. */
 public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable Path keyFile) {
+  /**
+   * The contents of the files at one time.
+   *
+   * @param identity the key, followed by the certificate chain
+   */
+  public record Contents(String authorities, String identity) {}
+
+  public Contents readContents() {
+    try {
+      return new Contents(
+          readText(caFile), readText(requireKeyFile()) + "\n" + readText(requireCertificateFile()));
+    } catch (IOException e) {
+      throw new ConfigurationException("Invalid tls settings: " + Errors.describe(e), e);
+    }
+  }
+
   public Path requireCertificateFile() {
     return requireFile(certificateFile, "tls.certificate_file");
   }
@@ -103,6 +120,11 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
     } catch (GeneralSecurityException e) {
       return false; // Successive CAs often have the same name.
     }
+  }
+
+  /** Text outside the PEM blocks may have any encoding. */
+  private static String readText(Path file) throws IOException {
+    return Files.readString(file, StandardCharsets.ISO_8859_1);
   }
 
   private static Instant getExpiry(X509Certificate certificate) {

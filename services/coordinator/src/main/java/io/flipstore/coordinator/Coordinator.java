@@ -75,7 +75,7 @@ public final class Coordinator implements AutoCloseable {
     } catch (ListenException e) {
       throw ensemble.addPortSetting(e);
     }
-    ApiRouter.addRoutes(http, context, roles, roles.getGate(), history);
+    ApiRouter.addRoutes(http, context, roles, roles.getGate(), roles.getBucketAccess(), history);
     CoordinatorClient client = CoordinatorClient.create(configuration, Duration.ZERO);
     new ConsoleRoutes(
             client::getStatus,

@@ -2,6 +2,7 @@ package io.flipstore.coordinator;
 
 import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
+import io.flipstore.coordinator.bucket.BucketAccess;
 import io.flipstore.protocol.Durations;
 import io.flipstore.runtime.Shutdown;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a leader must leave the ensemble, although ZooKeeper would let it go on: its disk
- * hangs or its certificate has expired, and the other coordinators can replace it.
+ * hangs, its certificate has expired or it alone cannot reach the bucket, and the other
+ * coordinators can replace it.
  */
 final class ResignationCheck {
   static final Duration DISK_TIMEOUT = Duration.ofSeconds(5);
@@ -35,6 +38,9 @@ final class ResignationCheck {
    */
   static final Duration JOINT_EXPIRY_PERIOD = Duration.ofMinutes(10);
 
+  static final int BUCKET_FAILURE_COUNT = 3;
+
+  private static final Duration BUCKET_INTERVAL = Duration.ofSeconds(3);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Logger LOG = LoggerFactory.getLogger(ResignationCheck.class);
   private static final Executor PROBE_EXECUTOR =
@@ -48,6 +54,7 @@ final class ResignationCheck {
   /** It counts checks instead of time, so that a pause of the process is not a hung disk. */
   private int pendingCheckCount;
 
+  private int bucketFailureCount;
   private volatile @Nullable String reason;
 
   ResignationCheck(
@@ -89,6 +96,31 @@ final class ResignationCheck {
     }
   }
 
+  /** Needs a thread of its own, because a failing read of the bucket takes seconds. */
+  void runBucketChecksUntilTermEnds(BooleanSupplier isEnded, BucketAccess bucket) {
+    while (reason == null && !isEnded.getAsBoolean()) {
+      Shutdown.reportFailures(
+              () -> runBucketCheck(bucket.createReport().isReadable(), bucket::isReadableByPeer))
+          .run();
+      LockSupport.parkNanos(BUCKET_INTERVAL.toNanos());
+    }
+  }
+
+  /** Any follower may win the election, so each must be able to read the bucket. */
+  void runBucketCheck(boolean isReadable, Predicate<String> isReadableAtAddress) {
+    List<CoordinatorStatus> statuses = isReadable ? List.of() : coordinators.get();
+    boolean isCutOff =
+        hasSuccessors(statuses, true)
+            && statuses.stream()
+                .filter(status -> status.role() == CoordinatorRole.FOLLOWER)
+                .map(CoordinatorStatus::address)
+                .allMatch(isReadableAtAddress);
+    bucketFailureCount = isCutOff ? bucketFailureCount + 1 : 0;
+    if (bucketFailureCount >= BUCKET_FAILURE_COUNT) {
+      reason = "it cannot read the bucket, but its followers can";
+    }
+  }
+
   void runCheck() {
     if (probe.isDone()) {
       pendingCheckCount = 0;
@@ -105,7 +137,11 @@ final class ResignationCheck {
 
   /** Returns whether the followers that answer are a majority by themselves. */
   private boolean hasSuccessors(boolean acceptsExpiringCertificates) {
-    List<CoordinatorStatus> statuses = coordinators.get();
+    return hasSuccessors(coordinators.get(), acceptsExpiringCertificates);
+  }
+
+  private static boolean hasSuccessors(
+      List<CoordinatorStatus> statuses, boolean acceptsExpiringCertificates) {
     long followerCount =
         statuses.stream()
             .filter(status -> status.role() == CoordinatorRole.FOLLOWER)

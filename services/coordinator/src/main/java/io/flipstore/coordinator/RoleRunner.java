@@ -6,6 +6,7 @@ import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.coordinator.api.LeaderTerm;
 import io.flipstore.coordinator.api.RoleSource;
+import io.flipstore.coordinator.bucket.BucketAccess;
 import io.flipstore.coordinator.bucket.BucketCleaner;
 import io.flipstore.coordinator.bucket.BucketProbe;
 import io.flipstore.coordinator.bucket.BucketPurger;
@@ -31,12 +32,15 @@ import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.NodeContext;
 import io.flipstore.runtime.Shutdown;
+import io.flipstore.runtime.TlsSettings;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +54,7 @@ final class RoleRunner implements RoleSource {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration TERM_RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration EXCLUSION_CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration SUCCESSOR_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FILE_CLEANUP_INTERVAL = Duration.ofMinutes(1);
 
   private final NodeContext context;
@@ -59,6 +64,7 @@ final class RoleRunner implements RoleSource {
   private final Ensemble ensemble;
   private final BlobStore blobStore;
   private final BucketWitness bucket;
+  private final BucketAccess bucketAccess;
   private final ConsensusEngine engine;
   private final StartGate gate;
   private final LoopMetrics metrics;
@@ -77,14 +83,19 @@ final class RoleRunner implements RoleSource {
     swapSettings = configuration.getSection("swap", SwapSettings.DEFAULTS);
     settings = configuration.getSection(CoordinatorSettings.SECTION, CoordinatorSettings.DEFAULTS);
     bucket = new BucketWitness(blobStore, configuration.getClusterId());
+    bucketAccess = new BucketAccess(blobStore, new ServiceClient(configuration));
     engine = new EmbeddedZooKeeper(context.getDataDirectory(), configuration.getClusterId());
     context
         .findCertificate()
         .ifPresent(certificate ->
             certificate.addReloadListener(
-                () -> engine.reloadCertificate(certificate.getSettings())));
+                () -> engine.reloadCertificate(certificate::getContents)));
     gate = new StartGate(configuration, ensemble, engine, bucket, settings.startWithoutWitnesses());
     metrics = new LoopMetrics(context.getMetricsRegistry());
+  }
+
+  BucketAccess getBucketAccess() {
+    return bucketAccess;
   }
 
   StartGate getGate() {
@@ -133,13 +144,18 @@ final class RoleRunner implements RoleSource {
 
   /** Returns only by an exception; an interrupt stops the member cleanly. */
   void runRoles(boolean listensOnAllAddresses) throws IOException, InterruptedException {
+    Supplier<TlsSettings.Contents> tls =
+        context
+            .findCertificate()
+            .<Supplier<TlsSettings.Contents>>map(certificate -> certificate::getContents)
+            .orElse(null);
     while (true) {
       gate.waitUntilPassed();
+      boolean hasResigned;
       // The member closes first, because a hung disk can block either.
       try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
           ConsensusEngine.Member running =
-              engine.startMember(
-                  ensemble, configuration.findTls().orElse(null), listensOnAllAddresses)) {
+              engine.startMember(ensemble, tls, listensOnAllAddresses)) {
         member = running;
         long intervalSeconds = FILE_CLEANUP_INTERVAL.toSeconds();
         var _ =
@@ -148,11 +164,24 @@ final class RoleRunner implements RoleSource {
                 intervalSeconds,
                 intervalSeconds,
                 TimeUnit.SECONDS);
-        runUntilExcluded(running);
+        hasResigned = runUntilExcluded(running);
         member = null;
       } finally {
         member = null;
       }
+      if (hasResigned) {
+        waitForSuccessor();
+      }
+    }
+  }
+
+  /** A member that rejoined at once could win the election again. */
+  private void waitForSuccessor() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + SUCCESSOR_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0
+        && peers.getCoordinators().stream()
+            .noneMatch(status -> status.role() == CoordinatorRole.LEADER)) {
+      Thread.sleep(TERM_RETRY_DELAY);
     }
   }
 
@@ -160,8 +189,10 @@ final class RoleRunner implements RoleSource {
    * Returns if the others have elected a leader that this member must refuse. That happens when the
    * gate skipped epochs for a missing member, which then came back and formed a quorum first. Also
    * returns if its database has become unreadable, or if it resigns as the leader.
+   *
+   * @return whether it has resigned
    */
-  private void runUntilExcluded(ConsensusEngine.Member running)
+  private boolean runUntilExcluded(ConsensusEngine.Member running)
       throws IOException, InterruptedException {
     long lastCheckNanos = System.nanoTime();
     Optional<CoordinatorAddress> loggedLeader = Optional.empty();
@@ -185,7 +216,7 @@ final class RoleRunner implements RoleSource {
           LOG.warn(
               "Leaving the ensemble so that another coordinator leads: {}",
               resignation.findReason());
-          return;
+          return true;
         }
       }
       if (leader.isPresent()) {
@@ -194,13 +225,14 @@ final class RoleRunner implements RoleSource {
         running.resetElectionConnections();
         if (gate.hasLeaderBelow(running.getAcceptedEpoch())) {
           LOG.warn("The leader's epoch is below this member's; passing the start gate again");
-          return;
+          return false;
         }
         lastCheckNanos = System.nanoTime();
       }
       Thread.sleep(POLL_INTERVAL);
     }
     LOG.warn("This member's database is unreadable; passing the start gate again");
+    return false;
   }
 
   private void runTerm(ConsensusEngine.Member running, ResignationCheck resignation)
@@ -226,6 +258,9 @@ final class RoleRunner implements RoleSource {
       Thread.ofVirtual()
           .name("resignation-check")
           .start(() -> resignation.runUntilTermEnds(loop::isEnded));
+      Thread.ofVirtual()
+          .name("bucket-access-check")
+          .start(() -> resignation.runBucketChecksUntilTermEnds(loop::isEnded, bucketAccess));
       term =
           new LeaderTerm(
               loop,

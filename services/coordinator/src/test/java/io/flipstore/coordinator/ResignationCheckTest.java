@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ResignationCheckTest {
@@ -60,6 +61,30 @@ class ResignationCheckTest {
 
     expiry = expiry.minus(ResignationCheck.JOINT_EXPIRY_PERIOD);
     assertThat(runChecks(1)).contains("certificate expired");
+  }
+
+  @Test
+  void resignsOnlyIfItAloneKeepsFailingToReadTheBucket() {
+    for (int count = 0; count < 100; count++) {
+      check.runBucketCheck(count % ResignationCheck.BUCKET_FAILURE_COUNT == 0, _ -> true);
+    }
+    assertThat(check.findReason()).isNull();
+    coordinators = List.of(LEADER, FOLLOWER, createStatus(CoordinatorRole.UNREACHABLE, null));
+    assertThat(runFailingBucketChecks(_ -> true)).isNull();
+    CoordinatorStatus cutOff =
+        new CoordinatorStatus(
+            "other", "cut-off:1", CoordinatorRole.FOLLOWER, null, FOLLOWER.process());
+    coordinators = List.of(LEADER, FOLLOWER, cutOff);
+    assertThat(runFailingBucketChecks(FOLLOWER.address()::equals)).isNull();
+
+    assertThat(runFailingBucketChecks(_ -> true)).contains("bucket");
+  }
+
+  private String runFailingBucketChecks(Predicate<String> isReadableAtAddress) {
+    for (int count = 0; count < ResignationCheck.BUCKET_FAILURE_COUNT; count++) {
+      check.runBucketCheck(false, isReadableAtAddress);
+    }
+    return check.findReason();
   }
 
   private String runChecks(long checkCount) {

@@ -3,6 +3,7 @@ package io.flipstore.coordinator.api;
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.coordinator.bucket.BucketAccess;
 import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.coordinator.latency.HistoryReplica;
 import io.flipstore.runtime.NodeContext;
@@ -26,6 +27,7 @@ public final class ApiRouter {
       NodeContext context,
       RoleSource roles,
       StartGate gate,
+      BucketAccess bucketAccess,
       HistoryReplica history) {
 
     LeaderAccess leader = new LeaderAccess(roles, new ServiceClient(context.getConfiguration()));
@@ -38,7 +40,7 @@ public final class ApiRouter {
         .addTo(router);
     new PublishRoutes(leader, audit).addTo(router);
     new AdminRoutes(leader, audit).addTo(router);
-    new MemberRoutes(roles, gate, audit).addTo(router);
+    new MemberRoutes(roles, gate, bucketAccess, audit).addTo(router);
   }
 
   /** Adds a route. A handler that returns an empty {@link Optional} answers with status 204. */

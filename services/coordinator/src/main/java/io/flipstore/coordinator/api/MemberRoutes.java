@@ -3,6 +3,7 @@ package io.flipstore.coordinator.api;
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
+import io.flipstore.coordinator.bucket.BucketAccess;
 import io.flipstore.coordinator.gate.MemberReport;
 import io.flipstore.coordinator.gate.StartGate;
 import io.flipstore.runtime.auth.Right;
@@ -11,15 +12,17 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 
-/** The routes of the start gate, which work without a quorum. */
+/** The routes of the start gate and the resignation check, which work without a quorum. */
 final class MemberRoutes {
   private final RoleSource roles;
   private final StartGate gate;
+  private final BucketAccess bucketAccess;
   private final AuditLog audit;
 
-  MemberRoutes(RoleSource roles, StartGate gate, AuditLog audit) {
+  MemberRoutes(RoleSource roles, StartGate gate, BucketAccess bucketAccess, AuditLog audit) {
     this.roles = roles;
     this.gate = gate;
+    this.bucketAccess = bucketAccess;
     this.audit = audit;
   }
 
@@ -31,6 +34,13 @@ final class MemberRoutes {
         exchange -> {
           exchange.requireRight(Right.NODE);
           return gate.readImage();
+        });
+    router.addRoute(
+        "GET",
+        BucketAccess.PATH,
+        exchange -> {
+          exchange.requireRight(Right.NODE);
+          return bucketAccess.createReport();
         });
     router.addRoute("POST", CoordinatorApi.RESTORE_PATH, this::restoreCluster);
   }

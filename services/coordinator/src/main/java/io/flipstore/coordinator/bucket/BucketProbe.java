@@ -6,6 +6,7 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.Durations;
 import io.flipstore.runtime.Errors;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -27,21 +28,30 @@ public record BucketProbe(LeaderLoop loop, BlobStore store) {
     try {
       while (!loop.isEnded()) {
         Thread.sleep(INTERVAL);
-        FutureTask<?> read =
-            new FutureTask<>(() -> {
+        reportProblem(
+            findProblem(() -> {
               BucketLossDetector.checkRecords(store, loop.getCommittedState());
               return store.get(BucketWitness.MARKER_KEY);
-            });
-        Thread.ofVirtual().name("bucket-probe-read").start(read);
-        reportProblem(waitForProblem(read));
-        read.cancel(/* mayInterruptIfRunning= */ true);
+            }));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private static @Nullable String waitForProblem(FutureTask<?> read) throws InterruptedException {
+  /** Returns whether this process can reach the bucket, whatever that holds. */
+  public static boolean canReadBucket(BlobStore store) {
+    try {
+      return findProblem(() -> store.get(BucketWitness.MARKER_KEY)) == null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private static @Nullable String findProblem(Callable<?> reader) throws InterruptedException {
+    FutureTask<?> read = new FutureTask<>(reader);
+    Thread.ofVirtual().name("bucket-probe-read").start(read);
     try {
       read.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       return null;
@@ -49,6 +59,8 @@ public record BucketProbe(LeaderLoop loop, BlobStore store) {
       return "no read succeeded within " + Durations.format(TIMEOUT);
     } catch (ExecutionException e) {
       return Errors.describe(e);
+    } finally {
+      read.cancel(/* mayInterruptIfRunning= */ true);
     }
   }
 

@@ -6,6 +6,7 @@ import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.TlsSettings;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,10 @@ public interface ConsensusEngine {
   }
 
   /** Starts a member on the database, which must have passed the start gate. */
-  Member startMember(Ensemble ensemble, @Nullable TlsSettings tls, boolean listensOnAllAddresses)
+  Member startMember(
+      Ensemble ensemble,
+      @Nullable Supplier<TlsSettings.Contents> tls,
+      boolean listensOnAllAddresses)
       throws IOException;
 
   /**
@@ -72,6 +76,6 @@ public interface ConsensusEngine {
   /** Returns the epoch of the leader that issued the transaction id {@code zxid}. */
   long getEpoch(long zxid);
 
-  /** Makes new connections use the present contents of the files in {@code tls}. */
-  void reloadCertificate(TlsSettings tls);
+  /** Makes new connections use the present value of {@code tls}. */
+  void reloadCertificate(Supplier<TlsSettings.Contents> tls);
 }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -92,7 +93,9 @@ public final class EmbeddedZooKeeper implements ConsensusEngine {
 
   @Override
   public Member startMember(
-      Ensemble ensemble, @Nullable TlsSettings tls, boolean listensOnAllAddresses)
+      Ensemble ensemble,
+      @Nullable Supplier<TlsSettings.Contents> tls,
+      boolean listensOnAllAddresses)
       throws IOException {
     return new ZooKeeperMember(ensemble, this, tls, listensOnAllAddresses);
   }
@@ -103,7 +106,7 @@ public final class EmbeddedZooKeeper implements ConsensusEngine {
   }
 
   @Override
-  public void reloadCertificate(TlsSettings tls) {
+  public void reloadCertificate(Supplier<TlsSettings.Contents> tls) {
     try {
       ZooKeeperProperties.writeIdentity(tls, dataDirectory);
     } catch (IOException e) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -57,7 +58,7 @@ final class ZooKeeperMember implements ConsensusEngine.Member {
   ZooKeeperMember(
       Ensemble ensemble,
       EmbeddedZooKeeper disk,
-      @Nullable TlsSettings tls,
+      @Nullable Supplier<TlsSettings.Contents> tls,
       boolean listensOnAllAddresses)
       throws IOException {
     this.ensemble = ensemble;

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.TlsSettings;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /** The ZooKeeper settings that exist only as system properties. */
@@ -56,7 +56,7 @@ final class ZooKeeperProperties {
   }
 
   /** Requires TLS with a certificate of the cluster's CA, on both sides of every connection. */
-  static void applyTls(TlsSettings tls, Path dataDirectory) throws IOException {
+  static void applyTls(Supplier<TlsSettings.Contents> tls, Path dataDirectory) throws IOException {
     Path identityFile = writeIdentity(tls, dataDirectory);
     for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
       System.setProperty(prefix + "keyStore.location", identityFile.toString());
@@ -79,16 +79,14 @@ final class ZooKeeperProperties {
 
   /**
    * Writes the files that ZooKeeper watches, and returns the one with the key and the certificate
-   * chain.
+   * chain. It reads {@code tls} under the lock, so that a starting member cannot undo a reload.
    */
-  static Path writeIdentity(TlsSettings tls, Path dataDirectory) throws IOException {
-    AtomicFiles.writeString(dataDirectory.resolve(CA_FILE_NAME), Files.readString(tls.caFile()));
+  static synchronized Path writeIdentity(Supplier<TlsSettings.Contents> tls, Path dataDirectory)
+      throws IOException {
+    TlsSettings.Contents contents = tls.get();
+    AtomicFiles.writeString(dataDirectory.resolve(CA_FILE_NAME), contents.authorities());
     Path identityFile = dataDirectory.resolve("zookeeper-identity.pem");
-    AtomicFiles.writeString(
-        identityFile,
-        Files.readString(tls.requireKeyFile())
-            + "\n"
-            + Files.readString(tls.requireCertificateFile()));
+    AtomicFiles.writeString(identityFile, contents.identity());
     return identityFile;
   }
 

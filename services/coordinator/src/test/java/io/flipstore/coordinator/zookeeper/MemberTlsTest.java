@@ -33,7 +33,7 @@ class MemberTlsTest {
                     List.of(new CoordinatorAddress("only", "127.0.0.1:" + ports.getFirstPort())),
                     "only"),
                 disk,
-                tls,
+                tls::readContents,
                 false)) {
       await().atMost(Duration.ofMinutes(1)).until(member::isLeader);
       try (StateStore store = member.startTerm()) {

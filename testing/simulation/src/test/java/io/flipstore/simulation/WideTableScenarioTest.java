@@ -9,9 +9,11 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ColumnSummary;
 import io.flipstore.runtime.Json;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,29 +63,46 @@ class WideTableScenarioTest extends ScenarioFixture {
     swapToWideBuild();
   }
 
+  @Test
+  void largestDatasetWithOrdinaryColumnNamesIsAccepted() {
+    List<String> tables = IntStream.range(0, 32).mapToObj(index -> "wide" + index).toList();
+    getReconciler().createDataset(new DatasetDefinition("features", tables));
+    List<String> names =
+        IntStream.range(0, COLUMN_COUNT)
+            .mapToObj("user_activity_feature_%05d_mean_30d"::formatted)
+            .toList();
+    NavigableMap<String, BuildId> builds = new TreeMap<>();
+    tables.forEach(table -> builds.put(table, createBuild(names, "string").buildId()));
+
+    assertThat(
+            cluster
+                .publishBuilds(new DatasetPublishRequest("features", builds, true, "all", null))
+                .version())
+        .isEqualTo(1);
+  }
+
   /** One commit holds every placed version of every table of a dataset. */
   @Test
   void datasetWhoseColumnsWouldNotFitInACommitIsRefused() {
-    List<String> tables = IntStream.range(0, 20).mapToObj(index -> "wide" + index).toList();
+    List<String> tables = IntStream.range(0, 4).mapToObj(index -> "wide" + index).toList();
     getReconciler().createDataset(new DatasetDefinition("features", tables));
     NavigableMap<String, BuildId> builds = new TreeMap<>();
-    tables.forEach(table -> builds.put(table, createWideBuild(COLUMN_COUNT, "string").buildId()));
+    tables.forEach(table -> builds.put(table, createBuildWithRandomNames().buildId()));
     assertThat(
             cluster
                 .publishBuilds(new DatasetPublishRequest("features", builds, true, "all", null))
                 .reason())
         .contains("column names");
 
-    builds.keySet().retainAll(tables.subList(0, 18));
+    builds.keySet().retainAll(tables.subList(0, 3));
     cluster.waitForOutcome(
         "wide0",
         cluster
             .publishBuilds(new DatasetPublishRequest("features", builds, true, "most", null))
             .version());
-    assertThat(
-            getReconciler().stageBuild("wide19", createWideBuild(COLUMN_COUNT, "string")).reason())
+    assertThat(getReconciler().stageBuild("wide3", createBuildWithRandomNames()).reason())
         .contains("column names");
-    swapToWideBuild();
+    swapTo(createBuildWithRandomNames());
     List<String> moreTables = Stream.concat(tables.stream(), Stream.of(TABLE)).toList();
     assertThatThrownBy(
             () -> getReconciler().createDataset(new DatasetDefinition("features", moreTables)))
@@ -96,8 +115,21 @@ class WideTableScenarioTest extends ScenarioFixture {
   }
 
   private BuildDescription createWideBuild(int columnCount, String type) {
-    List<String> names =
-        IntStream.range(0, columnCount).mapToObj(index -> "feature_" + index).toList();
+    return createBuild(
+        IntStream.range(0, columnCount).mapToObj(index -> "feature_" + index).toList(), type);
+  }
+
+  /** The names of one such build count as about 3.5 MB. */
+  private BuildDescription createBuildWithRandomNames() {
+    Random random = new Random(1);
+    return createBuild(
+        Stream.generate(() -> new BigInteger(720, random).toString(16))
+            .limit(COLUMN_COUNT)
+            .toList(),
+        "string");
+  }
+
+  private BuildDescription createBuild(List<String> names, String type) {
     return cluster.blobStore.addBuild(
         new BuildDescription(
             new BuildId(cluster.random.nextLong()),

@@ -8,6 +8,6 @@
 
 **Fix.** A zone that never flipped to its version and does not cover it holds back no other zone. It flips when it has the new version, or at the deadline.
 A model testing this fix showed that a new zone still failed a table's first version, or one whose small predecessor it held (`recheck-2`). At the deadline, a zone that joined after the publish
-no longer counts either. Only the leader's memory says when it joined, so those two cases remain after a change of leader.
+no longer counts either. A downloading version stores the zones of its commit in an optional field, so a new leader knows them too.
 
-**Tests.** `SavedVersionScenarioTest.zoneThatJoinsDuringADownloadDoesNotHoldBackTheOthers`.
+**Tests.** `SavedVersionScenarioTest.zoneThatJoinsDuringADownloadDoesNotHoldBackTheOthers`, `zoneThatJoinsAfterThePublishDoesNotFailIt` and `newLeaderKnowsThatAZoneJoinedAfterThePublish`.

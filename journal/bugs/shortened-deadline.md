@@ -14,6 +14,10 @@ The tests check what its report expects instead: the swap stays pending, and the
 A model testing this fix showed that the stored duration is missing after a leader of 0.3.0 (`swaps-2`). The leader now also learns it from the leases in the first heartbeats.
 It showed too that `deadline_at_millis` fell back to the short deadline during a longer swap (`swaps-5`); it now follows the swap's own expiry.
 
-**Cost.** The events document has a new optional field. A 0.3.0 leader and a restore erase it. If every reachable server has restarted too, nothing tells the leader of the longer leases.
+If every reachable server has restarted too, nothing tells the leader of the longer leases. It then counts each server that has not reported as a lease holder without a time limit,
+stores that for its successors, and flips no zone while those servers are a quorum. That keeps P2. The true deadline of such a server is recorded nowhere, so no leader can report it.
 
-**Tests.** `LeaseScenarioTest`.
+**Cost.** The events document has two new optional fields, which a 0.3.0 leader erases. After an upgrade in which every reachable server restarted,
+swaps wait while most servers of most zones have never reported, until those return or are decommissioned.
+
+**Tests.** `LeaseScenarioTest`. `noZoneFlipsWhileMostServersMayHoldLeasesOfUnknownDuration` replaces an expected failure that also required a flip once those leases had ended, a time that no leader can know.

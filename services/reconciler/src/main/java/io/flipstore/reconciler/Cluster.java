@@ -38,6 +38,7 @@ public final class Cluster {
   public final EventLog events;
   public final Fleet fleet;
   public final EarlierLeases earlierLeases;
+  public final RemovedServers removedServers;
   public final HistoryGaps historyGaps = new HistoryGaps(this);
   public final NavigableMap<String, Table> tables = new TreeMap<>();
   public final NavigableMap<String, Dataset> datasets = new TreeMap<>();
@@ -78,7 +79,8 @@ public final class Cluster {
     revision = Routing.createRevision(epoch, 0);
     revisionMillis = termStartMillis;
     fleet = new Fleet(state.servers(), termStartMillis);
-    earlierLeases = new EarlierLeases(this, state.control().maxLeaseMillis());
+    earlierLeases = new EarlierLeases(this, state.control());
+    removedServers = new RemovedServers(this, state.control().removedServerIds());
     appliedRequests = new AppliedRequests(state.control().appliedRequestIds());
     hasEndpointMarkers = state.control().hasEndpointMarkers();
     for (PlacementRecord record : state.placements()) {
@@ -226,7 +228,9 @@ public final class Cluster {
             new ControlRecord(
                 appliedRequests.getRequestIds(),
                 earlierLeases.getMaxLeaseMillis(),
-                hasEndpointMarkers));
+                hasEndpointMarkers,
+                earlierLeases.hasUnknownLeases(),
+                removedServers.getIds()));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

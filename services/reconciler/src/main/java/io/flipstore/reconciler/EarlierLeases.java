@@ -1,6 +1,8 @@
 package io.flipstore.reconciler;
 
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.state.ControlRecord;
 
 /**
  * The leases that earlier leaders granted under a longer {@code swap.deadline}. They run until each
@@ -8,12 +10,20 @@ import io.flipstore.protocol.routing.Routing;
  */
 public final class EarlierLeases {
   private final Cluster cluster;
-  private long maxLeaseMillis;
 
-  EarlierLeases(Cluster cluster, long storedLeaseMillis) {
+  /** Whether the previous leader stored no duration, so that only servers can report it. */
+  private final boolean isDurationMissing;
+
+  private long maxLeaseMillis;
+  private boolean hasUnknownLeases;
+
+  EarlierLeases(Cluster cluster, ControlRecord stored) {
     this.cluster = cluster;
     maxLeaseMillis = cluster.timing.leaseMillis;
-    raiseLeaseDuration(storedLeaseMillis);
+    raiseLeaseDuration(stored.maxLeaseMillis());
+    isDurationMissing = stored.maxLeaseMillis() == 0;
+    hasUnknownLeases =
+        stored.hasUnknownLeases() || (isDurationMissing && !cluster.fleet.getServers().isEmpty());
   }
 
   /**
@@ -21,6 +31,7 @@ public final class EarlierLeases {
    * leader of release 0.3.0.
    */
   public void recordLease(long remainingMillis) {
+    hasUnknownLeases &= !isDurationMissing;
     if (remainingMillis > maxLeaseMillis) {
       // Other servers may have renewed their leases a little later.
       raiseLeaseDuration(
@@ -46,6 +57,17 @@ public final class EarlierLeases {
     return maxLeaseMillis;
   }
 
+  /** Returns whether neither the state nor any server has shown how long the earlier leases are. */
+  public boolean hasUnknownLeases() {
+    return hasUnknownLeases;
+  }
+
+  /** Returns whether {@code server} may hold a lease of this or any earlier leader. */
+  public boolean mayHoldLease(Server server) {
+    return (hasUnknownLeases && server.heartbeat == null)
+        || server.mayHoldLease(cluster.nowMillis, maxLeaseMillis);
+  }
+
   public boolean mayBeRunning() {
     return maxLeaseMillis > cluster.timing.leaseMillis;
   }
@@ -61,13 +83,17 @@ public final class EarlierLeases {
   }
 
   void forgetIfEnded() {
-    long firstRevision = Routing.createRevision(Routing.getEpoch(cluster.revision), 0);
-    if (mayBeRunning()
-        && (cluster.nowMillis > getEndMillis()
-            || cluster.fleet.getServers().stream()
-                .allMatch(server -> server.getAcknowledgedRevision() > firstRevision))) {
+    hasUnknownLeases = hasUnknownLeases && !hasEveryServerReported();
+    if (mayBeRunning() && (cluster.nowMillis > getEndMillis() || hasEveryServerReported())) {
+
       maxLeaseMillis = cluster.timing.leaseMillis;
       cluster.events.addRecovery("The shortened swap.deadline now applies to new swaps");
     }
+  }
+
+  private boolean hasEveryServerReported() {
+    long firstRevision = Routing.createRevision(Routing.getEpoch(cluster.revision), 0);
+    return cluster.fleet.getServers().stream()
+        .allMatch(server -> server.getAcknowledgedRevision() > firstRevision);
   }
 }

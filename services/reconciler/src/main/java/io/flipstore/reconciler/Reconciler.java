@@ -51,6 +51,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +155,7 @@ public final class Reconciler {
   public void tick() {
     cluster.readClock();
     cluster.earlierLeases.forgetIfEnded();
+    cluster.removedServers.forgetExpiredServers();
     failures.detectFailures();
     heartbeats.updateQuorumFlags();
     cluster.historyGaps.removeUnseenGaps();
@@ -338,9 +340,13 @@ public final class Reconciler {
     cluster.readClock();
     Table dropped = cluster.getTable(table);
     long maxLeaseMillis = cluster.earlierLeases.getMaxLeaseMillis();
-    return cluster.fleet.getServers().stream()
-        .filter(server -> dropped.mayServeDroppedVersion(server, cluster.nowMillis, maxLeaseMillis))
-        .map(server -> server.id)
+    return Stream.concat(
+            cluster.fleet.getServers().stream()
+                .filter(server ->
+                    dropped.mayServeDroppedVersion(server, cluster.nowMillis, maxLeaseMillis))
+                .map(server -> server.id),
+            cluster.removedServers.getDropPendingIds(dropped))
+        .distinct()
         .sorted()
         .toList();
   }
@@ -387,6 +393,7 @@ public final class Reconciler {
   /** Stops counting a decommissioned server as pending in purges. */
   public void markDiskErased(String id) {
     cluster.fleet.markDiskErased(id);
+    cluster.removedServers.forgetServer(id);
     cluster.requestRevision();
   }
 

@@ -192,7 +192,8 @@ final class WitnessedVersion {
         getActivationTimes(epochMillis),
         finishedAtMillis,
         own == null ? null : own.latency(),
-        own == null ? List.of() : own.aliasKeys());
+        own == null ? List.of() : own.aliasKeys(),
+        List.of());
   }
 
   private Map<String, Long> getActivationTimes(long epochMillis) {

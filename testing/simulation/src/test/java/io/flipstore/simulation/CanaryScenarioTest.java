@@ -59,6 +59,42 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertThat(assertOutcome(next + 2, SwapOutcome.LIVE).buildId()).isEqualTo(good.buildId());
   }
 
+  @Test
+  void defaultRollbackCancelsAWaitingRetryAndKeepsTheLiveBuild() {
+    swapTo(createSmallBuild());
+    BuildDescription live = createSmallBuild();
+    swapTo(live);
+    traffic.zones.retainAll(Set.of("c"));
+    cluster.isolatedZones.add("c");
+    cluster.scheduler.runFor(20_000);
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+    waitUntilActive("b", bad);
+    long next = cluster.startSwap(TABLE, createLargeBuild(60));
+    cluster.isolatedZones.clear();
+    cluster.scheduler.runUntil(
+        () -> getTableStatus().versions().getLast().version() == next + 2, MINUTE_MILLIS, 10);
+    assertThat(getReconciler().getVersionStatus(TABLE, next + 2).stage())
+        .isEqualTo(VersionState.RESERVED);
+    long rollback = cluster.requestRollback(RollbackRequest.create(TABLE)).version();
+    assertThat(assertOutcome(rollback, SwapOutcome.LIVE).buildId()).isEqualTo(live.buildId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkWaitsForTheOnlyZoneWithTrafficUntilTheTrafficMoves(boolean isBad) {
+    swapTo(createSmallBuild());
+    traffic.zones.retainAll(Set.of("a"));
+    cluster.scheduler.runFor(2_000);
+    long version = cluster.startSwap(TABLE, isBad ? createBadBuild() : createSmallBuild());
+    waitUntilActive("a", version);
+    cluster.isolatedZones.add("a");
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+    assertThat(getTableStatus().versions().getLast().outcome()).isEqualTo(SwapOutcome.PENDING);
+    traffic.zones.add("b");
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions()).containsEntry("c", isBad ? version + 1 : version);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void fullRestartDuringTheSoakFlipsEveryZoneAndKeepsTheCheck(boolean isBad) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Set {@code simulation.firstSeed} and {@code simulation.seedCount} to run other seeds. */
 class FaultSimulationTest {
@@ -91,8 +90,6 @@ class FaultSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "The unreachable zone is flipped although no zone has covered the rollback for 3 s")
   void unreachableZoneLeavesACancelledVersionOnlyForACoveredRollback() {
     assertThat(
             LongStream.of(207_070, 213_083, 3_111_380, 4_601_820, 4_604_692, 4_605_102, 11_012_783)
@@ -101,7 +98,6 @@ class FaultSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("Every server stays a straggler, and the swap is pending after the faults end")
   void swapOfATableWithoutALiveVersionEnds() {
     assertThat(new FaultSimulation().apply(3_120_783)).isEmpty();
   }

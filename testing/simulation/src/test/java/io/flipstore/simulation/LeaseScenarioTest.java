@@ -10,7 +10,8 @@ import io.flipstore.reconciler.state.ClusterState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the leader concludes from leases that it cannot revoke. */
 class LeaseScenarioTest extends ScenarioFixture {
@@ -92,9 +93,9 @@ class LeaseScenarioTest extends ScenarioFixture {
     assertThat(cluster.servers).allMatch(server -> server.findServedVersion(TABLE, 1) == null);
   }
 
-  @Test
-  @ExpectedToFail("Neither the state of release 0.3.0 nor a restarted server knows the duration")
-  void leaderKnowsLongerLeasesThatNoServerReports() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noZoneFlipsWhileMostServersMayHoldLeasesOfUnknownDuration(boolean hasSecondFailover) {
     swapTo(createSmallBuild());
     cluster.isolatedZones.addAll(List.of("a", "b"));
     getServersOfZone("c").forEach(SimulatedServer::killProcess);
@@ -103,12 +104,19 @@ class LeaseScenarioTest extends ScenarioFixture {
     cluster.committedState = new ClusterState(state.servers(), state.tables(), state.placements());
     cluster.leader.isStopped = true;
     shortenDeadline();
-    waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
-    assertThat(getServersOfZone("a")).noneMatch(SimulatedServer::hasLease);
+    if (hasSecondFailover) {
+      shortenDeadline();
+    }
+    cluster.startSwap(TABLE, createSmallBuild());
+    cluster.scheduler.runFor(20 * MINUTE_MILLIS);
+    assertThat(getServersOfZone("a")).allMatch(SimulatedServer::hasLease);
+    assertThat(getTableStatus().activeVersions().values()).containsOnly(1L);
+    cluster.isolatedZones.clear();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions().values()).allMatch(version -> version > 1);
   }
 
   @Test
-  @ExpectedToFail("The leader takes a decommissioned server for stopped")
   void dropNamesADecommissionedServerThatIsStillRunning() {
     swapTo(createSmallBuild());
     SimulatedServer isolated = cluster.servers.getFirst();
@@ -118,6 +126,33 @@ class LeaseScenarioTest extends ScenarioFixture {
     getReconciler().dropTable(TABLE);
     cluster.scheduler.runFor(5_000);
     assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timeout", "reconnection", "erasure"})
+  void newLeaderNamesADecommissionedServerUntilItHasNoLease(String event) {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    getReconciler().decommissionServer(isolated.id);
+    cluster.scheduler.runFor(1_000);
+    cluster.electLeader();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(5_000);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
+    switch (event) {
+      case "timeout" -> cluster.scheduler.runFor(29 * MINUTE_MILLIS);
+      case "reconnection" -> isolated.dropsRequests = false;
+      default -> {
+        isolated.killProcess();
+        getReconciler().markDiskErased(isolated.id);
+      }
+    }
+    cluster.scheduler.runFor(5_000);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).isEmpty();
+    assertThat(isolated.findServedVersion(TABLE, 1)).isNull();
   }
 
   @Test

@@ -24,7 +24,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A saved version goes live unless its files cannot arrive, and its outcome says what happened. */
 class SavedVersionScenarioTest extends ScenarioFixture {
@@ -104,7 +103,6 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail("The state does not say which zones existed at a publish")
   void newLeaderKnowsThatAZoneJoinedAfterThePublish() {
     long version = cluster.startSwap(TABLE, createLargeBuild(60));
     cluster.scheduler.runFor(10_000);

@@ -59,6 +59,7 @@ public final class HeartbeatProcessor {
   }
 
   public void processHeartbeat(Heartbeat heartbeat) {
+    checkRemovedServer(heartbeat);
     if (findRejection(heartbeat) != null) {
       return;
     }
@@ -135,6 +136,18 @@ public final class HeartbeatProcessor {
           .filter(
               server -> server.getRecord().isNew() && server.registeredRevision <= oldestRevision)
           .forEach(server -> server.setNew(false));
+    }
+  }
+
+  /** Notes when a decommissioned server reports no lease, or a new process has its address. */
+  private void checkRemovedServer(Heartbeat heartbeat) {
+    ServerIdentity identity = heartbeat.identity();
+    ServerRecord removed = cluster.fleet.findDecommissionedRecord(identity.id());
+    if (removed != null
+        && (isSameDirectory(removed, heartbeat)
+            || removed.lookupAddress().equals(identity.lookupAddress()))
+        && heartbeat.versions().stream().allMatch(report -> report.leaseRemainingMillis() <= 0)) {
+      cluster.removedServers.forgetServer(identity.id());
     }
   }
 

@@ -80,6 +80,9 @@ public final class ServerOperations {
               .formatted(id));
     }
     List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
+    if (isUnresponsive) {
+      cluster.removedServers.addServer(server);
+    }
     cluster.fleet.removeServer(server, getTablesOnDisk(isUnresponsive ? null : server.heartbeat));
     cluster.events.addInfo("Server %s was decommissioned", id);
   }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class Zone {
   public final String name;
 
-  /** When its first server joined, or the start of the term if that is later. */
-  public final long createdMillis;
-
   /** When a server of the zone last reported more downloaded bytes. */
   public long lastDownloadMillis = Timing.DISTANT_PAST;
 
@@ -56,7 +53,7 @@ public final class Zone {
 
   Zone(String name, long nowMillis) {
     this.name = name;
-    createdMillis = nowMillis;
+
     lastUnreachableMillis = nowMillis;
     lastHeartbeatMillis = nowMillis;
     lastUnresponsiveMillis = nowMillis;

@@ -60,6 +60,7 @@ public final class Announcements {
     if (isRecorded
         && live != null
         && !cluster.earlierLeases.mayBeRunning()
+        && !cluster.earlierLeases.hasUnknownLeases()
         && cluster.nowMillis >= live.expiry.getEstimatedMillis()) {
       return true; // No server can answer from an older version.
     }
@@ -67,9 +68,7 @@ public final class Announcements {
     Predicate<Server> isStale =
         server ->
             !hasRevision(server, version.announcedRevision, !isRecorded)
-                && (!isRecorded
-                    || server.mayHoldLease(
-                        cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis()));
+                && (!isRecorded || cluster.earlierLeases.mayHoldLease(server));
     return !ServerQuorum.isQuorum(
         listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
   }

@@ -34,8 +34,8 @@ public final class DatasetVersion {
   /** The deadline that applies while the dataset has no older version whose expiry sets one. */
   long initialDeadlineMillis = Timing.DISTANT_FUTURE;
 
-  /** When this leader committed the version. */
-  long commitMillis = Timing.DISTANT_PAST;
+  /** When this leader first saw a flipped zone cover the version. */
+  long firstCoverageMillis = Timing.DISTANT_FUTURE;
 
   /** When a flip first waited for {@link CacheWarmUp}. */
   @Nullable Long cacheWaitStartMillis;
@@ -55,6 +55,7 @@ public final class DatasetVersion {
   private final List<Version> tableVersions = new ArrayList<>();
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
   private final Map<String, Long> activatedAtMillis;
+  private List<String> zonesAtCommit;
   private VersionState state;
   private SwapOutcome outcome;
   private @Nullable String reason;
@@ -67,6 +68,7 @@ public final class DatasetVersion {
     kind = record.publication().kind();
     record.flags().stream().filter(Flag::isShared).forEach(flags::add);
     activatedAtMillis = new TreeMap<>(record.activatedAtMillis());
+    zonesAtCommit = record.zonesAtCommit();
     state = record.stage();
     outcome = record.outcome();
     reason = record.reason();
@@ -152,6 +154,14 @@ public final class DatasetVersion {
     return outcome == SwapOutcome.ROLLED_BACK && !wasActivated();
   }
 
+  /** Returns whether it is reserved to repeat a saved version that a rollback cancelled. */
+  boolean isWaitingRetry() {
+    Version first = tableVersions.getFirst();
+    return state == VersionState.RESERVED
+        && first.table.getVersions().stream()
+            .anyMatch(earlier -> first.equals(earlier.findRetry()));
+  }
+
   /** Returns whether the bucket has the publish record of each table. */
   boolean isRecorded() {
     return getTableVersions().stream()
@@ -202,6 +212,11 @@ public final class DatasetVersion {
     return activatedAtMillis.containsKey(zone.name);
   }
 
+  /** Returns whether {@code zone} is known to have joined after the commit. */
+  boolean hasJoinedSinceCommit(Zone zone) {
+    return !zonesAtCommit.isEmpty() && !zonesAtCommit.contains(zone.name);
+  }
+
   boolean isActiveInAnyZone() {
     return getTableVersions().stream()
         .anyMatch(version -> version.table.getActiveVersions().containsValue(number));
@@ -217,7 +232,8 @@ public final class DatasetVersion {
     }
   }
 
-  void markPublished(long epochMillis) {
+  void markPublished(long epochMillis, Set<String> zoneNames) {
+    zonesAtCommit = List.copyOf(zoneNames);
     applyTransition(VersionTransition.COMMIT);
     publishedAtMillis = epochMillis;
   }
@@ -282,7 +298,8 @@ public final class DatasetVersion {
         Collections.unmodifiableMap(new TreeMap<>(activatedAtMillis)),
         finishedAtMillis,
         latency,
-        aliasKeys);
+        aliasKeys,
+        state == VersionState.STAGING ? zonesAtCommit : List.of());
   }
 
   private void applyTransition(VersionTransition transition) {

@@ -26,6 +26,7 @@ public final class DownloadPhase {
 
   private final Cluster cluster;
   private final Announcements announcements;
+  private final CoverageProgress coverageProgress;
   private final Rollout rollout;
   private final Rollbacks rollbacks;
   private final SwapProgress progress;
@@ -37,6 +38,7 @@ public final class DownloadPhase {
     this.rollbacks = rollbacks;
     this.progress = progress;
     announcements = new Announcements(cluster);
+    coverageProgress = new CoverageProgress(cluster);
   }
 
   public void advanceVersion(DatasetVersion version) {
@@ -45,6 +47,9 @@ public final class DownloadPhase {
     long remainingMillis =
         (live == null ? version.initialDeadlineMillis : live.expiry.getSafeMillis())
             - cluster.nowMillis;
+    if (live == null && version.kind != VersionKind.PUBLISH) {
+      coverageProgress.measureCoverage();
+    }
     // A rollback answers an incident, so it does not wait for second copies in a zone.
     boolean mayWaitForCopies =
         !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
@@ -61,7 +66,8 @@ public final class DownloadPhase {
     if (!coveredZones.isEmpty()
         && ((version.isRollback() && (coveredZones.size() >= MIN_ROLLBACK_ZONE_COUNT || isLate))
             || getEstablishedZones(version)
-                .filter(zone -> !isLate || !hasJoinedSincePublish(zone, version))
+                // Admission did not plan for a later zone, so it is no reason for a rollback.
+                .filter(zone -> !isLate || !version.hasJoinedSinceCommit(zone))
                 .noneMatch(zone -> isBlocking(zone, version)))) {
       Zone firstZone = coveredZones.getFirst();
       if (remainingMillis > cluster.timing.downloadMarginMillis
@@ -143,11 +149,6 @@ public final class DownloadPhase {
     return version.getTableVersions().stream().filter(next -> !liveBuilds.contains(next.buildId));
   }
 
-  /** Admission did not plan for such a zone, so it is no reason for a rollback. */
-  private boolean hasJoinedSincePublish(Zone zone, DatasetVersion version) {
-    return zone.createdMillis > Math.max(version.commitMillis, cluster.termStartMillis);
-  }
-
   private boolean isBlocking(Zone zone, DatasetVersion version) {
     List<Version> current = version.getDataset().getActiveVersions(zone);
     return Rollout.mayBeServing(
@@ -210,15 +211,14 @@ public final class DownloadPhase {
 
   /**
    * Returns whether the version has a build that is not known to have been live, and reachable
-   * servers have downloaded nothing from a healthy bucket for half a deadline.
+   * servers have gained no partition from a healthy bucket for half a deadline.
    */
   private boolean isUnusable(DatasetVersion version) {
-    return cluster.bucketProblem == null
+    return coverageProgress.getStallMillis() > cluster.timing.deadlineMillis / 2
         && getReachableZones().findAny().isPresent()
         && getReachableZones()
             .allMatch(zone ->
-                cluster.nowMillis - Math.max(zone.lastDownloadMillis, zone.lastUnreachableMillis)
-                    > cluster.timing.deadlineMillis / 2)
+                cluster.nowMillis - zone.lastUnreachableMillis > cluster.timing.deadlineMillis / 2)
         && version.getTableVersions().stream()
             .anyMatch(restored ->
                 restored.table.getVersions().stream()

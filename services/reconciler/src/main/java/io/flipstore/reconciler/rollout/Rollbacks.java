@@ -42,7 +42,7 @@ public final class Rollbacks {
   private static @Nullable DatasetVersion findDefaultTarget(List<DatasetVersion> history) {
     Set<Map<String, Long>> excludedContents = new HashSet<>();
     for (DatasetVersion version : history.reversed()) {
-      if (version.wasPublished()
+      if ((version.wasPublished() || version.isWaitingRetry())
           && (excludedContents.isEmpty() || version.hasFlag(Flag.ABANDONED))) {
         excludedContents.add(version.getContentIds());
       } else if (findUnsuitability(version) == null

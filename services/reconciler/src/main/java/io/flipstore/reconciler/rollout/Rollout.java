@@ -4,6 +4,7 @@ import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.Collections;
@@ -42,9 +43,11 @@ public final class Rollout {
 
   /** Flips the next zone to {@code version}, if the zones before it are healthy on it. */
   public void advanceRollout(DatasetVersion version) {
+    recordFirstCoverage(version);
     boolean isRollbackDue =
         !version.hasFlag(Flag.ABANDONED)
-            && cluster.nowMillis - version.getDataset().lastFlipMillis
+            && cluster.nowMillis
+                    - Math.max(version.getDataset().lastFlipMillis, version.firstCoverageMillis)
                 >= ROLLBACK_HEARTBEAT_COUNT * cluster.settings.heartbeatInterval().toMillis();
     for (Zone zone : cluster.fleet.getZones()) {
       List<Version> current =
@@ -70,6 +73,15 @@ public final class Rollout {
     }
     if (version.isPending()) {
       version.phase = findPhase(version);
+    }
+  }
+
+  /** A deadline can force the first flip, so that flip does not show that a zone can answer. */
+  private void recordFirstCoverage(DatasetVersion version) {
+    if (version.firstCoverageMillis == Timing.DISTANT_FUTURE
+        && cluster.fleet.getZones().stream()
+            .anyMatch(zone -> version.isActiveIn(zone) && isCovered(version, zone))) {
+      version.firstCoverageMillis = cluster.nowMillis;
     }
   }
 

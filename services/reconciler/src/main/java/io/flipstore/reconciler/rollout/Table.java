@@ -307,8 +307,14 @@ public final class Table {
    * Returns whether {@code server} may lack the last drop while it holds a lease from before it.
    */
   public boolean mayServeDroppedVersion(Server server, long nowMillis, long maxLeaseMillis) {
-    return server.getAcknowledgedRevision() < dropRevision
-        && nowMillis - Math.min(server.lastHeartbeatMillis, dropMillis) <= maxLeaseMillis;
+    return mayServeDroppedVersion(
+        server.getAcknowledgedRevision(), server.lastHeartbeatMillis, nowMillis, maxLeaseMillis);
+  }
+
+  public boolean mayServeDroppedVersion(
+      long routingRevision, long heartbeatMillis, long nowMillis, long maxLeaseMillis) {
+    return routingRevision < dropRevision
+        && nowMillis - Math.min(heartbeatMillis, dropMillis) <= maxLeaseMillis;
   }
 
   /** Adopts the bucket's record of a drop, which state format 1 forgot at the next publish. */

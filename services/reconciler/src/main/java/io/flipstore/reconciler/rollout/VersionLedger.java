@@ -80,9 +80,9 @@ public final class VersionLedger {
         tableVersion.table.markStagedBuildPublished();
       }
     }
-    version.commitMillis = cluster.nowMillis;
+
     version.initialDeadlineMillis = expiryMillis;
-    version.markPublished(epochMillis);
+    version.markPublished(epochMillis, cluster.fleet.getZoneNames());
     cluster.updatePlacementRoles();
     version
         .getTableVersions()

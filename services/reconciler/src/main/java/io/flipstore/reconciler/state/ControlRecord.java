@@ -1,5 +1,7 @@
 package io.flipstore.reconciler.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 
 /**
@@ -8,8 +10,19 @@ import java.util.List;
  * @param appliedRequestIds the latest commands that took effect, oldest first
  * @param maxLeaseMillis the longest lease duration that may still be running; 0 if unknown
  * @param hasEndpointMarkers whether every endpoint of the bucket has received its marker
+ * @param hasUnknownLeases whether a server may hold a lease that is longer than {@code
+ *     maxLeaseMillis}
+ * @param removedServerIds the decommissioned servers that may still be running with a lease
  */
 public record ControlRecord(
-    List<String> appliedRequestIds, long maxLeaseMillis, boolean hasEndpointMarkers) {
-  public static final ControlRecord EMPTY = new ControlRecord(List.of(), 0, false);
+    List<String> appliedRequestIds,
+    long maxLeaseMillis,
+    boolean hasEndpointMarkers,
+    boolean hasUnknownLeases,
+    List<String> removedServerIds) {
+  public static final ControlRecord EMPTY = new ControlRecord(List.of(), 0, false, false, List.of());
+
+  public ControlRecord {
+    removedServerIds = requireNonNullElse(removedServerIds, List.of());
+  }
 }

@@ -51,7 +51,8 @@ public record TableHistory(
         version.activatedAtMillis(),
         version.finishedAtMillis(),
         version.latency(),
-        version.aliasKeys());
+        version.aliasKeys(),
+        List.of());
   }
 
   private static BuildSummary removeColumns(BuildSummary build) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * are epoch milliseconds, for display only.
  *
  * @param aliasKeys the idempotency keys of later publishes that found their build in this version
+ * @param zonesAtCommit the zones that existed when a downloading version was committed; empty if
+ *     unknown
  */
 public record VersionRecord(
     Publication publication,
@@ -26,15 +28,18 @@ public record VersionRecord(
     Map<String, Long> activatedAtMillis,
     @Nullable Long finishedAtMillis,
     @Nullable SwapLatency latency,
-    List<String> aliasKeys) {
+    List<String> aliasKeys,
+    List<String> zonesAtCommit) {
   public VersionRecord {
-    aliasKeys = requireNonNullElse(aliasKeys, List.of()); // Release 0.3.0 omits it.
+    // Release 0.3.0 omits both.
+    aliasKeys = requireNonNullElse(aliasKeys, List.of());
+    zonesAtCommit = requireNonNullElse(zonesAtCommit, List.of());
     if (stage == VersionState.REMOVED) { // The history must not grow with old versions' columns.
       publication = publication.withBuild(publication.build().abbreviateColumns());
     }
   }
 
-  /** Creates a record without {@code aliasKeys}. */
+  /** Creates a record without {@code aliasKeys} and {@code zonesAtCommit}. */
   public VersionRecord(
       Publication publication,
       VersionState stage,
@@ -55,6 +60,7 @@ public record VersionRecord(
         activatedAtMillis,
         finishedAtMillis,
         latency,
+        List.of(),
         List.of());
   }
 

@@ -32,7 +32,7 @@ final class DropCommand extends TableCommand {
     }
     if (!pendingServerIds.isEmpty()) {
       throw createFailure(
-          "Table %s is dropped, but these servers have not confirmed that, and may serve it until their leases end: %s. Run the command again when they have reconnected or have been stopped and decommissioned"
+          "Table %s is dropped, but these servers have not confirmed that, and may serve it until their leases end: %s. Run the command again when they have reconnected, or after one swap deadline"
               .formatted(table.getName(), String.join(", ", pendingServerIds)));
     }
     output.printResult(

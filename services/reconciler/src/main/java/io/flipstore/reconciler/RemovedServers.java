@@ -1,0 +1,59 @@
+package io.flipstore.reconciler;
+
+import io.flipstore.reconciler.membership.Server;
+import io.flipstore.reconciler.rollout.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The servers that were decommissioned while unresponsive, and so may still serve under a lease.
+ */
+public final class RemovedServers {
+  private record LastReport(long heartbeatMillis, long routingRevision) {}
+
+  private final Cluster cluster;
+  private final Map<String, LastReport> reportsById = new TreeMap<>();
+
+  RemovedServers(Cluster cluster, List<String> storedIds) {
+    this.cluster = cluster;
+    storedIds.forEach(id -> reportsById.put(id, new LastReport(cluster.termStartMillis, 0)));
+  }
+
+  public void addServer(Server server) {
+    reportsById.put(
+        server.id, new LastReport(server.lastHeartbeatMillis, server.getAcknowledgedRevision()));
+  }
+
+  /** Notes that the process of {@code id} has stopped or has given up its leases. */
+  public void forgetServer(String id) {
+    reportsById.remove(id);
+  }
+
+  void forgetExpiredServers() {
+    reportsById
+        .values()
+        .removeIf(report ->
+            cluster.nowMillis - report.heartbeatMillis()
+                > cluster.earlierLeases.getMaxLeaseMillis());
+  }
+
+  List<String> getIds() {
+    return List.copyOf(reportsById.keySet());
+  }
+
+  /**
+   * Returns the servers that may still answer from a version that a drop of {@code table} removed.
+   */
+  Stream<String> getDropPendingIds(Table table) {
+    return reportsById.entrySet().stream()
+        .filter(entry ->
+            table.mayServeDroppedVersion(
+                entry.getValue().routingRevision(),
+                entry.getValue().heartbeatMillis(),
+                cluster.nowMillis,
+                cluster.earlierLeases.getMaxLeaseMillis()))
+        .map(Map.Entry::getKey);
+  }
+}

@@ -9,8 +9,8 @@
 **Fix.** The leader lists the servers that lack the drop and may hold a lease. The command polls that list for ten seconds, and then fails with their names. The script `operator-k13` requires `drop` to exit with 0 in this state, so it now ends in a harness error.
 
 A model testing this fix showed that a table which a rollback had removed was dropped without that check (`swaps-4`). Every first drop now has it.
-Two cases of that report remain: `decommission` is the operator's statement that a server has stopped, and a leader of 0.3.0 cannot name the servers.
+That report also led to the [check of decommissioned servers](drop-ignored-decommissioned-server.md).
 
-**Cost.** A stopped server cannot be told from a cut-off one, so `drop` exits with 1 until it returns, is decommissioned or has no lease left.
+**Cost.** A stopped server cannot be told from a cut-off one, so `drop` exits with 1 until it returns or has no lease left.
 
 **Tests.** `LateRequestTest.dropFailsAndNamesAServerThatHasNotConfirmedIt` and `LeaseScenarioTest.dropNamesAServerUntilItsLeaseHasEndedAlsoUnderANewLeader`.

@@ -3,6 +3,8 @@ package io.flipstore.reconciler;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
+import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Availability;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
@@ -27,9 +29,9 @@ final class FleetRestorer {
   static ClusterState addServers(
       ClusterState state,
       Routing routing,
-      @Nullable Snapshot<List<ServerRecord>> fleet,
+      @Nullable Snapshot<FleetRecord> fleet,
       Consumer<String> warnings) {
-    List<ServerRecord> storedRecords = fleet == null ? List.of() : fleet.value();
+    List<ServerRecord> storedRecords = fleet == null ? List.of() : fleet.value().servers();
     if (fleet == null) {
       warnings.accept(
           "The bucket has no list of servers, which releases up to 0.3.0 do not write. Apply drains again. No purge waits for the disks of servers that were decommissioned");
@@ -75,7 +77,12 @@ final class FleetRestorer {
           "Servers %s are in no routing that was found. Purges wait until each has rejoined with its data directory, or until 'flipstore decommission ID --disk-erased'"
               .formatted(omittedIds));
     }
-    return new ClusterState(List.copyOf(records.values()), state.tables(), restored.placements());
+    return new ClusterState(
+        List.copyOf(records.values()),
+        state.tables(),
+        restored.placements(),
+        List.of(),
+        fleet == null ? ControlRecord.EMPTY : fleet.value().toControlRecord());
   }
 
   private static ServerRecord restoreMember(ServerInfo server, @Nullable ServerRecord stored) {

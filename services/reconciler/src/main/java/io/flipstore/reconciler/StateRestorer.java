@@ -13,8 +13,8 @@ import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.TableWitness.RecordedVersion;
 import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.PlacementRecord;
-import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableRecord;
@@ -70,7 +70,7 @@ public final class StateRestorer {
   public static ClusterState restoreState(
       Routing routing,
       List<TableWitness> witnesses,
-      @Nullable Snapshot<List<ServerRecord>> fleet,
+      @Nullable Snapshot<FleetRecord> fleet,
       long epochMillis,
       Consumer<String> warnings) {
     StateRestorer restorer = new StateRestorer(routing, epochMillis, warnings);

@@ -156,6 +156,23 @@ class LeaseScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void restoreKeepsTheDurationOfLongerLeases() {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    cluster.restoreFromWitnesses();
+    cluster.leader.isStopped = true;
+    cluster.servers.stream().skip(1).forEach(SimulatedServer::killProcess);
+    cluster.servers.stream().skip(1).forEach(SimulatedServer::startProcess);
+    shortenDeadline();
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    long deadlineMillis =
+        getReconciler().getVersionStatus(TABLE, version).timings().deadlineAtMillis();
+    cluster.scheduler.runFor(deadlineMillis - cluster.leader.getEpochMillis());
+    assertThat(isolated.findServedVersion(TABLE, 1)).isNull();
+  }
+
+  @Test
   void shorterDeadlineAppliesAtOnceIfEveryServerHasReported() {
     swapTo(createSmallBuild());
     shortenDeadline();

@@ -8,8 +8,8 @@ import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.Publication;
-import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableHistory;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.TableSettings;
@@ -37,7 +37,7 @@ final class SimulatedBlobStore {
       new TreeMap<>();
 
   final Map<String, Snapshot<TableRecord>> tableSnapshots = new TreeMap<>();
-  Snapshot<List<ServerRecord>> serverSnapshot;
+  Snapshot<FleetRecord> serverSnapshot;
 
   /** Whether the leaders write only what release 0.3.0 does. */
   boolean hasOnlyReleasedRecords;
@@ -149,7 +149,7 @@ final class SimulatedBlobStore {
           table.name(), new Snapshot<>(revision, table), SimulatedBlobStore::selectSnapshot);
     }
     if (!hasOnlyReleasedRecords) {
-      Snapshot<List<ServerRecord>> servers = new Snapshot<>(revision, state.servers());
+      Snapshot<FleetRecord> servers = new Snapshot<>(revision, FleetRecord.fromState(state));
       serverSnapshot = serverSnapshot == null ? servers : selectSnapshot(serverSnapshot, servers);
     }
   }

@@ -23,6 +23,7 @@ import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.Json;
@@ -58,12 +59,6 @@ public final class BucketWitness {
 
   private record Marker(String clusterId, long zxid) {}
 
-  private record ServersSnapshot(List<ServerRecord> servers) {
-    ServersSnapshot {
-      servers = List.copyOf(servers);
-    }
-  }
-
   private record TableRecords(RecordedTable table, CommitId commit) {}
 
   /**
@@ -85,7 +80,7 @@ public final class BucketWitness {
   private final BlobStore store;
   private final RecordStore recordStore;
   private final BuildRepository repository;
-  private final SnapshotStore<ServersSnapshot> serverSnapshots;
+  private final SnapshotStore<FleetRecord> serverSnapshots;
   private final String clusterId;
 
   public BucketWitness(BlobStore store, String clusterId) {
@@ -94,8 +89,7 @@ public final class BucketWitness {
     repository = new BuildRepository(store);
     recordStore = new RecordStore(store, Json.MAPPER);
     settings = new TableSettingsStore(store);
-    serverSnapshots =
-        new SnapshotStore<>(store, BucketLayout.SERVERS_PREFIX, ServersSnapshot.class);
+    serverSnapshots = new SnapshotStore<>(store, BucketLayout.SERVERS_PREFIX, FleetRecord.class);
   }
 
   /**
@@ -112,19 +106,19 @@ public final class BucketWitness {
   }
 
   /** Returns null if the bucket has no intact list of servers. */
-  public @Nullable Snapshot<List<ServerRecord>> readServers(Consumer<String> unreadableObjects)
+  public @Nullable Snapshot<FleetRecord> readServers(Consumer<String> unreadableObjects)
       throws IOException {
     readMarkerZxid(); // Refuses the bucket of another cluster.
     return serverSnapshots
         .readSnapshot(unreadableObjects)
-        .map(stored -> new Snapshot<>(stored.commit().revision(), stored.value().servers()))
+        .map(stored -> new Snapshot<>(stored.commit().revision(), stored.value()))
         .orElse(null);
   }
 
   /** Returns the HTTP addresses of the servers that are not decommissioned. */
   public List<String> readServerAddresses() throws IOException {
     return Stream.ofNullable(readServers(errorLog::warn))
-        .flatMap(snapshot -> snapshot.value().stream())
+        .flatMap(snapshot -> snapshot.value().servers().stream())
         .filter(server -> server.membership() != ServerRecord.Membership.DECOMMISSIONED)
         .map(ServerRecord::httpAddress)
         .toList();
@@ -162,10 +156,11 @@ public final class BucketWitness {
     for (TableRecord table : state.tables()) {
       settings.writeTable(commit, table);
     }
-    writeServers(commit, state.servers());
+    writeServers(commit, FleetRecord.fromState(state));
   }
 
-  void writeServers(CommitId commit, List<ServerRecord> servers) throws IOException {
+  void writeServers(CommitId commit, FleetRecord fleet) throws IOException {
+    List<ServerRecord> servers = fleet.servers();
     Set<ServerRecord> omitted =
         Set.copyOf(
             servers.reversed().stream()
@@ -176,7 +171,10 @@ public final class BucketWitness {
                 .toList());
     serverSnapshots.writeSnapshot(
         commit,
-        new ServersSnapshot(servers.stream().filter(server -> !omitted.contains(server)).toList()));
+        new FleetRecord(
+            servers.stream().filter(server -> !omitted.contains(server)).toList(),
+            fleet.maxLeaseMillis(),
+            fleet.removedServerIds()));
   }
 
   /**

@@ -3,12 +3,11 @@ package io.flipstore.coordinator.bucket;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.bucket.SnapshotStore.CommitId;
 import io.flipstore.coordinator.leader.LeaderLoop;
-import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -31,7 +30,7 @@ public final class TableRecorder {
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(TableRecorder.class));
   private final Map<String, SnapshotWriter<TableRecord>> writersByTable = new ConcurrentHashMap<>();
-  private final SnapshotWriter<List<ServerRecord>> serverWriter;
+  private final SnapshotWriter<FleetRecord> serverWriter;
   private final LeaderLoop loop;
   private final BucketWitness witness;
 
@@ -92,7 +91,7 @@ public final class TableRecorder {
       LeaderLoop.Commit commit = loop.getLastCommit();
       CommitId id = new CommitId(commit.zxid(), commit.revision());
       commit.state().tables().forEach(table -> getWriter(table.name()).offerValue(id, table));
-      serverWriter.offerValue(id, commit.state().servers());
+      serverWriter.offerValue(id, FleetRecord.fromState(commit.state()));
     }
   }
 
@@ -112,8 +111,8 @@ public final class TableRecorder {
     witness.checkForLoss(loop.getCommittedState());
   }
 
-  private void recordServers(CommitId commit, List<ServerRecord> servers) throws IOException {
-    witness.writeServers(commit, servers);
+  private void recordServers(CommitId commit, FleetRecord fleet) throws IOException {
+    witness.writeServers(commit, fleet);
     witness.checkForLoss(loop.getCommittedState());
   }
 }

@@ -11,6 +11,7 @@ import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import java.io.IOException;
@@ -37,7 +38,7 @@ record RestoredState(
       ConsensusEngine engine)
       throws IOException {
     List<String> unreadableObjects = new ArrayList<>();
-    Snapshot<List<ServerRecord>> fleet = bucket.readServers(unreadableObjects::add);
+    Snapshot<FleetRecord> fleet = bucket.readServers(unreadableObjects::add);
     ServerWitnesses.Responses responses = witnesses.queryServers(addRecordedServers(disk, fleet));
     Routing routing = responses.routing();
     boolean hasRouting = routing.revision() > 0;
@@ -67,7 +68,8 @@ record RestoredState(
                 responses.answeredIds().contains(server.id()) ? server : markUnavailable(server))
             .toList();
     return new RestoredState(
-        new ClusterState(servers, state.tables(), state.placements()),
+        new ClusterState(
+            servers, state.tables(), state.placements(), state.events(), state.control()),
         Math.max(Routing.getEpoch(routing.revision()), bucketEpoch),
         responses,
         unreadableObjects,
@@ -76,7 +78,7 @@ record RestoredState(
 
   /** The bucket knows servers that neither an old disk, an old routing nor bootstrap lists. */
   private static DiskSummary addRecordedServers(
-      DiskSummary disk, @Nullable Snapshot<List<ServerRecord>> fleet) {
+      DiskSummary disk, @Nullable Snapshot<FleetRecord> fleet) {
     return fleet == null || fleet.revision() <= disk.revision()
         ? disk
         : new DiskSummary(
@@ -84,7 +86,7 @@ record RestoredState(
             disk.acceptedEpoch(),
             disk.zxid(),
             fleet.revision(),
-            fleet.value().stream()
+            fleet.value().servers().stream()
                 .filter(server ->
                     server.membership() != ServerRecord.Membership.DECOMMISSIONED
                         && server.availability() == ServerRecord.Availability.AVAILABLE)

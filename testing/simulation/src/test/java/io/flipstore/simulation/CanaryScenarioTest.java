@@ -146,6 +146,56 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void polledKeysOfAnEarlierZoneDoNotEndTheCheck(boolean isBad) {
+    traffic.zones.retainAll(Set.of("a", "c"));
+    traffic.pollingZones.add("a");
+    traffic.sampledLookupCount = 4;
+    traffic.lookupsPerSecond = 20;
+    assertVerdict(isBad);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkWaitsWhileTheHitsOfASlowSampleAccumulate(boolean isBad) {
+    traffic.sampledKeyCount = 6;
+    traffic.hitRate = 0.1;
+    assertVerdict(isBad);
+  }
+
+  /** Each zone has 20 lookups per second, so the minimum needs the soak time in all three. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lookupsOfAllZonesCountTowardTheMinimum(boolean isBad) {
+    getReconciler()
+        .setPolicy(TABLE, new TablePolicy(0.5, 30_000, 1_700, 1, 0.5, false, 5, MINUTE_MILLIS));
+    traffic.sampledLookupCount = 1;
+    traffic.lookupsPerSecond = 5;
+    assertVerdict(isBad);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.01, 0.9})
+  void checkEndsSoonIfNoVerdictCanFollow(double hitRate) {
+    traffic.hitRate = hitRate;
+    if (hitRate > 0.5) {
+      traffic.pollingZones.addAll(ZONES);
+    }
+
+    long startMillis = cluster.getNowMillis();
+    assertVerdict(false);
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(20_000);
+  }
+
+  private void assertVerdict(boolean isBad) {
+    swapTo(createSmallBuild());
+    cluster.scheduler.runFor(1_000);
+    assertOutcome(
+        cluster.startSwap(TABLE, isBad ? createBadBuild() : createSmallBuild()),
+        isBad ? SwapOutcome.ROLLED_BACK : SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 20})
   void rollbackThatMissesItsDeadlineRestoresTheLastFullyLiveBuild(int soakMinutes) {
     BuildDescription first = createSmallBuild();

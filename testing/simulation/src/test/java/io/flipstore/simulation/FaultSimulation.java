@@ -2,9 +2,11 @@ package io.flipstore.simulation;
 
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TableStatus;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.state.VersionRecord;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -148,6 +150,7 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
             cluster.servers.stream()
                 .noneMatch(server -> server.zone.equals(zone) && server.acceptingLeader != null))
         .forEach(cluster::addServer);
+    repairRestoredBuilds(cluster);
     cluster.blobStore.matchingBuilds.clear(); // From here on, each table is published alone.
     for (String table : tables) {
       waitForRecovery(
@@ -167,6 +170,18 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
             status.coverage().size() == status.activeVersions().size()
                 && status.coverage().stream().allMatch(coverage -> coverage.minReplicaCount() > 0));
     checkLookupsSucceed(cluster, clients);
+  }
+
+  /** A restored table without a live version waits for its files, so the operator repairs them. */
+  private static void repairRestoredBuilds(SimulatedCluster cluster) {
+    cluster.committedState.tables().stream()
+        .filter(table -> table.activeVersions().isEmpty())
+        .flatMap(table -> table.versions().stream())
+        .filter(version -> version.outcome() == SwapOutcome.PENDING)
+        .map(VersionRecord::publication)
+        .filter(publication -> publication.kind() == VersionKind.RESTORE)
+        .forEach(
+            publication -> cluster.blobStore.corruptBuilds.remove(publication.build().buildId()));
   }
 
   private static void waitForRecovery(

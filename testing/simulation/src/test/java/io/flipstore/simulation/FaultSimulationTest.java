@@ -84,8 +84,10 @@ class FaultSimulationTest {
   }
 
   @Test
-  void restoredBuildThatIsCorruptAndWasNeverLiveIsRejected() {
-    assertThat(LongStream.of(3_052_648, 3_058_888, 4_501_562).mapToObj(new FaultSimulation()))
+  void restoredCorruptBuildGoesLiveAfterItsRepair() {
+    assertThat(
+            LongStream.of(3_052_648, 3_058_888, 3_120_783, 4_501_562)
+                .mapToObj(new FaultSimulation()))
         .containsOnly(Optional.empty());
   }
 
@@ -98,8 +100,9 @@ class FaultSimulationTest {
   }
 
   @Test
-  void swapOfATableWithoutALiveVersionEnds() {
-    assertThat(new FaultSimulation().apply(3_120_783)).isEmpty();
+  void swapAfterARestoreHasTheDeadlineOfTheVersionThatAZoneStillServes() {
+    assertThat(LongStream.of(300_394, 3_209_035).mapToObj(new FaultSimulation()))
+        .containsOnly(Optional.empty());
   }
 
   @Test

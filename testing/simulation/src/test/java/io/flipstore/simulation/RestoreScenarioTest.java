@@ -123,6 +123,42 @@ class RestoreScenarioTest extends ScenarioFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void interruptedSwapWaitsForServersThatCanDownloadIt(boolean lacksSpace) {
+    swapToBuilds(1);
+    BuildDescription build = createLargeBuild(60);
+    cluster.startSwap(TABLE, build);
+    cluster.scheduler.runFor(2_000);
+    loseServers();
+    cluster.restoreFromWitnesses();
+    SimulatedServer first = cluster.addServer("a");
+    if (lacksSpace) {
+      first.disk.capacityBytes = 1_000;
+    } else {
+      first.downloadRateFactor = 0;
+    }
+    cluster.scheduler.runFor(40 * MINUTE_MILLIS);
+
+    first.downloadRateFactor = 1;
+    cluster.addServers(ZONES, 4);
+    cluster.scheduler.runFor(20 * MINUTE_MILLIS);
+
+    assertThat(getServedBuilds()).containsOnly(build.buildId());
+  }
+
+  @Test
+  void publishSupersedesARestoredBuildThatIsCorrupt() {
+    cluster.startSwap(TABLE, createCorruptBuild());
+    cluster.scheduler.runFor(2_000);
+    loseServers();
+    cluster.restoreFromWitnesses();
+    cluster.addServers(ZONES, 2);
+    cluster.scheduler.runFor(40 * MINUTE_MILLIS);
+
+    assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void tableWithoutItsNewestManifestKeepsItsOtherBuilds(boolean isReleased) {
     cluster.blobStore.hasOnlyReleasedRecords = isReleased;
     List<BuildId> builds = swapToBuilds(3);

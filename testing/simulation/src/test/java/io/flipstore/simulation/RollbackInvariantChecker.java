@@ -29,7 +29,7 @@ final class RollbackInvariantChecker {
   private Map<String, TableRecord> previousTables = Map.of();
   private long restoreCount;
 
-  /** The versions whose swap a restore ended. They were never fully live. */
+  /** The versions that had not become fully live before a restore. */
   private final Set<String> interruptedVersions = new HashSet<>();
 
   private record CanaryResult(SimulatedServer server, long version) {}
@@ -45,7 +45,7 @@ final class RollbackInvariantChecker {
     if (restoreCount != cluster.restoreCount) {
       previousTables.values().stream()
           .flatMap(table -> table.versions().stream())
-          .filter(version -> version.outcome() == SwapOutcome.PENDING)
+          .filter(version -> version.outcome() != SwapOutcome.LIVE)
           .forEach(version -> interruptedVersions.add(getName(version)));
     }
     for (TableRecord table : cluster.committedState.tables()) {
@@ -154,7 +154,7 @@ final class RollbackInvariantChecker {
   private boolean isOutOfTime(TableRecord table, List<VersionRecord> activated) {
     long servedNumber =
         activated.stream()
-            .filter(older -> !isCancelled(older))
+            .filter(older -> older.stage() == VersionState.ACTIVE && !isCancelled(older))
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);
@@ -211,7 +211,8 @@ final class RollbackInvariantChecker {
   private static boolean isCancelled(VersionRecord version) {
     return version.outcome() == SwapOutcome.ROLLED_BACK
         && !version.activatedAtMillis().isEmpty()
-        && version.publication().kind() == VersionKind.PUBLISH;
+        && (version.publication().kind() == VersionKind.PUBLISH
+            || version.publication().kind() == VersionKind.RESTORE);
   }
 
   private static boolean hasActivePredecessor(TableRecord table, VersionRecord version) {

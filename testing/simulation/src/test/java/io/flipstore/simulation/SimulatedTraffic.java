@@ -24,6 +24,15 @@ final class SimulatedTraffic {
   /** The rate that each server with traffic reports. */
   double lookupsPerSecond = 1000;
 
+  /** The zones whose clients request only ten distinct keys. */
+  final Set<String> pollingZones = new HashSet<>();
+
+  /** The distinct keys that each sample adds to a server's results, up to 1000. */
+  int sampledKeyCount = 1000;
+
+  /** The share of the requested keys that a good build has. */
+  double hitRate = 0.9;
+
   private final String table;
 
   /** A server reports by version number, so only one table can have traffic. */
@@ -52,19 +61,23 @@ final class SimulatedTraffic {
     if (activated.size() > 1 && activated.getLast().version() == number) {
       VersionRouting baseline = activated.get(activated.size() - 2);
       CanaryReport earlier = server.canaryReports.get(number);
+      long keyCount =
+          Math.min(
+              pollingZones.contains(server.zone) ? 10 : 1000,
+              (earlier == null ? 0 : earlier.keyCount()) + sampledKeyCount);
       server.canaryReports.put(
           number,
           new CanaryReport(
               baseline.version(),
               (earlier == null ? 0 : earlier.lookupCount()) + sampledLookupCount,
-              1000,
-              countHits(baseline),
-              countHits(activated.getLast()),
+              keyCount,
+              countHits(baseline, keyCount),
+              countHits(activated.getLast(), keyCount),
               0));
     }
   }
 
-  private int countHits(VersionRouting version) {
-    return badBuilds.contains(version.buildId()) ? 10 : 900;
+  private long countHits(VersionRouting version, long keyCount) {
+    return Math.round(keyCount * (badBuilds.contains(version.buildId()) ? hitRate / 90 : hitRate));
   }
 }

@@ -23,7 +23,7 @@ public final class Zone {
   /** Whether an event has reported the zone as unreachable, and none has reported its recovery. */
   boolean hasOutage;
 
-  public long lastUnreachableMillis;
+  long lastUnreachableMillis;
 
   /**
    * Whether so many servers were recently unresponsive that overload is the likely cause.

@@ -7,16 +7,19 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a newly activated version with the one that it replaces, by the results of the same keys
- * in both. It reads only each server's latest heartbeat, so a new leader decides as its predecessor
- * would have.
+ * in both. It judges only by each server's latest heartbeat, so a new leader decides as its
+ * predecessor would have.
  */
 final class CanaryCheck {
   /** Fewer errors, or fewer hits in the previous version, than this can be chance. */
@@ -25,6 +28,10 @@ final class CanaryCheck {
   /** How long after a server's start its traffic is unknown, because clients are reconnecting. */
   private static final long RECONNECTION_MILLIS = 5_000;
 
+  /** After this many heartbeat intervals without a new hit, the sample counts as complete. */
+  private static final int SAMPLE_HEARTBEAT_COUNT = 2;
+
+  private final Cluster cluster;
   private final boolean hasRestartedServer;
   private final Version previous;
   private final Version version;
@@ -32,6 +39,7 @@ final class CanaryCheck {
   private final List<Zone> flippedZones;
 
   CanaryCheck(Cluster cluster, Version previous, Version version) {
+    this.cluster = cluster;
     this.previous = previous;
     this.version = version;
     policy = version.table.getPolicy();
@@ -46,17 +54,29 @@ final class CanaryCheck {
    * Returns whether the flipped zones will see enough lookups within the soak time to judge them.
    */
   boolean hasEnoughTraffic() {
-    return hasEnoughTraffic(
-        flippedZones.stream().flatMap(zone -> zone.getServers().stream()).toList());
+    return predictLookupCount(
+            flippedZones.stream().flatMap(zone -> zone.getServers().stream()).toList())
+        >= policy.minLookupCount();
   }
 
-  private boolean hasEnoughTraffic(List<Server> servers) {
-
-    double lookupsPerSecond =
-        Stream.concat(getReports(servers, previous), getReports(servers, version))
+  /** Returns the lookups that {@code servers} will see within the soak time. */
+  private double predictLookupCount(List<Server> servers) {
+    return Stream.concat(getReports(servers, previous), getReports(servers, version))
             .mapToDouble(VersionReport::lookupsPerSecond)
-            .sum();
-    return lookupsPerSecond * policy.soakMillis() / 1000 >= policy.minLookupCount();
+            .sum()
+        * policy.soakMillis()
+        / 1000;
+  }
+
+  /** Notes whether the results suffice for a verdict, and when they last grew. */
+  void recordResults() {
+    version.isJudged |= getJudgedResults().values().stream().anyMatch(this::isConclusive);
+    long hitCount =
+        flippedZones.stream().mapToLong(zone -> sumResults(zone).baselineHitCount()).sum();
+    if (hitCount > version.sampledHitCount) {
+      version.lastSampledHitMillis = cluster.nowMillis;
+    }
+    version.sampledHitCount = hitCount;
   }
 
   /**
@@ -65,20 +85,29 @@ final class CanaryCheck {
    */
   boolean isAwaitingResults() {
     return hasRestartedServer
-        || isSoakWithoutVerdict()
+        || isVerdictDue()
         || flippedZones.stream()
             .anyMatch(zone ->
                 zone.getServers().stream()
                         .anyMatch(server -> server.heartbeat == null && server.isAwaited())
-                    || (hasEnoughTraffic(zone.getServers()) && hasTooFewResults(sumResults(zone))));
+                    || (predictLookupCount(zone.getServers()) >= policy.minLookupCount()
+                        && hasTooFewResults(sumResults(zone))));
   }
 
-  /** The lookups can be fewer than the traffic predicted, as when a server has failed since. */
-  private boolean isSoakWithoutVerdict() {
+  /** Returns whether the soak has given no verdict yet, and further results can give one. */
+  private boolean isVerdictDue() {
     return version.soakStartMillis != null
         && !version.isJudged
-        && flippedZones.stream()
-            .allMatch(zone -> sumResults(zone).lookupCount() < policy.minLookupCount());
+        && (countLookups() < policy.minLookupCount()
+            || flippedZones.stream().anyMatch(this::isSampleGrowing));
+  }
+
+  private boolean isSampleGrowing(Zone zone) {
+    CanaryReport sum = sumResults(zone);
+    return sum.keyCount() >= MIN_EVENT_COUNT
+        ? cluster.nowMillis - version.lastSampledHitMillis
+            <= SAMPLE_HEARTBEAT_COUNT * cluster.settings.heartbeatInterval().toMillis()
+        : predictLookupCount(zone.getServers()) >= MIN_EVENT_COUNT && hasTooFewResults(sum);
   }
 
   /** Once enough lookups have named only a few distinct keys, waiting adds no evidence. */
@@ -87,26 +116,45 @@ final class CanaryCheck {
         || (sum.keyCount() < MIN_EVENT_COUNT && sum.lookupCount() < policy.minLookupCount());
   }
 
-  boolean hasEnoughResults() {
-    return flippedZones.stream()
-        .map(this::sumResults)
-        .anyMatch(sum ->
-            sum.lookupCount() >= policy.minLookupCount() && sum.keyCount() >= MIN_EVENT_COUNT);
+  private long countLookups() {
+    return flippedZones.stream().mapToLong(zone -> sumResults(zone).lookupCount()).sum();
+  }
+
+  private boolean isConclusive(CanaryReport sum) {
+    return (isHitRateChecked() ? sum.baselineHitCount() : sum.keyCount()) >= MIN_EVENT_COUNT;
+  }
+
+  /** A forced publish is known to differ in size or columns, so its hit rate may differ too. */
+  private boolean isHitRateChecked() {
+    return !version.publication.isForced() && policy.minHitRateRatio() > 0;
+  }
+
+  /**
+   * Returns the results of each zone with enough lookups. Unless one of those is conclusive, the
+   * lookups of all zones count for each.
+   */
+  private Map<Zone, CanaryReport> getJudgedResults() {
+    Map<Zone, CanaryReport> results = new LinkedHashMap<>();
+    flippedZones.forEach(zone -> results.put(zone, sumResults(zone)));
+    Predicate<CanaryReport> hasEnoughLookups = sum -> sum.lookupCount() >= policy.minLookupCount();
+    if (countLookups() < policy.minLookupCount()
+        || results.values().stream().anyMatch(hasEnoughLookups.and(this::isConclusive))) {
+      results.values().removeIf(hasEnoughLookups.negate());
+    }
+    return results;
   }
 
   /** Returns why the version must be rolled back, or null if nothing shows that. */
   @Nullable String findFailure() {
-    for (Zone zone : flippedZones) {
-      CanaryReport sum = sumResults(zone);
-      if (sum.lookupCount() < policy.minLookupCount()) {
-        continue;
-      }
+    for (Map.Entry<Zone, CanaryReport> result : getJudgedResults().entrySet()) {
+      Zone zone = result.getKey();
+      CanaryReport sum = result.getValue();
+
       if (sum.errorCount() >= MIN_EVENT_COUNT
           && sum.errorCount() > sum.keyCount() * policy.maxErrorRateIncrease()) {
         return describeChange("error rate rose", zone, 0, sum.errorCount(), sum.keyCount());
       }
-      // A forced publish is known to differ in size or columns, so its hit rate may differ too.
-      if (!version.publication.isForced()
+      if (isHitRateChecked()
           && sum.baselineHitCount() >= MIN_EVENT_COUNT
           && sum.hitCount() < sum.baselineHitCount() * policy.minHitRateRatio()) {
         return describeChange(

@@ -26,7 +26,7 @@ public final class DownloadPhase {
 
   private final Cluster cluster;
   private final Announcements announcements;
-  private final CoverageProgress coverageProgress;
+
   private final Rollout rollout;
   private final Rollbacks rollbacks;
   private final SwapProgress progress;
@@ -38,7 +38,6 @@ public final class DownloadPhase {
     this.rollbacks = rollbacks;
     this.progress = progress;
     announcements = new Announcements(cluster);
-    coverageProgress = new CoverageProgress(cluster);
   }
 
   public void advanceVersion(DatasetVersion version) {
@@ -47,9 +46,7 @@ public final class DownloadPhase {
     long remainingMillis =
         (live == null ? version.initialDeadlineMillis : live.expiry.getSafeMillis())
             - cluster.nowMillis;
-    if (live == null && version.kind != VersionKind.PUBLISH) {
-      coverageProgress.measureCoverage();
-    }
+
     // A rollback answers an incident, so it does not wait for second copies in a zone.
     boolean mayWaitForCopies =
         !version.isRollback() && remainingMillis > cluster.timing.downloadMarginMillis;
@@ -159,7 +156,7 @@ public final class DownloadPhase {
   private void handleDeadline(
       DatasetVersion version, @Nullable DatasetVersion live, long remainingMillis) {
     Dataset dataset = version.getDataset();
-    if (live == null && version.kind != VersionKind.PUBLISH && !isUnusable(version)) {
+    if (live == null && version.kind != VersionKind.PUBLISH) {
       // After a restore, no older version is served, so the deadline protects nothing.
       version.initialDeadlineMillis = cluster.nowMillis + cluster.timing.leaseMillis;
     } else if (live == null) {
@@ -207,24 +204,6 @@ public final class DownloadPhase {
                 .anyMatch(server ->
                     (!server.isLive() || server.hasLease(current))
                         && server.allocations.findAllocation(current.buildId) != null));
-  }
-
-  /**
-   * Returns whether the version has a build that is not known to have been live, and reachable
-   * servers have gained no partition from a healthy bucket for half a deadline.
-   */
-  private boolean isUnusable(DatasetVersion version) {
-    return coverageProgress.getStallMillis() > cluster.timing.deadlineMillis / 2
-        && getReachableZones().findAny().isPresent()
-        && getReachableZones()
-            .allMatch(zone ->
-                cluster.nowMillis - zone.lastUnreachableMillis > cluster.timing.deadlineMillis / 2)
-        && version.getTableVersions().stream()
-            .anyMatch(restored ->
-                restored.table.getVersions().stream()
-                    .noneMatch(earlier ->
-                        earlier.buildId.equals(restored.buildId)
-                            && earlier.datasetVersion.wasActivated()));
   }
 
   private boolean isDeadlineUnknown(DatasetVersion version) {

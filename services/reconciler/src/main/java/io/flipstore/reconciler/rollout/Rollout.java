@@ -205,7 +205,7 @@ public final class Rollout {
         next.restartCanaryCheck(cluster.nowMillis);
       }
       CanaryCheck check = new CanaryCheck(cluster, previous, next);
-      next.isJudged |= check.hasEnoughResults();
+      check.recordResults();
       if (next.soakStartMillis == null && check.hasEnoughTraffic()) {
         next.soakStartMillis = cluster.nowMillis;
       }

@@ -34,6 +34,11 @@ public final class Version {
   /** Whether this leader has seen enough canary results of some zone. */
   boolean isJudged;
 
+  /** The sampled keys that the previous version has, and when that count last grew. */
+  long sampledHitCount;
+
+  long lastSampledHitMillis = Timing.DISTANT_PAST;
+
   /** When a restart or an outage last discarded results that the canary check still needed. */
   long checkRestartMillis = Timing.DISTANT_PAST;
 

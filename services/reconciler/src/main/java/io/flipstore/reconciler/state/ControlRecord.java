@@ -20,7 +20,8 @@ public record ControlRecord(
     boolean hasEndpointMarkers,
     boolean hasUnknownLeases,
     List<String> removedServerIds) {
-  public static final ControlRecord EMPTY = new ControlRecord(List.of(), 0, false, false, List.of());
+  public static final ControlRecord EMPTY =
+      new ControlRecord(List.of(), 0, false, false, List.of());
 
   public ControlRecord {
     removedServerIds = requireNonNullElse(removedServerIds, List.of());

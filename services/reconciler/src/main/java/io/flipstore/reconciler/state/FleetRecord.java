@@ -26,6 +26,6 @@ public record FleetRecord(
   }
 
   public ControlRecord toControlRecord() {
-    return new ControlRecord(List.of(), maxLeaseMillis, false, removedServerIds);
+    return new ControlRecord(List.of(), maxLeaseMillis, false, false, removedServerIds);
   }
 }

@@ -38,7 +38,10 @@ public final class CanarySampler implements AutoCloseable {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Shared by all tables. It bounds the extra reads, and the weight of one large batch. */
+  /**
+   * Shared by the tables with lookups. It bounds the extra reads, and the weight of one large
+   * batch.
+   */
   private static final int KEYS_PER_ROUND = 32;
 
   /** No results are reported until this many rounds after the first key, to outlast a burst. */
@@ -46,7 +49,7 @@ public final class CanarySampler implements AutoCloseable {
 
   private static final int MAX_KEY_COUNT = 10_000;
 
-  private record VersionPair(String table, VersionRouting baseline, VersionRouting version) {}
+  record VersionPair(String table, VersionRouting baseline, VersionRouting version) {}
 
   /** {@code keyHashes} has each counted key, so that none counts twice. Only the loop uses it. */
   private record Comparison(CanaryReport report, int roundCount, Set<Long> keyHashes) {}
@@ -98,10 +101,12 @@ public final class CanarySampler implements AutoCloseable {
       comparisons = Map.of();
       return IDLE_INTERVAL;
     }
+    int busyCount =
+        Math.toIntExact(pairs.stream().map(this::getTraffic).filter(this::hasNewLookups).count());
+    int keyCount = Math.ceilDiv(KEYS_PER_ROUND, Math.max(1, busyCount));
     Map<VersionTraffic, Comparison> next = new HashMap<>();
     for (VersionPair pair : pairs) {
-      VersionTraffic traffic =
-          lookupServer.getTraffic(pair.table, pair.version.version(), pair.version.buildId());
+      VersionTraffic traffic = getTraffic(pair);
       Comparison previous = comparisons.get(traffic);
       if (previous == null || previous.report.baselineVersion() != pair.baseline.version()) {
         previous =
@@ -111,8 +116,7 @@ public final class CanarySampler implements AutoCloseable {
       Set<Long> keyHashes = previous.keyHashes;
       KeyHasher hasher = new KeyHasher(pair.version.hashSeed());
       List<byte[]> keys =
-          traffic.requestedKeys.takeSample(
-              keyHashes.size() < MAX_KEY_COUNT ? Math.ceilDiv(KEYS_PER_ROUND, pairs.size()) : 0);
+          traffic.requestedKeys.takeSample(keyHashes.size() < MAX_KEY_COUNT ? keyCount : 0);
       keys.removeIf(key -> keyHashes.contains(hasher.hashKey(key)));
       report =
           report.addCounts(
@@ -131,15 +135,25 @@ public final class CanarySampler implements AutoCloseable {
     return ROUND_INTERVAL;
   }
 
-  /** Returns the two newest activated versions of each table that has more than one. */
-  private static List<VersionPair> findPairs(Routing routing) {
+  private VersionTraffic getTraffic(VersionPair pair) {
+    return lookupServer.getTraffic(pair.table, pair.version.version(), pair.version.buildId());
+  }
+
+  private boolean hasNewLookups(VersionTraffic traffic) {
+    Comparison previous = comparisons.get(traffic);
+    return traffic.getLookupCount() > (previous == null ? 0 : previous.report.lookupCount());
+  }
+
+  /** Returns the two newest activated versions of each table, if their builds differ. */
+  static List<VersionPair> findPairs(Routing routing) {
     List<VersionPair> pairs = new ArrayList<>();
     for (TableRouting table : routing.tables().values()) {
       List<VersionRouting> activated =
           table.versions().stream()
               .filter(version -> version.phase() == VersionPhase.ACTIVATED)
               .toList();
-      if (activated.size() > 1) {
+      if (activated.size() > 1
+          && !activated.get(activated.size() - 2).buildId().equals(activated.getLast().buildId())) {
         pairs.add(
             new VersionPair(
                 table.name(), activated.get(activated.size() - 2), activated.getLast()));

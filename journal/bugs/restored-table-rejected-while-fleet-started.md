@@ -1,0 +1,15 @@
+# A restored table was rejected while its new fleet was starting
+
+**Found by** a model testing the operator's tools (`operator-1`), as a regression of 2efd42b2.
+
+**How it showed.** After a forced restore, too few servers ran for one swap deadline. The intact table was rejected, and was not served when the other servers had started.
+
+**Cause.** Simulation seeds had shown that a restored corrupt build stays pending indefinitely, so 2efd42b2 rejected a build that was never live once nothing had been downloaded for half a deadline.
+A lack of space or of servers' access to the bucket looks the same, and a bucket of 0.3.0 does not say which builds were live.
+
+**Fix.** That rule is removed, because it was worse than the wait. A restored table without a live version waits for its files, `status` names what fails, and a publish or a rollback supersedes it.
+Falling back to the previous build was ruled out: the bucket may lack the newer one's flip, so deleted keys could return.
+
+**Changed test.** After its faults, the simulation now repairs the corrupt file of such a build, and still requires that every swap ends.
+
+**Tests.** `RestoreScenarioTest.interruptedSwapWaitsForServersThatCanDownloadIt`, `publishSupersedesARestoredBuildThatIsCorrupt` and `FaultSimulationTest.restoredCorruptBuildGoesLiveAfterItsRepair`.

@@ -12,7 +12,9 @@ import java.util.Optional;
  * or not at all. Every call blocks, retries transient errors and has a timeout. Thread-safe.
  */
 public interface BlobStore extends AutoCloseable {
-  /** The size limit of every object other than partition files, patches and manifests. */
+  /**
+   * The size limit of every object other than partition files, patches, manifests and snapshots.
+   */
   int MAX_RECORD_BYTES = 1 << 20;
 
   /** Creates a client without sending a request. */

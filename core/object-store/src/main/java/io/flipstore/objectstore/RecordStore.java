@@ -39,8 +39,14 @@ public final class RecordStore {
 
   private final BlobStore store;
   private final ObjectMapper mapper;
+  private final int maxBytes;
 
   public RecordStore(BlobStore store, ObjectMapper mapper) {
+    this(store, mapper, BlobStore.MAX_RECORD_BYTES);
+  }
+
+  public RecordStore(BlobStore store, ObjectMapper mapper, int maxBytes) {
+    this.maxBytes = maxBytes;
     this.store = store;
     this.mapper = mapper;
   }
@@ -60,7 +66,7 @@ public final class RecordStore {
    * @throws UnreadableRecordException if it is corrupt, too large, too old or too new
    */
   public <T> Optional<StoredRecord<T>> readRecord(String key, Class<T> type) throws IOException {
-    byte[] content = store.get(key).orElse(null);
+    byte[] content = store.get(key, maxBytes).orElse(null);
     if (content == null) {
       return Optional.empty();
     }
@@ -92,7 +98,7 @@ public final class RecordStore {
     byte[] content = (" ".repeat(HEADER_BYTES) + fields.toString().substring(1)).getBytes(UTF_8);
     byte[] header = formatHeader(computeChecksum(key, content)).getBytes(UTF_8);
     System.arraycopy(header, 0, content, 0, HEADER_BYTES);
-    UnreadableRecordException.checkSize(key, content, BlobStore.MAX_RECORD_BYTES);
+    UnreadableRecordException.checkSize(key, content, maxBytes);
     return content;
   }
 

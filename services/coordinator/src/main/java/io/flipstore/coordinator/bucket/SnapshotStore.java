@@ -23,6 +23,9 @@ import java.util.regex.Pattern;
 final class SnapshotStore<T> {
   private static final Pattern FILE_NAME = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})\\.json");
 
+  /** After a forced restore, the record of each absent server names every table. */
+  private static final int MAX_SNAPSHOT_BYTES = 64 << 20;
+
   /** The newest snapshot, and one to fall back on if that is damaged. */
   private static final int KEPT_SNAPSHOT_COUNT = 2;
 
@@ -42,7 +45,7 @@ final class SnapshotStore<T> {
     this.store = store;
     this.prefix = prefix;
     this.type = type;
-    records = new RecordStore(store, Json.MAPPER);
+    records = new RecordStore(store, Json.MAPPER, MAX_SNAPSHOT_BYTES);
   }
 
   void writeSnapshot(CommitId commit, T value) throws IOException {

@@ -454,6 +454,11 @@ public final class Reconciler {
     cluster.bucketProblem = problem;
   }
 
+  /** Returns why the last probe of the bucket failed, or null if it succeeded. */
+  public @Nullable String findBucketProblem() {
+    return cluster.bucketProblem;
+  }
+
   public void setSwapLatency(String table, long version, SwapLatency latency) {
     cluster.getTable(table).getVersion(version).setLatency(latency);
   }

@@ -19,8 +19,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class BuildDeleter {
   private static final Logger LOG = LoggerFactory.getLogger(BuildDeleter.class);
+
+  private record BuildKey(String table, BuildId buildId) {}
+
+  /** The manifests of abandoned deletions. A copy of the DELETE request may still arrive. */
+  private final Map<BuildKey, byte[]> uncertainManifests = new ConcurrentHashMap<>();
 
   private final DeletionClaims claims = new DeletionClaims();
   private final LeaderLoop loop;
@@ -51,6 +58,9 @@ public final class BuildDeleter {
 
   void deleteExpiredBuilds(Predicate<String> isTableSelected) throws IOException {
     List<BucketStep> steps = new ArrayList<>();
+    uncertainManifests.keySet().stream()
+        .filter(build -> isTableSelected.test(build.table()))
+        .forEach(build -> steps.add(() -> repairManifest(build)));
     loop.callReconciler(Reconciler::getExpiredBuilds)
         .forEach((table, buildIds) -> {
           if (isTableSelected.test(table)) {
@@ -58,6 +68,19 @@ public final class BuildDeleter {
           }
         });
     BucketStep.runAllSteps(steps);
+  }
+
+  /** Writes the manifest again if a late DELETE has removed it, and the cluster needs the build. */
+  private synchronized void repairManifest(BuildKey build) throws IOException {
+    byte[] manifest = uncertainManifests.get(build);
+    String key = BucketLayout.getManifestKey(build.table(), build.buildId());
+    if (manifest != null
+        && loop.callReconciler(reconciler -> reconciler.getBuildsToKeep(build.table()))
+            .contains(build.buildId())
+        && store.head(key).isEmpty()) {
+      store.put(key, manifest);
+      LOG.warn("Wrote {} again, which a delayed request had deleted", key);
+    }
   }
 
   private void deleteExpiredBuild(String table, BuildId buildId) throws IOException {
@@ -140,10 +163,12 @@ public final class BuildDeleter {
       isConfirmed = claimBuild(table, buildId);
     } finally {
       if (!isConfirmed && manifest.isPresent()) {
+        uncertainManifests.put(new BuildKey(table, buildId), manifest.get());
         store.put(manifestKey, manifest.get());
       }
     }
     if (isConfirmed) {
+      uncertainManifests.remove(new BuildKey(table, buildId));
       repository.deleteBuild(table, buildId);
       LOG.info("Deleted build {} of table {} from the bucket", buildId, table);
     }

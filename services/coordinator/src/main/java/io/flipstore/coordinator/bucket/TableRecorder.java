@@ -9,6 +9,7 @@ import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
@@ -80,7 +81,13 @@ public final class TableRecorder {
             AdminException.Code.BLOB_STORE_ERROR, failureSummary + ". " + failure);
       }
       if (System.nanoTime() - startNanos >= CONFIRMATION_TIMEOUT.toNanos()) {
-        throw new AdminException(AdminException.Code.UNAVAILABLE, failureSummary);
+        // A caller repeats an UNAVAILABLE request, which is of use only if the bucket is just slow.
+        throw loop.callReconciler(reconciler -> Optional.ofNullable(reconciler.findBucketProblem()))
+            .map(problem ->
+                new AdminException(
+                    AdminException.Code.BLOB_STORE_ERROR,
+                    failureSummary + ". The blob store is unavailable: " + problem))
+            .orElseGet(() -> new AdminException(AdminException.Code.UNAVAILABLE, failureSummary));
       }
       LockSupport.parkNanos(CONFIRMATION_POLL_INTERVAL.toNanos());
     }

@@ -31,9 +31,6 @@ final class AdminRoutes {
   /** Below the request timeout of {@code CoordinatorClient}, which repeats the request. */
   private static final Duration PROPAGATION_TIMEOUT = Duration.ofMillis(1200);
 
-  private static final String NOT_RECORDED =
-      ", but a restore would lose that until the bucket records it. Repeat the command";
-
   private final LeaderAccess leader;
   private final AuditLog audit;
 
@@ -69,7 +66,7 @@ final class AdminRoutes {
     Change change = createTableChange(exchange, isFrozen ? "freeze" : "unfreeze", Map.of());
     Object result =
         runCommand(exchange, change, (reconciler, table) -> reconciler.setFrozen(table, isFrozen));
-    confirmTable(change, isFrozen ? "is frozen" : "is no longer frozen");
+    leader.confirmTable(change.target(), isFrozen ? "is frozen" : "is no longer frozen");
     return result;
   }
 
@@ -117,7 +114,7 @@ final class AdminRoutes {
               .recorder()
               .confirmServers(
                   "Command %s has taken effect for server '%s'".formatted(action, id)
-                      + NOT_RECORDED);
+                      + LeaderAccess.NOT_RECORDED);
           return result;
         });
   }
@@ -178,7 +175,7 @@ final class AdminRoutes {
               return policy;
             },
             reconciler -> TablePolicies.getPolicy(reconciler.getState(), change.target()));
-    confirmTable(change, "has the new policy");
+    leader.confirmTable(change.target(), "has the new policy");
     return result;
   }
 
@@ -199,16 +196,8 @@ final class AdminRoutes {
             },
             _ -> new PurgeResult(List.of()));
     leader.requireTerm().purger().restartPurge(change.target());
-    confirmTable(change, "has barred its old builds");
+    leader.confirmTable(change.target(), "has barred its old builds");
     return result;
-  }
-
-  private void confirmTable(Change change, String effect) {
-    leader
-        .requireTerm()
-        .recorder()
-        .confirmTable(
-            change.target(), "Table '%s' %s".formatted(change.target(), effect) + NOT_RECORDED);
   }
 
   private PurgeResult purgeBucket(Exchange exchange) throws Exception {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a route the local term, or relays its request to the leader. Thread-safe. */
 final class LeaderAccess {
+  static final String NOT_RECORDED =
+      ", but a restore would lose that until the bucket records it. Repeat the command";
+
   private static final Duration RELAY_TIMEOUT = Duration.ofMillis(1500);
   private static final int MAX_REQUEST_ID_LENGTH = 64;
   private static final String RELAYED_PARAMETER = "relayed";
@@ -33,6 +36,13 @@ final class LeaderAccess {
   /** Returns the local term, or fails with an error that names the leader. */
   LeaderTerm requireTerm() {
     return roles.findTerm().orElseThrow(this::createNotLeaderError);
+  }
+
+  /** Returns once the bucket records the state of {@code table}. An error names {@code effect}. */
+  void confirmTable(String table, String effect) {
+    requireTerm()
+        .recorder()
+        .confirmTable(table, "Table '%s' %s".formatted(table, effect) + NOT_RECORDED);
   }
 
   /**

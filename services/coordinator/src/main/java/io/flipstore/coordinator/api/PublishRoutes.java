@@ -10,6 +10,7 @@ import io.flipstore.adminapi.admin.UnstageRequest;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.coordinator.leader.CurrentRequest;
 import io.flipstore.protocol.Limits;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import java.util.LinkedHashSet;
@@ -62,16 +63,15 @@ final class PublishRoutes {
 
   private PublishResult publishBuild(Exchange exchange) throws Exception {
     PublishRequest request = exchange.readJson(PublishRequest.class);
-    return audit.applyChange(
+    return publishBuilds(
         exchange,
         Change.createForTable("publish", request.table(), request, Right.PUBLISH),
-        () -> leader.requireTerm().publishes().publishBuilds(request.toDatasetRequest()),
-        this::shouldAudit);
+        request.toDatasetRequest());
   }
 
   private PublishResult publishDataset(Exchange exchange) throws Exception {
     DatasetPublishRequest request = exchange.readJson(DatasetPublishRequest.class);
-    return audit.applyChange(
+    return publishBuilds(
         exchange,
         new Change(
             "publish",
@@ -79,17 +79,42 @@ final class PublishRoutes {
             request,
             Right.PUBLISH,
             List.copyOf(request.builds().keySet())),
-        () -> leader.requireTerm().publishes().publishBuilds(request),
-        this::shouldAudit);
+        request);
+  }
+
+  private PublishResult publishBuilds(
+      Exchange exchange, Change change, DatasetPublishRequest request) throws Exception {
+    PublishResult result =
+        audit.applyChange(
+            exchange,
+            change,
+            () -> leader.requireTerm().publishes().publishBuilds(request),
+            this::shouldAudit);
+    if (result.state() == PublishResult.State.PUBLISHED) {
+      // No publish record has the key of a publish that found its build in an existing version.
+      for (TableRecord table : leader.requireTerm().loop().getCommittedState().tables()) {
+        if (request.builds().containsKey(table.name())
+            && table.versions().stream()
+                .anyMatch(version -> version.aliasKeys().contains(request.idempotencyKey()))) {
+          leader.confirmTable(table.name(), "has taken the idempotency key");
+        }
+      }
+    }
+    return result;
   }
 
   private PublishResult stageBuild(Exchange exchange) throws Exception {
     StageRequest request = exchange.readJson(StageRequest.class);
-    return audit.applyChange(
-        exchange,
-        Change.createForTable("stage", request.table(), request, Right.PUBLISH),
-        () -> leader.requireTerm().publishes().stageBuild(request),
-        this::shouldAudit);
+    PublishResult result =
+        audit.applyChange(
+            exchange,
+            Change.createForTable("stage", request.table(), request, Right.PUBLISH),
+            () -> leader.requireTerm().publishes().stageBuild(request),
+            this::shouldAudit);
+    if (result.state() == PublishResult.State.STAGED) {
+      leader.confirmTable(request.table(), "has staged the build");
+    }
+    return result;
   }
 
   private Object unstageBuild(Exchange exchange) throws Exception {
@@ -97,22 +122,25 @@ final class PublishRoutes {
     audit.requireRight(exchange, Change.createForTable("unstage", table, Map.of(), Right.PUBLISH));
     UnstageRequest request =
         exchange.readOptionalJson(UnstageRequest.class).orElse(new UnstageRequest(null));
-    return audit.applyChange(
-        exchange,
-        Change.createForTable("unstage", table, request, Right.PUBLISH),
-        () ->
-            leader
-                .requireTerm()
-                .loop()
-                .callReconciler(
-                    CurrentRequest.applyOnce(
-                        reconciler -> {
-                          reconciler.unstageBuild(table, request.buildId());
-                          return Map.of();
-                        },
-                        _ -> true,
-                        _ -> Map.of())),
-        _ -> true);
+    Object result =
+        audit.applyChange(
+            exchange,
+            Change.createForTable("unstage", table, request, Right.PUBLISH),
+            () ->
+                leader
+                    .requireTerm()
+                    .loop()
+                    .callReconciler(
+                        CurrentRequest.applyOnce(
+                            reconciler -> {
+                              reconciler.unstageBuild(table, request.buildId());
+                              return Map.of();
+                            },
+                            _ -> true,
+                            _ -> Map.of())),
+            _ -> true);
+    leader.confirmTable(table, "no longer has that build staged");
+    return result;
   }
 
   private PublishResult rollBackTable(Exchange exchange) throws Exception {

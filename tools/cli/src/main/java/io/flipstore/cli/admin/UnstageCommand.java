@@ -1,8 +1,12 @@
 package io.flipstore.cli.admin;
 
 import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.StagedBuildStatus;
 import io.flipstore.protocol.BuildId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -20,16 +24,34 @@ final class UnstageCommand extends TableOrDatasetCommand {
 
   @Override
   void runCommand(CoordinatorClient client) {
-    printReports(mapTables(client, table -> unstageBuild(client, table)), this::formatReport);
+    List<AdminException> failures = new ArrayList<>();
+    Map<String, Report> reports = mapTables(client, table -> unstageBuild(client, table, failures));
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+    printReports(reports, this::formatReport);
   }
 
-  private Report unstageBuild(CoordinatorClient client, String table) {
+  /**
+   * A removal that the bucket cannot record takes effect, and adds its error to {@code failures}.
+   */
+  private Report unstageBuild(
+      CoordinatorClient client, String table, List<AdminException> failures) {
     StagedBuildStatus staged = client.getTableStatus(table).stagedBuild();
-    if (staged == null || (expectedBuildId != null && !staged.buildId().equals(expectedBuildId))) {
-      return new Report(table, null);
+    BuildId buildId =
+        staged == null || (expectedBuildId != null && !staged.buildId().equals(expectedBuildId))
+            ? null
+            : staged.buildId();
+    try {
+      // An unused id removes nothing, but waits until the bucket records an earlier removal.
+      client.unstageBuild(table, buildId == null ? BuildId.createRandom() : buildId);
+    } catch (AdminException e) {
+      if (e.getCode() != AdminException.Code.BLOB_STORE_ERROR) {
+        throw e;
+      }
+      failures.add(e);
     }
-    client.unstageBuild(table, staged.buildId());
-    return new Report(table, staged.buildId());
+    return new Report(table, buildId);
   }
 
   private String formatReport(Report report) {

@@ -15,5 +15,6 @@ not atomic in the bundled blob service. The gate reads these keys, and so does a
 **Test.** `TableRecorderTest` and `RestoreCommandTest`.
 
 **The script.** The script of operator-k8 waits for a leader, and so ends with a harness error: the gate now asks for a restore, as its
-report expects.
+report expects. `RestoreCommandTest` has that case on real processes: an old disk after a freeze, the refusal, and a restore that keeps the freeze.
 That of leads-9 expects `policy` to succeed while its write is held back, which it no longer does. It passes once that exit code is ignored.
+`TableRecorderTest.lateWritesOfAFormerLeaderReplaceNoFreeze` has its late write.

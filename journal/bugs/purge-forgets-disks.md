@@ -17,4 +17,4 @@ tell it from an unmounted one.
 `purgeWaitsForTheDisksThatAForcedRestoreDidWithout` and `serverThatWasDownDuringTheRestoreCannotRejoinAfterItsDecommission`.
 
 **The script.** That of operator-6 expects `drop` to exit with 0 while a server is down, which it no longer does. It passes once that exit
-code is ignored.
+code is ignored. `purgeStillWaitsForDownAndDecommissionedServers` has its case: a drop and a purge while one server is down, and then a restore.

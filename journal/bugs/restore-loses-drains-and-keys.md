@@ -10,6 +10,4 @@
 
 **Test.** `RestoreScenarioTest.drainsAndIdempotencyKeysSurvive` and `RestoreCommandTest`.
 
-**The script.** Its second part rolls back while the bucket is down, and then erases every coordinator and every server. No copy of that
-rollback can exist, unless rollbacks stop working during a bucket outage, which another promise rules out. The script still reports that one
-loss, and `restore --force` now warns of it.
+**The script.** Its second part still reports [one loss for which no fix is possible](rollback-key-lost-in-bucket-outage.md).

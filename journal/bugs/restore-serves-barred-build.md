@@ -15,3 +15,5 @@ dataset's newest version.
 
 **Test.** `RestoreScenarioTest.purgeThatNoServerHasSeenStaysInForce`, `rejectedFirstVersionIsNotServed`,
 `firstVersionThatWasRejectedDuringABucketOutageIsNotServed` and `firstBuildThatWasRolledBackIsNotServedAfterItsSiblingIsDropped`.
+
+**The scripts.** All three pass. That of leads-1 had not been run when the fix was made; `rejectedFirstVersionIsNotServed` has its case.

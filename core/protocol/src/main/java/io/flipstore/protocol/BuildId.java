@@ -13,6 +13,25 @@ public record BuildId(long value) implements Comparable<BuildId> {
     return new BuildId(new SecureRandom().nextLong());
   }
 
+  /**
+   * Returns an id with 32 random bits and a 32-bit fingerprint of {@code idempotencyKey}. A publish
+   * record of release 0.3.0 has no key, but has the id.
+   */
+  public static BuildId createRandomForKey(String idempotencyKey) {
+    return addKeyFingerprint(new SecureRandom().nextInt(), idempotencyKey);
+  }
+
+  /** Returns whether {@link #createRandomForKey} can return this id for {@code idempotencyKey}. */
+  public boolean hasKeyFingerprint(String idempotencyKey) {
+    return equals(addKeyFingerprint((int) (value >>> Integer.SIZE), idempotencyKey));
+  }
+
+  private static BuildId addKeyFingerprint(int salt, String idempotencyKey) {
+    byte[] text = (salt + "/" + idempotencyKey).getBytes(StandardCharsets.UTF_8);
+    int fingerprint = ByteBuffer.wrap(Digests.createSha256().digest(text)).getInt();
+    return new BuildId(((long) salt << Integer.SIZE) | Integer.toUnsignedLong(fingerprint));
+  }
+
   /** Parses the result of {@link #toString()}. */
   public static BuildId parse(String text) {
     if (text.length() != DIGIT_COUNT || !text.chars().allMatch(HexFormat::isHexDigit)) {

@@ -38,7 +38,15 @@ public final class TableBuilder {
    * @throws InputException if rows are malformed or a key has different values
    */
   public Manifest build(String table, RecordSource source) throws IOException {
-    BuildId buildId = Objects.requireNonNullElseGet(settings.buildId(), BuildId::createRandom);
+    return build(table, source, BuildId.createRandom());
+  }
+
+  /**
+   * Like {@link #build(String, RecordSource)}, with {@code randomId} unless the settings have an
+   * id.
+   */
+  public Manifest build(String table, RecordSource source, BuildId randomId) throws IOException {
+    BuildId buildId = Objects.requireNonNullElse(settings.buildId(), randomId);
     BaseBuild base =
         BaseBuild.findBase(
             new BuildRepository(store), table, buildId, settings.base(), settings.hashSeed());

@@ -233,6 +233,7 @@ final class DatasetRestorer {
     if (source != null) {
       records.add(republishVersion(table, source.getPublication(table)));
     }
+    warnOfMissingManifests(table, purgedBuilds);
     StagedBuildRecord staged = findStagedBuild(table, source, purgedBuilds);
     Snapshot<TableHistory> history = table.witness.history();
     StagedBuildRecord storedStaged = history == null ? null : history.value().stagedBuild();
@@ -265,6 +266,19 @@ final class DatasetRestorer {
             ? failuresByTable.get(table.name)
             : table.witness.settings().failedPublish(),
         List.of());
+  }
+
+  private void warnOfMissingManifests(WitnessedTable table, Set<BuildId> purgedBuilds) {
+    for (BuildId buildId : table.getRetainedBuildsWithoutManifest()) {
+      warnings.accept(
+          "Build %s of table %s has no manifest, so %s"
+              .formatted(
+                  buildId,
+                  table.name,
+                  purgedBuilds.contains(buildId)
+                      ? "it counts as purged by a leader of a release up to 0.3.0, which records no purge"
+                      : "a rollback to it has only the servers' copies"));
+    }
   }
 
   private void warnOfLostKeys(WitnessedTable table, long highestStoredVersion) {

@@ -3,11 +3,14 @@ package io.flipstore.reconciler;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.TaggedFields;
+import io.flipstore.protocol.routing.UnrecordedRollback;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.membership.Server;
@@ -17,6 +20,7 @@ import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.reconciler.state.VersionRecord;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -145,9 +149,28 @@ final class RoutingBuilder {
   /** Clients learn a table's dataset only once its own version numbers are no longer served. */
   private static TaggedFields createTableFields(Table table) {
     String dataset = table.getDataset().findExplicitName();
-    return dataset == null || table.isJoining()
-        ? TaggedFields.EMPTY
-        : TaggedFields.EMPTY.withValue(TableRouting.DATASET, dataset);
+    return TaggedFields.EMPTY
+        .withValue(TableRouting.DATASET, dataset == null || table.isJoining() ? "" : dataset)
+        .withValue(TableRouting.UNRECORDED_ROLLBACKS, findUnrecordedRollbacks(table));
+  }
+
+  private static List<UnrecordedRollback> findUnrecordedRollbacks(Table table) {
+    return table.toRecord().versions().stream()
+        .filter(version ->
+            version.publication().kind() == VersionKind.ROLLBACK
+                && version.outcome() != SwapOutcome.REJECTED
+                && !version.flags().contains(VersionRecord.Flag.RECORDED))
+        .map(VersionRecord::publication)
+        .filter(rollback ->
+            rollback.version() > table.toRecord().droppedVersion()
+                && !rollback.idempotencyKey().isEmpty())
+        .map(rollback ->
+            new UnrecordedRollback(
+                rollback.version(),
+                rollback.build().buildId(),
+                requireNonNullElse(rollback.dataset(), ""),
+                UnrecordedRollback.digestKey(rollback.idempotencyKey())))
+        .toList();
   }
 
   private static VersionPhase getPhase(Version version) {

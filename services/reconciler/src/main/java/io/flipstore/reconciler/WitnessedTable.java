@@ -7,6 +7,7 @@ import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.UnrecordedRollback;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.TableWitness.RecordedVersion;
@@ -24,6 +25,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +95,18 @@ final class WitnessedTable {
 
   /** Adds the versions that only the servers know. Call it after the last {@link #addRecord}. */
   void addRoutedVersions() {
+    for (UnrecordedRollback rollback :
+        getRouting().fields().getValue(TableRouting.UNRECORDED_ROLLBACKS)) {
+      if (!publications.containsKey(rollback.version())) {
+        addPublication(
+            describeRepeatedBuild(
+                rollback.version(),
+                rollback.buildId(),
+                rollback.issuingDataset(),
+                VersionKind.ROLLBACK,
+                rollback.keyDigest()));
+      }
+    }
     for (VersionRouting version : getRouting().versions()) {
       Publication known = publications.get(version.version());
       if (version.isPublished()
@@ -146,12 +161,18 @@ final class WitnessedTable {
         && publications.ceilingKey(witness.highestVersion()) == null;
   }
 
-  /**
-   * Returns the builds that a purge has barred. Releases up to 0.3.0 record no purge, but nothing
-   * else deletes a build that servers retain.
-   */
+  /** Returns the builds that a purge has barred. */
   Set<BuildId> getPurgedBuilds() {
-    Set<BuildId> builds = new HashSet<>();
+    Set<BuildId> builds = getRecordedPurges();
+    getRetainedBuildsWithoutManifest().stream().filter(this::isPurgeInferred).forEach(builds::add);
+    return builds;
+  }
+
+  /**
+   * Returns the builds that servers hold only for a rollback, unless the history has their purge.
+   */
+  Set<BuildId> getRetainedBuildsWithoutManifest() {
+    Set<BuildId> builds = new TreeSet<>();
     List<VersionRouting> routed = getRouting().versions();
     routed.stream()
         .map(VersionRouting::buildId)
@@ -160,10 +181,25 @@ final class WitnessedTable {
     routed.stream()
         .filter(version -> version.phase() != VersionPhase.RETAINED)
         .forEach(version -> builds.remove(version.buildId()));
-    storedVersions.values().stream()
-        .filter(version -> version.flags().contains(Flag.PURGED))
-        .forEach(version -> builds.add(version.publication().build().buildId()));
+    builds.removeAll(getRecordedPurges());
     return builds;
+  }
+
+  /**
+   * Returns whether a leader of a release up to 0.3.0, which records no purge, may have deleted the
+   * manifest. Every later leader writes a history in its term, and none deletes a publish record.
+   */
+  private boolean isPurgeInferred(BuildId buildId) {
+    return Routing.getEpoch(getHistoryRevision()) < Routing.getEpoch(routing.revision())
+        && witness.records().stream()
+            .anyMatch(record -> buildId.equals(record.datasetBuilds().get(name)));
+  }
+
+  private Set<BuildId> getRecordedPurges() {
+    return storedVersions.values().stream()
+        .filter(version -> version.flags().contains(Flag.PURGED))
+        .map(version -> version.publication().build().buildId())
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Returns the staged build according to the newer of the history and the routing. */
@@ -204,24 +240,32 @@ final class WitnessedTable {
 
   /** A publish is routed only once it has a record, so this version repeats an earlier build. */
   private Publication describeRoutedVersion(VersionRouting version) {
-    String issuer = version.fields().getValue(VersionRouting.ISSUING_DATASET);
-    String issuingDataset = issuer.isEmpty() ? null : issuer;
-    VersionKind kind =
+    return describeRepeatedBuild(
+        version.version(),
+        version.buildId(),
+        version.fields().getValue(VersionRouting.ISSUING_DATASET),
         version.fields().getValue(VersionRouting.IS_URGENT)
             ? VersionKind.ROLLBACK
-            : VersionKind.RESTORE;
-    return publications.headMap(version.version(), false).reversed().values().stream()
-        .filter(earlier -> earlier.build().buildId().equals(version.buildId()))
+            : VersionKind.RESTORE,
+        "");
+  }
+
+  /** {@code issuer} is the dataset that issued {@code number}, or empty for a lone table. */
+  private Publication describeRepeatedBuild(
+      long number, BuildId buildId, String issuer, VersionKind kind, String idempotencyKey) {
+    String issuingDataset = issuer.isEmpty() ? null : issuer;
+    return publications.headMap(number, false).reversed().values().stream()
+        .filter(earlier -> earlier.build().buildId().equals(buildId))
         .findFirst()
         .map(earlier ->
-            earlier.copyToVersion(issuingDataset, version.version(), kind, "", epochMillis))
+            earlier.copyToVersion(issuingDataset, number, kind, idempotencyKey, epochMillis))
         .orElseGet(() ->
             new Publication(
                 name,
-                version.version(),
-                summarizeBuild(version.buildId()),
-                VersionKind.PUBLISH,
-                "",
+                number,
+                summarizeBuild(buildId),
+                idempotencyKey.isEmpty() ? VersionKind.PUBLISH : kind,
+                idempotencyKey,
                 false,
                 null,
                 epochMillis,

@@ -9,6 +9,7 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
@@ -81,7 +82,28 @@ final class WitnessedVersion {
     }
     boolean isRetired =
         stored.stage() == VersionState.RETAINED || stored.stage() == VersionState.REMOVED;
-    return isRetired && storedRevision > routing.revision() ? stored.stage() : VersionState.ACTIVE;
+    if (isRetired && storedRevision > routing.revision()) {
+      return stored.stage();
+    }
+    return tables.stream().anyMatch(this::hasUnroutedFlip)
+        ? VersionState.RETAINED
+        : VersionState.ACTIVE;
+  }
+
+  /**
+   * Returns whether a newer history has activated a successor that the routing does not announce. A
+   * flip follows the announcement to a quorum, so clients may have read that successor.
+   */
+  private boolean hasUnroutedFlip(WitnessedTable table) {
+    return table.getHistoryRevision() > routing.revision()
+        && table.storedVersions.values().stream()
+            .filter(later -> !later.activatedAtMillis().isEmpty())
+            .map(later -> later.publication().version())
+            .filter(laterNumber -> laterNumber > number)
+            .anyMatch(laterNumber -> {
+              VersionRouting routed = table.getRouting().findVersion(laterNumber);
+              return routed == null || !routed.isAnnounced();
+            });
   }
 
   List<WitnessedTable> getUndroppedTables() {

@@ -3,9 +3,14 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.state.TableRecord;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -13,7 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MixedReleaseRestoreTest extends ScenarioFixture {
   @Test
   void restoreNamesTheVersionsWhoseKeysAreLost() {
-    restoreAfterReleasedPublish();
+    restoreAfterReleasedPublish(BuildId.createRandom());
 
     assertThat(cluster.restoreWarnings)
         .singleElement()
@@ -22,20 +27,33 @@ class MixedReleaseRestoreTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail("A leader of release 0.3.0 stores idempotency keys only on the coordinators")
+  void retriedPushFindsItsVersionByTheBuildId() {
+    restoreAfterReleasedPublish(BuildId.createRandomForKey("monday"));
+
+    assertThat(getReconciler().findPublish(Set.of(TABLE), "monday"))
+        .isNotNull()
+        .extracting(PublishResult::version)
+        .isEqualTo(2L);
+    assertThat(getReconciler().findPublish(Set.of(TABLE), "wednesday")).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Only the lost disks had the key of a build that 'push' of this release did not make")
   void retryReportsTheVersionThatAReleasedLeaderAccepted() {
-    PublishRequest request = restoreAfterReleasedPublish();
+    PublishRequest request = restoreAfterReleasedPublish(BuildId.createRandom());
 
     assertThat(cluster.publishBuild(request).version()).isEqualTo(2);
   }
 
-  private PublishRequest restoreAfterReleasedPublish() {
+  private PublishRequest restoreAfterReleasedPublish(BuildId buildId) {
     swapTo(createSmallBuild());
     cluster.scheduler.runFor(2_000);
     Snapshot<TableRecord> history = cluster.blobStore.tableSnapshots.get(TABLE);
     cluster.blobStore.hasOnlyReleasedRecords = true;
-    PublishRequest request =
-        new PublishRequest(TABLE, createSmallBuild().buildId(), false, "monday", null);
+    cluster.blobStore.addBuild(
+        new BuildDescription(buildId, 0, 1, 1_000, 0, "key", List.of("value"), List.of(1_000L)));
+    PublishRequest request = new PublishRequest(TABLE, buildId, false, "monday", null);
     assertOutcome(cluster.publishBuild(request).version(), SwapOutcome.LIVE);
     swapTo(createSmallBuild());
     cluster.scheduler.runFor(2_000);

@@ -446,7 +446,6 @@ class RestoreScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail("The routing does not carry idempotency keys")
   void rollbackDuringABucketOutageKeepsItsKey() {
     BuildId target = swapToBuilds(3).get(1);
     cluster.blobStore.isDown = true;

@@ -143,6 +143,11 @@ final class SimulatedServer {
     canaryReports.clear();
   }
 
+  /** Gives the stopped server the identity of the data directory of {@code original}. */
+  void copyDiskId(SimulatedServer original) {
+    diskId = original.diskId;
+  }
+
   void replaceDisk() {
     disk.deleteAllFiles();
     diskId = cluster.random.nextLong();

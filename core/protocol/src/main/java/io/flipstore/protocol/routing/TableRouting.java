@@ -19,6 +19,11 @@ public record TableRouting(
   /** The source of {@link #getDataset()}; absent for a table that is a dataset of its own. */
   public static final TaggedField<String> DATASET = TaggedField.ofString(1);
 
+  /** In ascending order. Coordinators up to release 0.3.0 leave it empty. */
+  public static final TaggedField<List<UnrecordedRollback>> UNRECORDED_ROLLBACKS =
+      new TaggedField<>(
+          2, List.of(), UnrecordedRollback::writeRollbacks, UnrecordedRollback::readRollbacks);
+
   public TableRouting {
     activeVersions = SortedMaps.copyOf(activeVersions);
     versions = List.copyOf(versions);

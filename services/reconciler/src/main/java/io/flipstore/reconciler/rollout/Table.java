@@ -103,6 +103,10 @@ public final class Table {
     return versions.values().stream()
         .filter(version -> !key.isEmpty() && version.hasIdempotencyKey(requestKind, key))
         .findFirst()
+        .or(() ->
+            versions.reversed().values().stream()
+                .filter(version -> requestKind == VersionKind.PUBLISH && version.hasLostKey(key))
+                .findFirst())
         .orElse(null);
   }
 

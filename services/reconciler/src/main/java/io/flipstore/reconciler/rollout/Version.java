@@ -4,6 +4,7 @@ import io.flipstore.adminapi.status.SwapLatency;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.UnrecordedRollback;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.state.Publication;
@@ -95,10 +96,23 @@ public final class Version {
   /** {@code requestKind} is PUBLISH or ROLLBACK. Each has its own keys. */
   boolean hasIdempotencyKey(VersionKind requestKind, String key) {
     return requestKind == VersionKind.ROLLBACK
-        ? publication.kind() == requestKind && publication.idempotencyKey().equals(key)
+        // A restore from the routing has only the digest of a rollback's key.
+        ? publication.kind() == requestKind
+            && List.of(key, UnrecordedRollback.digestKey(key))
+                .contains(publication.idempotencyKey())
         : aliasKeys.contains(key)
             || (publication.kind() != VersionKind.ROLLBACK
                 && publication.idempotencyKey().equals(key));
+  }
+
+  /**
+   * Returns whether a restore has lost the key of this publish, and its build id names {@code key}.
+   */
+  boolean hasLostKey(String key) {
+    return publication.kind() == VersionKind.PUBLISH
+        && !publication.isCarried()
+        && publication.idempotencyKey().isEmpty()
+        && buildId.hasKeyFingerprint(key);
   }
 
   boolean canAddAliasKey() {

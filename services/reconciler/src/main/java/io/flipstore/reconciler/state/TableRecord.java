@@ -79,6 +79,11 @@ public record TableRecord(
     return failure == null || isServed(failure.buildId()) ? null : failure;
   }
 
+  /** Returns whether a rejection of {@code buildId} would clear {@link #findFailedPublish}. */
+  public boolean hidesFailedPublish(BuildId buildId) {
+    return isServed(buildId) && findFailedPublish() != null;
+  }
+
   private @Nullable PublishRejection findFailedSwap() {
     return versions.reversed().stream()
         .filter(version ->

@@ -1,13 +1,18 @@
 package io.flipstore.integration.coordinator;
 
 import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.localcluster.LocalCluster;
+import io.flipstore.objectstore.BlobInfo;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.runtime.Json;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -32,6 +37,7 @@ class RestoreCommandTest {
   void oldDiskIsDetectedAndTheRestoreKeepsEveryChange(@TempDir Path oldDisk) throws Exception {
     Path firstInput = CLUSTER.writeCsv(Map.of("key", "first"));
     CLUSTER.runInProcess("push scores --wait --idempotency-key run-1", firstInput).assertSuccess();
+    assertThat(client.getVersionStatus("scores", 1).buildId().hasKeyFingerprint("run-1")).isTrue();
     CLUSTER.pushTable("scores", Map.of("key", "second"));
     Path disk = nodes.getDataDirectory(COORDINATOR_ID);
     nodes.pauseNode(COORDINATOR_ID);
@@ -75,12 +81,33 @@ class RestoreCommandTest {
                 CLUSTER.runInProcess("build other --json", firstInput).assertSuccess().stdout())
             .get("build_id")
             .asText();
+    CLUSTER.runInProcess("stage other", buildId).assertSuccess();
+    assertThat(readSnapshots("other")).contains(buildId);
+    String liveBuildId = client.getVersionStatus("other", 1).buildId().toString();
+    CLUSTER.runInProcess("publish other --idempotency-key alias-key", liveBuildId).assertSuccess();
+    assertThat(readSnapshots("other")).contains("alias-key");
     nodes.killNode(BLOB_SERVICE_ID);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(CLUSTER.runInProcess("unstage other").assertExitCode(1).stderr())
+          .contains("no longer has that build staged, but");
+    }
     CLUSTER.runInProcess("publish other --timeout 2s", buildId).assertExitCode(1);
     assertThat(CLUSTER.runInProcess("purge other --yes").assertExitCode(1).stderr())
         .contains("is still served");
     assertThat(CLUSTER.runInProcess("freeze").assertExitCode(1).stderr())
-        .contains("Table 'other' is frozen, but", "Table 'scores' is frozen, but");
+        .contains("Table 'other' is frozen, but", "Table 'scores' is frozen, but")
+        .doesNotContain("No coordinator leader answered");
     assertThat(client.getStatus().tables()).hasSize(2).allMatch(table -> table.isFrozen());
+  }
+
+  /** Returns the snapshots of {@code table} that the bucket has when the call starts. */
+  private String readSnapshots(String table) throws IOException {
+    StringBuilder text = new StringBuilder();
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      for (BlobInfo object : store.list(BucketLayout.getSnapshotsPrefix(table))) {
+        store.get(object.key()).ifPresent(bytes -> text.append(new String(bytes, UTF_8)));
+      }
+    }
+    return text.toString();
   }
 }

@@ -28,7 +28,9 @@ final class PushCommand extends AdminCommand {
       buildId = earlier.get().buildId();
       output.printProgress("Skipped the build: the idempotency key belongs to build " + buildId);
     } else {
-      Manifest manifest = build.runBuild(config.loadStoreSettings());
+      Manifest manifest =
+          build.runBuild(
+              config.loadStoreSettings(), BuildId.createRandomForKey(key.idempotencyKey()));
       buildId = manifest.buildId();
       output.printProgress(BuildSummary.of(manifest).formatText());
     }

@@ -83,6 +83,11 @@ public final class BuildOptions {
 
   /** Builds the table into the blob store, with progress on standard error. */
   public Manifest runBuild(BlobStoreSettings storeSettings) throws IOException {
+    return runBuild(storeSettings, BuildId.createRandom());
+  }
+
+  /** Like {@link #runBuild(BlobStoreSettings)}, with {@code randomId} as the default build id. */
+  public Manifest runBuild(BlobStoreSettings storeSettings, BuildId randomId) throws IOException {
     BuildSettings settings = createSettings();
     try (BlobStore store = BlobStore.open(storeSettings);
         RecordSource source =
@@ -91,7 +96,7 @@ public final class BuildOptions {
                 storeSettings,
                 () -> new BuildRepository(store).readPublishedManifest(table.getName()));
         ProgressPrinter progress = ProgressPrinter.create(command)) {
-      return new TableBuilder(store, settings, progress).build(table.getName(), source);
+      return new TableBuilder(store, settings, progress).build(table.getName(), source, randomId);
     }
   }
 

@@ -1,0 +1,149 @@
+package io.flipstore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.Snapshot;
+import io.flipstore.reconciler.state.TableRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Facts that only one of a restore's sources has, or that one of them contradicts. */
+class RestoredFactsScenarioTest extends ScenarioFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackTargetWithoutAManifestIsKept(boolean isBucketOld) {
+    swapToSmallBuild();
+    Snapshot<TableRecord> oldHistory = cluster.blobStore.tableSnapshots.get(TABLE);
+    cluster.electLeader();
+    cluster.scheduler.runFor(5_000);
+    BuildId target = swapToSmallBuild();
+    swapToSmallBuild();
+    cluster.blobStore.deletedBuilds.add(target);
+    if (isBucketOld) {
+      cluster.blobStore.tableSnapshots.put(TABLE, oldHistory);
+      cluster.blobStore.publishRecords.get(TABLE).tailMap(1L, false).clear();
+    }
+
+    cluster.restoreFromWitnesses();
+    assertThat(getReconciler().getBuildsToKeep(TABLE)).contains(target);
+    cluster.scheduler.runFor(3 * MINUTE_MILLIS);
+
+    assertThat(cluster.restoreWarnings).anyMatch(text -> text.contains(target.toString()));
+    assertThat(rollBack(null).buildId()).isEqualTo(target);
+  }
+
+  @Test
+  void purgeThatIsInferredFromAReleasedBucketIsNamed() {
+    cluster.blobStore.hasOnlyReleasedRecords = true;
+    BuildId purged = swapToSmallBuild();
+    swapToSmallBuild();
+    cluster.blobStore.deletedBuilds.add(purged);
+
+    cluster.restoreFromWitnesses();
+
+    assertThat(cluster.restoreWarnings)
+        .anyMatch(text -> text.contains(purged.toString()) && text.contains("purged"));
+  }
+
+  @Test
+  void everyRollbackOfABucketOutageKeepsItsKey() {
+    BuildId first = swapToSmallBuild();
+    BuildId second = swapToSmallBuild();
+    cluster.blobStore.isDown = true;
+    RollbackRequest request = new RollbackRequest(TABLE, null, "key");
+    assertOutcome(cluster.requestRollback(request).version(), SwapOutcome.LIVE);
+    rollBack(2L);
+    rollBack(1L);
+    rollBack(2L);
+    cluster.scheduler.runFor(2_000);
+    assertThat(cluster.committedRouting.tables().get(TABLE).findVersion(3)).isNull();
+
+    for (int restore = 0; restore < 2; restore++) {
+      cluster.restoreFromWitnesses();
+      cluster.scheduler.runFor(MINUTE_MILLIS);
+    }
+
+    PublishResult retry = cluster.requestRollback(request);
+    assertThat(retry.version()).isEqualTo(3);
+    assertThat(retry.buildId()).isEqualTo(first);
+    assertThat(cluster.committedRouting.tables().get(TABLE).versions().getLast().buildId())
+        .isEqualTo(second);
+  }
+
+  @Test
+  void routingFromBeforeAFlippedSwapDoesNotActivateItsPredecessor() {
+    swapToSmallBuild();
+    SimulatedServer outdated = cluster.servers.getFirst();
+    Routing outdatedRouting = outdated.routing;
+    outdated.killProcess();
+    cluster.scheduler.runFor(10_000);
+    waitUntilActive("a", cluster.startSwap(TABLE, createSmallBuild()));
+    cluster.blobStore.writeSnapshots(cluster.committedState, cluster.committedRouting.revision());
+    cluster.blobStore.isDown = true;
+    assertOutcome(2, SwapOutcome.LIVE);
+    cluster.servers.forEach(SimulatedServer::killProcess);
+    outdated.startProcess();
+    outdated.routing = outdatedRouting;
+    cluster.blobStore.isDown = false;
+
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(200);
+
+    assertThat(cluster.committedRouting.tables().get(TABLE).findVersion(1).phase())
+        .isEqualTo(VersionPhase.RETAINED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishOfTheServedBuildDoesNotHideAFailedPublish(boolean isRefused) {
+    BuildId served = swapToSmallBuild();
+    getReconciler().setFrozen(TABLE, true);
+    assertThat(requestPublish(TABLE, createSmallBuild()).state())
+        .isEqualTo(PublishResult.State.REJECTED);
+    getReconciler().setFrozen(TABLE, isRefused);
+
+    assertThat(cluster.publishBuild(new PublishRequest(TABLE, served, false, "key", null)).state())
+        .isEqualTo(isRefused ? PublishResult.State.REJECTED : PublishResult.State.PUBLISHED);
+
+    assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, false))
+        .hasMessageContaining("is still served");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "A copy of a data directory has the identity of the original, as a moved disk has")
+  void purgeWaitsForTheOriginalOfACopiedDataDirectory() {
+    swapToSmallBuild();
+    SimulatedServer original = cluster.servers.getFirst();
+    original.killProcess();
+    SimulatedServer copy = cluster.addServer(original.id, original.zone);
+    copy.killProcess();
+    copy.copyDiskId(original);
+    copy.startProcess();
+    cluster.scheduler.runFor(20_000);
+    swapToSmallBuild();
+
+    getReconciler().purgeTable(TABLE, false);
+    cluster.scheduler.runFor(10_000);
+
+    assertThat(getTableStatus().purgePendingServerIds()).isNotEmpty();
+  }
+
+  private BuildId swapToSmallBuild() {
+    BuildDescription build = createSmallBuild();
+    swapTo(build);
+    cluster.scheduler.runFor(2_000);
+    return build.buildId();
+  }
+}

@@ -12,4 +12,4 @@ Node and the JVM also replace undecodable bytes of a command line with U+FFFD, s
 
 **Cost.** One more pass over the characters of a `String` key; not measured.
 
-**Tests.** `CallArgumentTest` and `ExampleRobustnessTest`.
+**Tests.** `CallArgumentTest` and `ExampleRobustnessTest`. The first fails without the check in `Keys`, and the second with the examples of 0.3.0.

@@ -23,4 +23,4 @@ The wait also blocked the next publish until the deadline (`client-2`), and no l
 A publish stays pending, for at most its deadline, while most servers of a zone are down or cut off, even if the rest cover the zone. Its flips are not delayed.
 A rollback is an emergency and does not wait; its outcome already names an unreachable zone.
 
-**Tests.** `StaleStartTest` and `ZoneMajorityScenarioTest`.
+**Tests.** `StaleStartTest` and `ZoneMajorityScenarioTest`. The first fails without the client's wait. Five cases of the second fail without the leader's wait, and the sixth if that wait blocks the next publish.

@@ -23,4 +23,11 @@ A sidecar could start from those, and read the expired version after a later ove
 **Cost.** A sidecar that starts under an override, after the granted leases have ended, stays unready, even with an intact floor file: an old file looks the same.
 The operator can waive version order. The fix needs both the servers and the gateway to be upgraded.
 
-**Tests.** `StaleStartTest`, `RoutingValidityTest` and `ServerWitnessesTest`.
+**Tests.** Each fails when its part of the fix is disabled.
+
+| Disabled part | Test that fails |
+|---|---|
+| The sidecar matches by id, skips overrides, and refuses downloading tables | Three cases of `StaleStartTest`, one for each |
+| The age code of an override | `RoutingValidityTest` |
+| The server derives the codes from its granted leases | `RoutingAgeTest`, added because `RoutingValidityTest` still passed |
+| The start gate takes the ids from the answers | `WitnessQueryTest`, added because `ServerWitnessesTest` still passed |

@@ -16,4 +16,6 @@ The limit is not the 450 ms of new lookups. A sent lookup is answered as soon as
 
 **Cost.** A lookup with a long timeout of its own no longer outlasts a pause of all its replicas. With the default timeout, an answer is lost if it would have come after 790 ms of silence of all replicas.
 
+The rule at first also failed lookups behind slow disks; see slow-disks-fail-lookups-early.md.
+
 **Test.** `SilentServerTest`.

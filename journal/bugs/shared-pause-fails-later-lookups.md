@@ -26,8 +26,24 @@ The dip's figures are not comparable between rows: congestion after the pause se
 A sparse client that hears nothing cannot tell a shared pause from the loss of two zones, and needs those hedges in the second case. The rule for late answers alone was not tried.
 The model has no retransmissions, so it should get them before the next attempt.
 
-**Large clusters.** The failures at the start of about 1,000 servers, and after an early zone failure, were not tried again on real processes. The model shows both.
-A client also exceeds its connection bound while its fallback groups are down; keeping the bound would fail lookups that a replica can answer.
+**Second attempt.** Two more rules, each alone, in the model with 600 clients and 4,500 lookups a second. The pause had five seeds, and the dip six. Neither rule was kept.
+
+| Client | Failed after the pause | Failed share of the dip's ten seconds |
+|---|---|---|
+| Unchanged | 437 to 526 | 22% to 24% |
+| No hedge while the last answer was about as late, and no later lookup was answered | 437 to 526 | 21% to 23% |
+| New lookups are sent until the silence has lasted 790 ms, not 450 ms | 0 | 24% to 27% |
+
+These runs had an early form of the ping of slow-disks-fail-lookups-early.md, which costs about three points in the dip.
+The second rule ends the model's failures after the pause, but makes the dip worse, and delays the documented fast failure. The two goals conflict: in the model, the first reply to any client
+comes about 507 ms after the pause began (400 ms, and then the queued requests), which a client cannot tell from 450 ms of silence of all replicas.
+
+A trace of the dip shows two further causes. The model's link serves a packet at the rate of the time when it was queued, so its dip lasts almost two seconds and the round trip exceeds the timeout.
+About 1,200 lookups also time out after the link's queue has fallen below 150 ms, probably because they wait behind windows that have shrunk to one slot. That is the next rule to try.
+
+**Large clusters.** The failures at the start of about 1,000 servers, and after an early zone failure, were not tried again on real processes. The model shows both, and by calculation no order of handshakes can pass its two tests.
+Its hosts can do the work of 22,500 lookups a second, and a handshake costs 30. The lookups after ten seconds need about 15,600 connections, which take 21 s.
+The own zones and one fallback group for all 60 clients take 54 s, and the zone fails at 40 s. A fix needs cheaper handshakes or fewer connections.
 
 **Tests.** `ManyClientsLimitsTest` has the strict limits as expected failures. `SharedSlowdownTest` has its recovery limit of 1.5 s again for 3 and 600 clients.
 With 2,001, one of three seeds fails two later lookups.
@@ -39,4 +55,4 @@ The verdicts are model-labelled, by a model that did not write the test.
 | Change | Verdict |
 |---|---|
 | One server per zone in place of more | Accepted. With more servers, the detection of isolation could pass the test without the rule that it is for |
-| 15 s without load before the second pause | Weaker than the promise, since time refills the retry budget. Without the wait, 123 of 1,000 lookups are still pending after 5 ms. That form is now an expected failure |
+| 15 s without load before the second pause | Weaker than the promise, since time refills the retry budget. Without the wait, 123 of 1,000 lookups are still pending after 5 ms. That form is `ManyClientsLimitsTest.failsFastInAPauseThatDirectlyFollowsLateAnswers` |

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.internal.transport.ConnectionPool;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -49,15 +50,9 @@ class ManyClientsLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("Late answers empty the retry budget, so the other replicas are tested later")
   void failsFastInAPauseThatDirectlyFollowsLateAnswers() {
     int load = 1000;
-    QueueingModel model = new QueueingModel(1, 1, 10 * load, 1, SEED);
-    model.runLoad(load, 1, 1);
-    long resumeNanos = model.nowNanos + 3 * SECOND;
-    model.servers.forEach(server -> server.pausedUntilNanos = resumeNanos);
-    model.runLoad(load, 1, 0.1);
-    model.runUntil(resumeNanos + 100 * MILLISECOND);
+    QueueingModel model = createModelAfterLateAnswers(load);
 
     model.servers.forEach(server -> server.pausedUntilNanos = model.nowNanos + 20 * SECOND);
     model.sendRequests(load, 1, 0.8);
@@ -65,6 +60,17 @@ class ManyClientsLimitsTest {
     model.runUntil(model.nowNanos + 5 * MILLISECOND);
 
     assertThat(endedLookups.size()).isEqualTo(load);
+  }
+
+  @Test
+  void busyClientLeavesAZoneThatStopsDirectlyAfterLateAnswers() {
+    assertFailoverAfterLateAnswers(/* loadPerClient= */ 100);
+  }
+
+  @Test
+  @ExpectedToFail("Only time restores the retry budget of a client with few lookups")
+  void sparseClientLeavesAZoneThatStopsDirectlyAfterLateAnswers() {
+    assertFailoverAfterLateAnswers(/* loadPerClient= */ 7.5);
   }
 
   @Test
@@ -87,16 +93,42 @@ class ManyClientsLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("A client exceeds the bound rather than fail lookups that a replica can answer")
   void keepsItsConnectionBoundWhileItsFallbackGroupsAreDown() {
+    assertConnectionBound(server -> server.isUnresponsive = true);
+  }
+
+  @Test
+  @ExpectedToFail("A client keeps its connections to paused servers, to learn when they resume")
+  void keepsItsConnectionBoundWhileItsFallbackGroupsArePaused() {
+    assertConnectionBound(server -> server.pausedUntilNanos = 60 * SECOND);
+  }
+
+  private static void assertConnectionBound(Consumer<ModelServer> fault) {
     QueueingModel model = new QueueingModel(2, 50, LOAD, 4, SEED);
-    model
-        .findServers(server -> !server.zone.equals("c") || server.group == 0)
-        .forEach(server -> server.isUnresponsive = true);
+    model.findServers(server -> !server.zone.equals("c") || server.group == 0).forEach(fault);
     model.runLoad(5000, 1, 12);
     assertThat(model.clients)
         .allMatch(client ->
             client.maxConnectionCount <= 100 + 2 * 50 + ConnectionPool.MAX_LAST_RESORT_CONNECTIONS);
+  }
+
+  private static void assertFailoverAfterLateAnswers(double loadPerClient) {
+    QueueingModel model = createModelAfterLateAnswers(1000);
+    model
+        .findServers(server -> server.zone.equals("a"))
+        .forEach(server -> server.pausedUntilNanos = model.nowNanos + 20 * SECOND);
+    assertThat(model.runLoad(loadPerClient * model.clients.size(), 1, 5).errorShare()).isZero();
+  }
+
+  /** Returns a model whose clients' retry budgets were emptied by answers that took 3 s. */
+  private static QueueingModel createModelAfterLateAnswers(int load) {
+    QueueingModel model = new QueueingModel(1, 1, 10 * load, 1, SEED);
+    model.runLoad(load, 1, 1);
+    long resumeNanos = model.nowNanos + 3 * SECOND;
+    model.servers.forEach(server -> server.pausedUntilNanos = resumeNanos);
+    model.runLoad(load, 1, 0.1);
+    model.runUntil(resumeNanos + 100 * MILLISECOND);
+    return model;
   }
 
   /** As in {@link SharedSlowdownTest}, with 25% spare capacity. */

@@ -63,6 +63,20 @@ class SilentServerTest {
     assertThat(endedLookups).hasSize(2 * clientsPerZone).containsOnly(Double.POSITIVE_INFINITY);
   }
 
+  /** Such a lookup pings no further replica, so its hedges must find the silence. */
+  @Test
+  void failsLookupsInFlightBeforeATimeoutOfTwoSeconds() {
+    QueueingModel model = createModel(/* groupsPerZone= */ 1, /* serversPerGroup= */ 3, 10_000);
+    model.runLoad(7.5 * clientsPerZone, 1, 10);
+    model.timeoutNanos = 2 * SECOND;
+    model.servers.forEach(server -> server.pausedUntilNanos = model.nowNanos + 60 * SECOND);
+
+    List<Double> endedLookups = model.sendRequests(20 * clientsPerZone, 1, 0.1);
+    model.runUntil(model.nowNanos + 1400 * MILLISECOND);
+
+    assertThat(endedLookups).hasSize(2 * clientsPerZone).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
   @Test
   void answersLookupsInFlightAfterAPauseOf750Millis() {
     QueueingModel model = createModel(/* groupsPerZone= */ 1, /* serversPerGroup= */ 3, 10_000);
@@ -84,9 +98,21 @@ class SilentServerTest {
     assertThat(lookup).isCompleted();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1500, 2000, 2300, 2500})
+  void waitsForSlowDisksUntilShortlyBeforeTheTimeout(int timeoutMillis) {
+    QueueingModel model = createModel(/* groupsPerZone= */ 1, /* serversPerGroup= */ 3, 10_000);
+    model.runLoad(7.5 * clientsPerZone, 1, 10);
+    model.timeoutNanos = timeoutMillis * MILLISECOND;
+    long resumeNanos = model.nowNanos + model.timeoutNanos - 50 * MILLISECOND;
+    model.servers.forEach(server -> server.diskBusyUntilNanos = resumeNanos);
+
+    assertThat(model.runLoad(20 * clientsPerZone, 1, 0.1).errorShare()).isZero();
+  }
+
   /** Each burst takes 370 ms of its timeout of one second. */
   @ParameterizedTest
-  @ValueSource(strings = {"pause", "slow disks", "hung read"})
+  @ValueSource(strings = {"pause", "slow disks", "hung read", "hung read beside answers"})
   void shedsNoBatchAfterTimeoutsThatOverloadDidNotCause(String cause) {
     QueueingModel model = createModel(/* groupsPerZone= */ 1, /* serversPerGroup= */ 1, 1_000_000);
     model.link.packetsPerSecond = 8000 / 0.37 * ModelLink.PACKETS_PER_LOOKUP;
@@ -101,6 +127,12 @@ class SilentServerTest {
       model.servers.forEach(
           server -> server.diskBusyUntilNanos = model.nowNanos + 1100 * MILLISECOND);
       runBursts(model, 2);
+    } else if (cause.equals("hung read")) {
+      model.servers.forEach(server -> server.hungShare = 1);
+      CompletableFuture<?> hung = client.startRequest(1);
+      model.runUntil(model.nowNanos + 990 * MILLISECOND);
+      model.servers.forEach(server -> server.hungShare = 0);
+      assertThat(hung).isNotDone();
     } else {
       model.servers.forEach(server -> server.hungShare = 1);
       CompletableFuture<?> hung = client.startRequest(1);

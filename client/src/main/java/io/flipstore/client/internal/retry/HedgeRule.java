@@ -79,6 +79,11 @@ final class HedgeRule {
     return selectDelayNanos(attempt, nowNanos) - attempt.getOverdueNanos(nowNanos);
   }
 
+  /** Returns whether any server has answered a lookup after {@code nanos}. */
+  boolean hasAnswerSince(long nanos) {
+    return lastAnswerNanos - nanos > 0;
+  }
+
   Verdict judgeAttempt(Attempt attempt, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
     long waitNanos = nowNanos - lookup.firstSentNanos;

@@ -36,6 +36,8 @@ final class LookupSender {
   /** So few small calls in a window's queue do not outlast an overload. */
   private static final int MAX_UNSHED_CALLS = 8;
 
+  private static final int MANY_LOOKUPS = 32;
+
   private static final long RECHECK_DELAY_NANOS = MILLISECONDS.toNanos(1);
   private static final long WINDOW_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
@@ -57,6 +59,7 @@ final class LookupSender {
   private long overloadNanos;
   private long overloadedTimeoutNanos;
   private long lastLatencyNanos;
+  private long lookupCountSinceAnswer;
 
   /** Whether a server has refused a call in this period of shedding. */
   private boolean hasRefusal;
@@ -70,6 +73,7 @@ final class LookupSender {
   /** Sends the lookups of {@code request}, or makes it wait as a whole at a full window. */
   void startLookups(Request<?> request, TableView table, long nowNanos) {
     KeyLookup[] lookups = request.lookups;
+    lookupCountSinceAnswer += lookups.length;
     if (lookups.length == 1) {
       routeLookup(lookups[0], table, nowNanos);
       return;
@@ -118,6 +122,7 @@ final class LookupSender {
   /** Records the latency of an attempt that was answered, which resizes its window. */
   void recordAnswer(Attempt attempt, long nowNanos) {
     lastLatencyNanos = nowNanos - attempt.sentNanos;
+    lookupCountSinceAnswer = 0;
     selector.recordLatency(lastLatencyNanos);
     if (!hasRefusal
         && lastLatencyNanos < overloadedTimeoutNanos / 8
@@ -196,6 +201,15 @@ final class LookupSender {
         router.handleNoReplica(lookup, table, nowNanos);
       }
     }
+  }
+
+  long getLastLatencyNanos() {
+    return lastLatencyNanos;
+  }
+
+  /** Returns whether a few duplicates or pings that test the silence would add little traffic. */
+  boolean hasManyLookupsSinceAnswer() {
+    return lookupCountSinceAnswer >= MANY_LOOKUPS;
   }
 
   boolean isUnresponsive(Endpoint endpoint, long nowNanos) {

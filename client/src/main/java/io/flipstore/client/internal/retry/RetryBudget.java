@@ -57,6 +57,11 @@ final class RetryBudget {
     balance = Math.min(0, getBalance(nowNanos));
   }
 
+  /** Restores at once the balance that time would restore. */
+  void restoreToken(long nowNanos) {
+    balance = Math.max(RESTORED_TOKENS, getBalance(nowNanos));
+  }
+
   void chargeDuplicate() {
     balance--;
   }

@@ -29,6 +29,8 @@ final class RetryPolicy {
   /** Late or refused lookups that have no token or no replica to go to. */
   private final CheckSchedule waitingLookups = new CheckSchedule();
 
+  private long lastDuplicateNanos;
+
   RetryPolicy(
       ConnectionPool pool,
       LookupSender sender,
@@ -37,6 +39,7 @@ final class RetryPolicy {
       long nowNanos) {
     ClientSettings settings = pool.settings;
     silence = new SilenceRule(pool, sender);
+    lastDuplicateNanos = nowNanos;
     this.sender = sender;
     this.router = router;
     this.counters = counters;
@@ -192,7 +195,7 @@ final class RetryPolicy {
         || (!isShedding && lookup.request.hasWaitedLong(nowNanos))) {
       TableView table = router.findTableOrReroute(lookup, nowNanos);
       if (table != null && sender.routeLookup(lookup, table, nowNanos)) {
-        chargeDuplicate(lookup, counters.retryCount);
+        chargeDuplicate(lookup, counters.retryCount, nowNanos);
       }
     } else if (isShedding) {
       router.shedRequest(lookup.request);
@@ -201,6 +204,9 @@ final class RetryPolicy {
 
   private void hedgeLookup(Attempt attempt, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
+    if (isSilenceUntested(attempt, nowNanos)) {
+      budget.restoreToken(nowNanos);
+    }
     HedgeRule.Verdict verdict = rule.judgeAttempt(attempt, nowNanos);
     boolean isLost = verdict == HedgeRule.Verdict.LOST;
     boolean isDue =
@@ -227,9 +233,20 @@ final class RetryPolicy {
         && (next.endpoint.getConnection() != null || attempt.isAtRisk(nowNanos))
         && (isLost || next.getWindow(lookup.lane).hasRoom())
         && !isCompetingForCapacity(attempt, next, attempt.isAtRisk(nowNanos), nowNanos)) {
-      chargeDuplicate(lookup, counters.hedgeCount);
+      chargeDuplicate(lookup, counters.hedgeCount, nowNanos);
       sender.sendOrQueue(lookup, next, nowNanos);
     }
+  }
+
+  /**
+   * Returns whether the answers to a busy client have stopped, and no duplicate has been sent
+   * since. The queue that emptied its budget does not explain that.
+   */
+  private boolean isSilenceUntested(Attempt attempt, long nowNanos) {
+    return !rule.hasAnswerSince(attempt.lookup.firstSentNanos)
+        && rule.hasAnswerSince(lastDuplicateNanos)
+        && attempt.isAtRisk(nowNanos)
+        && sender.hasManyLookupsSinceAnswer();
   }
 
   /**
@@ -244,7 +261,8 @@ final class RetryPolicy {
             || sender.isShedding(attempt.lookup.request, nowNanos));
   }
 
-  private void chargeDuplicate(KeyLookup lookup, LongAdder counter) {
+  private void chargeDuplicate(KeyLookup lookup, LongAdder counter, long nowNanos) {
+    lastDuplicateNanos = nowNanos;
     budget.chargeDuplicate();
     lookup.tokenCount++;
     counter.increment();

@@ -7,6 +7,7 @@ import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.client.internal.transport.FallbackGroups;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.wire.Lane;
+import java.util.Objects;
 
 /**
  * Judges whether a lookup in flight has no replica left, so that it need not wait for its timeout.
@@ -40,7 +41,7 @@ final class SilenceRule {
 
   /**
    * Returns whether an {@linkplain #isUnanswered unanswered} lookup has no replica left. With a
-   * long timeout it pings them, since its hedges may be far off.
+   * long timeout it pings all of them, since its hedges may be far off.
    *
    * <p>A sent lookup is answered as soon as a pause ends, so it waits longer than a new one would.
    */
@@ -61,8 +62,30 @@ final class SilenceRule {
                     && endpoint.getReplyWaitNanos(nowNanos) > pool.unresponsiveNanos / 2);
       }
     }
-    return nowNanos - lookup.firstSentNanos > pool.unresponsiveNanos / 4 * 7
+    long waitNanos = nowNanos - lookup.firstSentNanos;
+    return waitNanos > pool.unresponsiveNanos / 2 * 3
+        && (isWorthPinging || sender.hasManyLookupsSinceAnswer() || !wasLastAnswerLate())
+        && confirmSilence(lookup, nowNanos)
+        && waitNanos > pool.unresponsiveNanos / 4 * 7
         && (!hasReplica || sender.isolation.isIsolated(nowNanos));
+  }
+
+  /**
+   * Pings the server that has had {@code lookup} the longest, and returns whether it has had time
+   * to reply. Servers whose disks are slow are silent too, but answer a ping.
+   */
+  private boolean confirmSilence(KeyLookup lookup, long nowNanos) {
+    Endpoint first = null;
+    for (Attempt attempt = lookup.lastAttempt; attempt != null; attempt = attempt.previous) {
+      first = attempt.outcome == null ? attempt.endpoint : first;
+    }
+    Objects.requireNonNull(first).pingBeforeUnresponsive(nowNanos);
+    return first.getNanosSinceProbe(nowNanos) > pool.unresponsiveNanos / 6;
+  }
+
+  /** A queue then explains the silence of a client with few lookups, and pings would add to it. */
+  private boolean wasLastAnswerLate() {
+    return sender.getLastLatencyNanos() > pool.unresponsiveNanos / 4;
   }
 
   private boolean isClientSilent(long nowNanos) {

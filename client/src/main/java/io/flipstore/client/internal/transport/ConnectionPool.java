@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +187,27 @@ public final class ConnectionPool {
                     other.fallbackRank == Rank.LAST_RESORT && other.getConnection() != null)
                 .count()
             < MAX_LAST_RESORT_CONNECTIONS;
+  }
+
+  /**
+   * Makes room for one more connection if all that the client may have are open, by closing the
+   * oldest attempt to reach a host that is down. The listener may be called before this returns.
+   */
+  void evictReconnect(long nowNanos) {
+    int spareCount = MAX_LAST_RESORT_CONNECTIONS;
+    for (Endpoint endpoint : endpoints) {
+      spareCount += endpoint.fallbackRank == Rank.LAST_RESORT ? 0 : 1;
+      spareCount -= endpoint.getConnection() == null ? 0 : 1;
+    }
+    if (spareCount <= 0) {
+      endpoints.stream()
+          .filter(Endpoint::isDown)
+          .map(Endpoint::getConnection)
+          .filter(connection ->
+              connection != null && !connection.isEstablished() && !connection.isHostReachable())
+          .max(Comparator.comparingLong(connection -> connection.getReplyWaitNanos(nowNanos)))
+          .ifPresent(connection -> connection.close("too many connections"));
+    }
   }
 
   /** Runs each endpoint's periodic checks and returns the number of established connections. */

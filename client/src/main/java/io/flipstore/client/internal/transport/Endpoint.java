@@ -131,6 +131,11 @@ public final class Endpoint {
     }
   }
 
+  /** Returns the time since the last ping that a missing reply caused. */
+  public long getNanosSinceProbe(long nowNanos) {
+    return nowNanos - lastProbeNanos;
+  }
+
   /**
    * Records that the server's routing {@code revision} is below the client's, and returns whether
    * its next heartbeat is worth waiting for. It is not if the server has no routing, or has stopped
@@ -160,6 +165,9 @@ public final class Endpoint {
 
   public Connection acquireConnection(Lane lane, long nowNanos) {
     if (lane != Lane.LARGE_VALUE) {
+      if (connection == null) {
+        pool.evictReconnect(nowNanos);
+      }
       return acquireConnection(nowNanos);
     }
     if (largeValueEndpoint == null) {
@@ -308,7 +316,9 @@ public final class Endpoint {
       scheduleReconnect();
       return false;
     }
-    acquireConnection(System.nanoTime());
+    long nowNanos = System.nanoTime();
+    pool.evictReconnect(nowNanos);
+    acquireConnection(nowNanos);
     return true;
   }
 

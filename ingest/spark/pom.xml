@@ -41,6 +41,19 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- Only for PortReservation. Its libraries would replace Spark's. -->
+      <groupId>io.flipstore</groupId>
+      <artifactId>flipstore-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <!-- Orders the build: tests start it as a process. -->
       <groupId>io.flipstore</groupId>
       <artifactId>flipstore-blob-service</artifactId>

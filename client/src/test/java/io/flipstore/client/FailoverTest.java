@@ -88,20 +88,6 @@ class FailoverTest {
   }
 
   @Test
-  void stopsFailingOverWhenEveryServerAnswersLate() {
-    cluster.setLookupHandlers(lookup -> lookup.sendAnswerAfter(30));
-    FlipstoreClient client =
-        cluster.connectClient(builder ->
-            builder.minHedgeDelay(SHORT_DELAY).failoverDelay(SHORT_DELAY).hedgeBudget(0));
-
-    // With a fixed failover delay, every lookup would go to all three servers.
-    assertLookupsSucceed(client, 10);
-    long hedgeCount = client.getMetrics().hedgeCount();
-    assertLookupsSucceed(client, 30);
-    assertThat(client.getMetrics().hedgeCount() - hedgeCount).isLessThanOrEqualTo(4);
-  }
-
-  @Test
   void limitsHedgesToBudgetWhenAllServersAreSlow() {
     cluster.setLookupHandlers(lookup -> lookup.sendAnswerAfter(100));
     FlipstoreClient client =

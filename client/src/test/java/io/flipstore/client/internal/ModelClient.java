@@ -22,6 +22,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +62,9 @@ final class ModelClient implements ConnectionListener {
   ModelClient(QueueingModel model, String zone) {
     this.model = model;
     timers.freezeTime();
-    ClientSettings settings =
-        SettingsParser.parseFile(null, Map.of("bootstrap", "localhost:1", "zone", zone));
+    Map<String, Object> values = new HashMap<>(model.clientSettings);
+    values.putAll(Map.of("bootstrap", "localhost:1", "zone", zone));
+    ClientSettings settings = SettingsParser.parseFile(null, values);
     state = new ClientState(settings, FloorMode.INSTANCE);
     pool =
         new ConnectionPool(

@@ -61,6 +61,10 @@ final class QueueingModel {
   final ModelLink link = new ModelLink();
   final List<ModelServer> servers = new ArrayList<>();
   final List<ModelClient> clients = new ArrayList<>();
+
+  /** Applies to the clients that start afterwards. */
+  final Map<String, Object> clientSettings = new HashMap<>();
+
   long nowNanos;
   long roundTripNanos = MILLISECOND / 2;
   long zoneDistanceNanos;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.objectstore.BlobStoreSettings;
+import io.flipstore.runtime.PortReservation;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -35,6 +33,7 @@ final class StandaloneCluster implements AutoCloseable {
 
   private final Path directory;
   private final List<Process> processes = new ArrayList<>();
+  private PortReservation ports;
   private String masterUrl;
 
   StandaloneCluster(Path directory) {
@@ -44,7 +43,8 @@ final class StandaloneCluster implements AutoCloseable {
   /** Starts all processes and returns the settings of the blob store. */
   BlobStoreSettings startProcesses() throws IOException {
     linkSparkJars();
-    int port = findFreePorts();
+    ports = PortReservation.reservePorts(3);
+    int port = ports.getFirstPort();
     String endpoint = "http://127.0.0.1:" + port;
     Files.writeString(
         getConfigurationFile(),
@@ -118,6 +118,9 @@ final class StandaloneCluster implements AutoCloseable {
             .toList();
     handles.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
+    if (ports != null) {
+      ports.close();
+    }
   }
 
   private Process startSparkProcess(String name, String mainClass, List<String> arguments)
@@ -190,21 +193,6 @@ final class StandaloneCluster implements AutoCloseable {
             jarDirectory.resolve(Path.of(entry).getFileName()), Path.of(entry));
       }
     }
-  }
-
-  /** Returns the first of three consecutive free ports below the ephemeral range. */
-  private static int findFreePorts() {
-    return await()
-        .ignoreExceptions()
-        .until(
-            () -> {
-              int port = ThreadLocalRandom.current().nextInt(32_001, 32_760);
-              for (int offset = 0; offset < 3; offset++) {
-                new ServerSocket(port + offset, 1, InetAddress.getLoopbackAddress()).close();
-              }
-              return port;
-            },
-            Objects::nonNull);
   }
 
   private static void waitUntilListening(int port) {

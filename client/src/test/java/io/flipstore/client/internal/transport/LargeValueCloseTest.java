@@ -55,7 +55,7 @@ class LargeValueCloseTest {
     }
   }
 
-  private static ConnectionPool createPool(TransportState state, EventLoop loop) {
+  static ConnectionPool createPool(TransportState state, EventLoop loop) {
     ConnectionListener listener =
         (ConnectionListener)
             Proxy.newProxyInstance(

@@ -130,6 +130,50 @@ class CacheWarmerTest {
     assertThat(isWarming(complete)).isTrue();
   }
 
+  @Test
+  void flipWaitsUntilAHitHasBeenSampled() throws IOException {
+    ServedVersion live = createVersion(1, 1);
+    ServedVersion next = createVersion(2, 2);
+    startBusyVersion(live);
+    recordBurstOfHits(live);
+
+    server.setCatalog(List.of(live, next));
+
+    assertKeepsWarming(next);
+  }
+
+  @Test
+  void flipWaitsWhileWarmingReadsOnlyAPartOfTheMisses() throws IOException {
+    ServedVersion live = createVersion(1, 1);
+    ServedVersion next = createVersion(2, 2);
+    KeyHasher hasher = new KeyHasher(next.hashSeed());
+    startBusyVersion(live);
+    server.setCatalog(List.of(live, next));
+
+    // Each sampled miss stands for far more misses than warming can read.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          lookUpHotKeys(live, () -> recordBurstOfHits(live));
+          return IntStream.range(0, HOT_KEY_COUNT)
+              .allMatch(index -> isCachedIfHeld(next, hasher, createKey(index)));
+        });
+
+    assertKeepsWarming(next);
+  }
+
+  /** Their mean rate takes 40 s to decay to the allowance. */
+  private void recordBurstOfHits(ServedVersion live) {
+    server.getTraffic("table", live.version(), live.buildId()).cacheHits.recordEvents(1L << 42);
+  }
+
+  private void assertKeepsWarming(ServedVersion version) {
+    await()
+        .during(Duration.ofMillis(500))
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> isWarming(version));
+  }
+
   private void startBusyVersion(ServedVersion live) throws IOException {
     server.setCatalog(List.of(live));
     lookUpHotKeys(live);
@@ -174,9 +218,14 @@ class CacheWarmerTest {
   }
 
   private void lookUpHotKeys(ServedVersion version) throws IOException {
+    lookUpHotKeys(version, () -> {});
+  }
+
+  private void lookUpHotKeys(ServedVersion version, Runnable beforeLookup) throws IOException {
     long build = version.buildId().value();
     for (int index = 0; index < HOT_KEY_COUNT; index++) {
       byte[] key = createKey(index);
+      beforeLookup.run();
       connection.sendFrames(out ->
           ClientFrames.writeLookup(
               out, 1, version.version(), version.buildId().getQualifiedId("table"), key));

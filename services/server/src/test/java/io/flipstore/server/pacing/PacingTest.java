@@ -126,6 +126,16 @@ class PacingTest {
   }
 
   @Test
+  void rateHalvesWithinOneSecondAndRecoversWithNewBaseline() {
+    runBackoff(5, false, 100);
+    assertThat(runBackoff(1, true, 5000)).isLessThan(0.51);
+    assertThat(runBackoff(10, true, 5000)).isEqualTo(LatencyBackoff.MIN_FRACTION);
+
+    runBackoff(2, false, 5000);
+    assertThat(runBackoff(600, true, 5000)).isEqualTo(1);
+  }
+
+  @Test
   void slownessWithAnotherCauseDoesNotLowerTheRate() {
     runBackoff(1, false, 9000);
     assertThat(runBackoff(10, true, 9000)).isEqualTo(1);

@@ -3,6 +3,7 @@ package io.flipstore.integration.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
@@ -18,8 +19,11 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.PublishRecord;
 import io.flipstore.runtime.CoordinatorAddress;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,13 +114,31 @@ final class CoordinatorCluster implements AutoCloseable {
 
   /** Waits until all three are in the quorum, and returns the leader. */
   String waitForFullQuorum() {
+    ServiceClient service = new ServiceClient(nodes.loadConfiguration());
+    List<CoordinatorRole> roles = new ArrayList<>();
     prepareWait()
-        .untilAsserted(() ->
-            assertThat(client.getCoordinators())
-                .extracting(CoordinatorStatus::role)
-                .containsExactlyInAnyOrder(
-                    CoordinatorRole.LEADER, CoordinatorRole.FOLLOWER, CoordinatorRole.FOLLOWER));
-    return waitForLeader(COORDINATOR_IDS);
+        .ignoreExceptionsMatching(e -> e instanceof IOException || e instanceof HttpException)
+        .untilAsserted(() -> {
+          roles.clear();
+          for (String id : COORDINATOR_IDS) {
+            roles.add(fetchRole(service, id));
+          }
+          assertThat(roles)
+              .containsExactlyInAnyOrder(
+                  CoordinatorRole.LEADER, CoordinatorRole.FOLLOWER, CoordinatorRole.FOLLOWER);
+        });
+    return COORDINATOR_IDS.get(roles.indexOf(CoordinatorRole.LEADER));
+  }
+
+  /** Unlike {@link #getStatus}, does not report a reply that takes a second as unreachable. */
+  private CoordinatorRole fetchRole(ServiceClient service, String id) throws IOException {
+    return service
+        .getJson(
+            nodes.getNode(id).getAddress(),
+            CoordinatorApi.addVersion(CoordinatorApi.COORDINATOR_PATH),
+            CoordinatorStatus.class,
+            Duration.ofSeconds(30))
+        .role();
   }
 
   CoordinatorStatus getStatus(String id) {

@@ -25,6 +25,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -46,23 +47,30 @@ class IsolatedServerTest {
       cluster.nodes.restartNode(
           SERVER,
           "coordinators=[{id: coordinator-0, address: '" + coordinatorProxy.getAddress() + "'}]");
-      BenchDriver driver = cluster.startTable();
+      BenchDriver driver = cluster.startStagedTable();
       driver.buildGeneration(2);
       DirectLookup oldVersion =
           findAnsweredLookup(
               cluster, BuildId.parse(driver.buildGeneration(1).getFirst().buildId()));
 
       coordinatorProxy.setFault(Fault.DISCONNECT);
-      long publishNanos = System.nanoTime();
-      List<PublishResult> publishes = driver.publishGeneration(2);
+      long disconnectNanos = System.nanoTime();
+      // Staging keeps the other servers' downloads out of the short deadline.
+      FutureTask<List<PublishResult>> publishes =
+          new FutureTask<>(() -> {
+            cluster.stageGeneration(driver, 2);
+            return driver.publishGeneration(2);
+          });
+      Thread.ofPlatform().daemon().start(publishes);
       Duration elapsed = Duration.ZERO;
       while (oldVersion.findError() == null) {
         assertThat(elapsed).isLessThan(Durations.parse(DEADLINE));
         Thread.sleep(100);
-        elapsed = Duration.ofNanos(System.nanoTime() - publishNanos);
+        elapsed = Duration.ofNanos(System.nanoTime() - disconnectNanos);
       }
       assertThat(oldVersion.findError()).isEqualTo(ErrorCode.LEASE_EXPIRED);
-      assertThat(driver.awaitSwaps(publishes).getFirst().outcome()).isEqualTo(SwapOutcome.LIVE);
+      assertThat(driver.awaitSwaps(publishes.get()).getFirst().outcome())
+          .isEqualTo(SwapOutcome.LIVE);
 
       long readCount = cluster.readMetric(SERVER, "disk_reads_total");
       coordinatorProxy.setFault(Fault.NONE);
@@ -71,7 +79,7 @@ class IsolatedServerTest {
       assertThat(oldVersion.findError()).isEqualTo(ErrorCode.VERSION_RETIRED);
       CheckReport report = cluster.finishTableWithoutErrors();
       System.out.printf(
-          "First refusal %d ms after the publish; %d answers checked; %s%n",
+          "First refusal %d ms after the disconnect; %d answers checked; %s%n",
           elapsed.toMillis(), report.answerCount(), report.swaps());
     }
   }

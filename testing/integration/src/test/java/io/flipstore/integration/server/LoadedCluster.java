@@ -100,7 +100,22 @@ final class LoadedCluster implements AutoCloseable {
 
   /** Pushes generation 1 of a new table, and starts checked lookups of it in every zone. */
   BenchDriver startTable() throws IOException {
+    return pushAndStartLoad(tables.createTable());
+  }
+
+  /** Like {@link #startTable}, but downloads the files before the swap's deadline starts. */
+  BenchDriver startStagedTable() throws IOException {
     BenchDriver driver = tables.createTable();
+    stageGeneration(driver, 1);
+    return pushAndStartLoad(driver);
+  }
+
+  void stageGeneration(BenchDriver driver, int generation) throws IOException {
+    String buildId = driver.buildGeneration(generation).getFirst().buildId();
+    testCluster.runInProcess("stage --wait", getTable(), buildId).assertSuccess();
+  }
+
+  private BenchDriver pushAndStartLoad(BenchDriver driver) throws IOException {
     driver.pushGeneration(1);
     waitForAllCopies();
     load = driver.startLoad(nodes.getZones(), LOOKUPS_PER_SECOND);

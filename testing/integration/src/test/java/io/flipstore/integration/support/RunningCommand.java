@@ -4,16 +4,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * A process whose output is captured. It is killed by {@link #close} or when the test JVM exits.
  */
 public final class RunningCommand implements AutoCloseable {
   private static final long TIMEOUT_MINUTES = 5;
+  private static final long CHILD_POLL_SECONDS = 5;
 
   private final List<String> command;
   private final Process process;
@@ -33,11 +36,25 @@ public final class RunningCommand implements AutoCloseable {
     return process;
   }
 
+  /** The timeout applies to each child process of a script, as it would if the test ran that. */
   public CommandResult waitForResult() throws IOException, InterruptedException {
     try {
-      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
-        close();
-        throw new AssertionError("Timeout of " + command + "\nstderr: " + stderr.get());
+      Set<ProcessHandle> children = Set.of();
+      long startNanos = System.nanoTime();
+      while (!process.waitFor(CHILD_POLL_SECONDS, TimeUnit.SECONDS)) {
+        Set<ProcessHandle> current = process.children().collect(Collectors.toSet());
+        if (!children.containsAll(current)) {
+          startNanos = System.nanoTime();
+        }
+        children = current;
+        if (System.nanoTime() - startNanos > TimeUnit.MINUTES.toNanos(TIMEOUT_MINUTES)) {
+          List<String> descendants =
+              process.descendants().map(child -> child.info().commandLine().orElse("?")).toList();
+          close();
+          throw new AssertionError(
+              "Timeout of %s\nrunning: %s\nstderr: %s"
+                  .formatted(command, descendants, stderr.get()));
+        }
       }
       return new CommandResult(command, process.exitValue(), stdout.get(), stderr.get());
     } catch (ExecutionException e) {

@@ -7,7 +7,7 @@ the first one's build and read no input.
 
 **Cause.** The JVM replaces each invalid byte of an argument with U+FFFD.
 
-**Fix.** `build` refuses a key with that character. There is no other cost.
+**Fix.** `build`, `push`, `publish` and `rollback` refuse a key with that character. There is no other cost.
 
 **Refuted.** The hashed text `table/attempt/key` is unambiguous, because neither a table name nor a number has a slash. Two texts
 share a 64-bit id only by chance. One key with changed input returns the earlier build by design.

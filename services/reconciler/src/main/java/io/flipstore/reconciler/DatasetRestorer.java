@@ -142,7 +142,8 @@ final class DatasetRestorer {
     } else if (buildId != null && table.findBuild(buildId) == null) {
       problem = "its newest build %s has no intact manifest".formatted(buildId);
       failuresByTable.put(
-          table.name, new PublishRejection(buildId, "a restore found no manifest", epochMillis));
+          table.name,
+          new PublishRejection(buildId, TableRecord.MISSING_MANIFEST_REASON, epochMillis));
     } else {
       if (buildId != null && !table.witness.builds().containsKey(buildId)) {
         warnings.accept(

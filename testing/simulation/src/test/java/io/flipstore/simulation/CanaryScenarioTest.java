@@ -187,6 +187,17 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertThat(cluster.getNowMillis() - startMillis).isLessThan(20_000);
   }
 
+  @Test
+  void servedVersionNamesTheAutomaticRollbackThatKeepsItsBuild() {
+    swapTo(createSmallBuild());
+    killZone("c");
+    long served = cluster.startSwap(TABLE, createSmallBuild());
+    waitUntilActive("b", served);
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+
+    assertThat(assertOutcome(served, SwapOutcome.SUPERSEDED).retryVersion()).isEqualTo(bad + 1);
+  }
+
   private void assertVerdict(boolean isBad) {
     swapTo(createSmallBuild());
     cluster.scheduler.runFor(1_000);

@@ -127,6 +127,32 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void drainingServerGetsNewBuildsIfItsZoneHasNoOtherServer() {
+    swapTo(createSmallBuild());
+    List<SimulatedServer> servers = getServersOfZone("a");
+    getReconciler().drainServer(servers.getFirst().id);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    servers.stream().skip(1).forEach(SimulatedServer::killProcess);
+    cluster.scheduler.runFor(10_000);
+    servers.stream().skip(1).forEach(server -> getReconciler().decommissionServer(server.id));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.LIVE);
+  }
+
+  @Test
+  void rollbackDoesNotAllowThePurgeAfterARejectedPublish() {
+    swapTo(createSmallBuild());
+    swapTo(createSmallBuild());
+    getReconciler().setFrozen(TABLE, true);
+    requestPublish(TABLE, createSmallBuild());
+    rollBack(null);
+
+    assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, false))
+        .hasMessageContaining("is still served");
+  }
+
+  @Test
   void retainedFilesYieldToADrain() {
     fillDisksWithARetainedVersion();
     swapTo(createEvenBuild(80, PARTITION_BYTES / 100));

@@ -7,12 +7,22 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BuildKeyTest {
-  @Test
-  void refusesIdempotencyKeyThatWasNotDecoded(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "build table a.csv",
+        "push table a.csv",
+        "publish table 0123456789abcdef",
+        "rollback table"
+      })
+  void refusesIdempotencyKeyThatWasNotDecoded(String command, @TempDir Path directory)
+      throws IOException {
     Path configurationFile =
         Files.writeString(
             directory.resolve("client.yaml"),
@@ -24,9 +34,12 @@ class BuildKeyTest {
               secret_key: test
             """);
     // The JVM decodes the Latin-1 arguments of "run-" with any accented letter to this key.
-    String[] arguments = {
-      "build", "table", "a.csv", "--config=" + configurationFile, "--idempotency-key=run-\ufffd"
-    };
+    String[] arguments =
+        Stream.concat(
+                Stream.of(command.split(" ")),
+                Stream.of("--config=" + configurationFile, "--idempotency-key=run-\ufffd"))
+            .toArray(String[]::new);
+
     StringWriter stderr = new StringWriter();
 
     int exitCode =

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param stall null unless the swap is pending and makes no progress in some zone
  * @param latency null if no client reported a lookup around the swap
  * @param retryVersion the number under which the leader published the builds again, after it had to
- *     roll this version back for a reason that does not lie in them
+ *     roll this version back or supersede it for a reason that does not lie in them
  */
 public record VersionStatus(
     String table,

@@ -16,11 +16,16 @@ public final class ReplicaGroup {
 
   /**
    * Returns the servers that may receive partitions. In an unreachable zone the leader cannot tell
-   * which have failed, so it uses all that it expects.
+   * which have failed, so it uses all that it expects. Draining servers count if no other server of
+   * the zone can take over.
    */
   public List<Server> getPlacementTargets() {
+    if (!zone.isReachable) {
+      return servers.stream().filter(Server::isExpected).toList();
+    }
+    boolean hasEligibleServer = zone.getServers().stream().anyMatch(Server::isEligible);
     return servers.stream()
-        .filter(zone.isReachable ? Server::isEligible : Server::isExpected)
+        .filter(hasEligibleServer ? Server::isEligible : Server::isServing)
         .toList();
   }
 

@@ -44,7 +44,7 @@ public final class Rebalancer {
         List<Server> servers = group.getPlacementTargets();
         if (zone.isReachable && !servers.isEmpty()) {
           addMissingCopies(group);
-          if (!zone.isUnstable) {
+          if (!zone.isUnstable && servers.stream().allMatch(Server::isEligible)) {
             balanceLoads(group, servers);
           }
         }

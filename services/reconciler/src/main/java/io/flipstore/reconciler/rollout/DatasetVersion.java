@@ -162,6 +162,19 @@ public final class DatasetVersion {
             .anyMatch(earlier -> first.equals(earlier.findRetry()));
   }
 
+  /** Returns the automatic rollback that kept the builds of this superseded version in service. */
+  public @Nullable DatasetVersion findRestoringRollback() {
+    if (outcome != SwapOutcome.SUPERSEDED || !wasActivated()) {
+      return null;
+    }
+    return getDataset().getVersions().stream()
+        .filter(later -> later.number > number && later.wasActivated() && !later.isCancelled())
+        .findFirst()
+        .filter(later ->
+            later.kind == VersionKind.AUTOMATIC_ROLLBACK && later.getBuilds().equals(getBuilds()))
+        .orElse(null);
+  }
+
   /** Returns whether the bucket has the publish record of each table. */
   boolean isRecorded() {
     return getTableVersions().stream()

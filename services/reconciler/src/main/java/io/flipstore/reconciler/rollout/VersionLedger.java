@@ -1,11 +1,13 @@
 package io.flipstore.reconciler.rollout;
 
+import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.UnwrittenRecord;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +75,12 @@ public final class VersionLedger {
     for (Version tableVersion : version.getTableVersions()) {
       boolean isNamed =
           version.kind == VersionKind.PUBLISH && !tableVersion.publication.isCarried();
-      if (isNamed || version.kind == VersionKind.ROLLBACK) {
+      PublishRejection rejection = tableVersion.table.findLastRejection();
+      boolean isRepaired =
+          version.kind == VersionKind.ROLLBACK
+              && rejection != null
+              && rejection.reason().equals(TableRecord.MISSING_MANIFEST_REASON);
+      if (isNamed || isRepaired) {
         tableVersion.table.setLastRejection(null);
       }
       if (tableVersion.table.isStaged(tableVersion.buildId)) {

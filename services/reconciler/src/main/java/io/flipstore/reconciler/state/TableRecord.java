@@ -43,6 +43,9 @@ public record TableRecord(
    */
   public static final String UNFINISHED_REASON = "its request has not finished";
 
+  /** The reason of a {@code lastRejection} that a restore sets, and that a rollback clears. */
+  public static final String MISSING_MANIFEST_REASON = "a restore found no manifest";
+
   public TableRecord {
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
     historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.

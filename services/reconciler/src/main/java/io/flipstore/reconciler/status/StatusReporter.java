@@ -26,6 +26,7 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.rollout.Coverage;
+import io.flipstore.reconciler.rollout.DatasetVersion;
 import io.flipstore.reconciler.rollout.Retention;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
@@ -113,7 +114,9 @@ public final class StatusReporter {
     VersionRecord record = version.toRecord();
     BuildSummary build = version.publication.build();
     boolean isPending = version.isPending();
-    Version retry = version.findRetry();
+    Version retried = version.findRetry();
+    DatasetVersion retry =
+        retried != null ? retried.datasetVersion : version.datasetVersion.findRestoringRollback();
     List<SwapBlocker> blockers =
         isPending && version.isServed() ? progress.getBlockers(version.datasetVersion) : List.of();
     Long publishedAtMillis = record.publishedAtMillis();

@@ -5,6 +5,7 @@ import io.flipstore.adminapi.SwapWaiter;
 import io.flipstore.adminapi.admin.IdempotencyKey;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.VersionStatus;
+import io.flipstore.cli.IdempotencyKeyConverter;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
 import java.util.function.Function;
@@ -23,6 +24,7 @@ final class SwapOptions {
 
   @Option(
       names = "--idempotency-key",
+      converter = IdempotencyKeyConverter.class,
       paramLabel = "KEY",
       description = "Commands with the same table and key make one version.")
   private String idempotencyKey = IdempotencyKey.createRandom();

@@ -1,6 +1,7 @@
 package io.flipstore.cli.build;
 
 import io.flipstore.cli.ConfigOptions;
+import io.flipstore.cli.IdempotencyKeyConverter;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BlobStoreSettings;
@@ -24,6 +25,7 @@ final class BuildCommand implements Callable<Integer> {
 
   @Option(
       names = "--idempotency-key",
+      converter = IdempotencyKeyConverter.class,
       paramLabel = "KEY",
       description = "If the table has a finished build with this key, return it and read no input.")
   private @Nullable String idempotencyKey;

@@ -110,10 +110,6 @@ public final class BuildOptions {
       throw new UsageException(
           "--idempotency-key must not be empty or be combined with --build-id");
     }
-    // The JVM replaces each invalid byte of an argument, so different keys would get one id.
-    if (idempotencyKey.indexOf('\ufffd') >= 0) {
-      throw new UsageException("--idempotency-key is not valid UTF-8; use ASCII or UTF-8 text");
-    }
     try (BlobStore store = BlobStore.open(storeSettings)) {
       BuildRepository repository = new BuildRepository(store);
       buildId = repository.deriveBuildId(table.getName(), idempotencyKey);

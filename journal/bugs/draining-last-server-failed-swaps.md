@@ -1,0 +1,11 @@
+# Every swap failed while a zone's only server was draining
+
+**Found by** a model testing the operator's tools (`operator-5`).
+
+**How it showed.** One of two servers was drained, and the other died and was decommissioned. Each publish was saved, and was rolled back in all zones at its deadline.
+
+**Cause.** The draining server got the live partitions back, so its zone blocked the first flip. New builds were never placed on draining servers.
+
+**Fix.** Draining servers receive new builds while their zone has no other running server.
+
+**Tests.** `SavedVersionScenarioTest.drainingServerGetsNewBuildsIfItsZoneHasNoOtherServer`.

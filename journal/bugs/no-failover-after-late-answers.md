@@ -13,6 +13,6 @@ My first version counted the attempts in flight, and changed nothing: the late a
 **Cost.** At most one lookup in 32 is hedged for this reason.
 
 **Still open.** A client with fewer than about 35 lookups a second can still lose lookups until time restores its token: 8% of five seconds' lookups at 7.5 a second.
-It cannot tell that silence from a shared queue, in which one hedge per silence would be a large share of its traffic.
+It cannot tell that silence from a shared queue. Without the minimum of 32 lookups its test passed, but the model's one-second dip failed 27% to 30% of its lookups, against 20% to 22%, so the minimum stays.
 
 **Tests.** `ManyClientsLimitsTest.failsFastInAPauseThatDirectlyFollowsLateAnswers` and `busyClientLeavesAZoneThatStopsDirectlyAfterLateAnswers`. The sparse form is an expected failure.

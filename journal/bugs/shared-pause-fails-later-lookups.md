@@ -39,7 +39,7 @@ The second rule ends the model's failures after the pause, but makes the dip wor
 comes about 507 ms after the pause began (400 ms, and then the queued requests), which a client cannot tell from 450 ms of silence of all replicas.
 
 A trace of the dip shows two further causes. The model's link serves a packet at the rate of the time when it was queued, so its dip lasts almost two seconds and the round trip exceeds the timeout.
-About 1,200 lookups also time out after the link's queue has fallen below 150 ms, probably because they wait behind windows that have shrunk to one slot. That is the next rule to try.
+About 1,200 lookups also time out after the link's queue has fallen below 150 ms. I blamed windows that had shrunk to one slot, but a minimum of four slots failed 21% to 24%, against 20% to 22%, and was not kept.
 
 **Large clusters.** The failures at the start of about 1,000 servers, and after an early zone failure, were not tried again on real processes. The model shows both, and by calculation no order of handshakes can pass its two tests.
 Its hosts can do the work of 22,500 lookups a second, and a handshake costs 30. The lookups after ten seconds need about 15,600 connections, which take 21 s.

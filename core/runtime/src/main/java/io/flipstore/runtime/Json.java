@@ -2,8 +2,10 @@ package io.flipstore.runtime;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -67,7 +69,10 @@ public final class Json {
     addTextType(module, Instant.class, Instant::parse, Instant::toString);
     addTextType(module, ByteSize.class, ByteSize::parse, ByteSize::toString);
     addTextType(module, Path.class, Path::of, Path::toString);
-    return JsonMapper.builder()
+    // A string can hold a whole database or routing. The callers bound the size of a document.
+    StreamReadConstraints constraints =
+        StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build();
+    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
         .addModule(module)
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .visibility(PropertyAccessor.FIELD, Visibility.ANY)

@@ -12,6 +12,16 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class JsonTest {
+  @Test
+  void readsBinaryValueOfAnySize() throws IOException {
+    Map<String, byte[]> image = Map.of("snapshot", new byte[16 << 20]);
+
+    assertThat(Json.parse(Json.toBytes(image), Image.class).snapshot().length).isEqualTo(16 << 20);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Image(byte[] snapshot) {}
+
   public record Sample(
       BuildId buildId, Duration maxAge, boolean isReady, Right right, Map<BuildId, Long> sizes) {
     public long getTotalBytes() {

@@ -41,6 +41,7 @@ public final class StartGate {
 
   private static final Logger LOG = LoggerFactory.getLogger(StartGate.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration IMAGE_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_ROUND_INTERVAL = Duration.ofSeconds(2);
   private static final Duration BUCKET_TIMEOUT = Duration.ofSeconds(10);
@@ -210,7 +211,7 @@ public final class StartGate {
     DiskImage image =
         source.disk().isEmpty()
             ? engine.createImage(ClusterState.EMPTY, 0)
-            : fetchFromPeer(source.member(), IMAGE_PATH, DiskImage.class);
+            : fetchFromPeer(source.member(), IMAGE_PATH, DiskImage.class, IMAGE_TIMEOUT);
     if (DiskSummary.HISTORY_ORDER.compare(image.summary(), source.disk()) < 0) {
       throw new IOException("The disk of " + source.member().id() + " is older than its report");
     }
@@ -276,7 +277,7 @@ public final class StartGate {
   private Optional<MemberReport> fetchReport(CoordinatorAddress peer) {
     boolean isStopped = false;
     try {
-      MemberReport report = fetchFromPeer(peer, REPORT_PATH, MemberReport.class);
+      MemberReport report = fetchFromPeer(peer, REPORT_PATH, MemberReport.class, REQUEST_TIMEOUT);
       if (report.member().id().equals(peer.id())) {
         return Optional.of(new MemberReport(peer, report.isLeader(), report.disk()));
       }
@@ -296,9 +297,9 @@ public final class StartGate {
     return Optional.empty();
   }
 
-  private <T> T fetchFromPeer(CoordinatorAddress peer, String path, Class<T> type)
+  private <T> T fetchFromPeer(CoordinatorAddress peer, String path, Class<T> type, Duration timeout)
       throws IOException {
-    return client.getJson(peer.address(), CoordinatorApi.addVersion(path), type, REQUEST_TIMEOUT);
+    return client.getJson(peer.address(), CoordinatorApi.addVersion(path), type, timeout);
   }
 
   private void setWaitReason(String reason) {

@@ -109,6 +109,20 @@ class WideTableScenarioTest extends ScenarioFixture {
         .hasMessageContaining("column names");
   }
 
+  /** A gap in the history or a new zone rewrites every table in one commit. */
+  @Test
+  void tableWhoseColumnsWouldNotFitBesideTheOtherTablesIsRefused() {
+    List<String> names = createRandomNames(3 * COLUMN_COUNT);
+    for (int index = 0; index < 4; index++) {
+      assertThat(requestPublish("wide" + index, createBuild(names, "string")).version())
+          .isEqualTo(1);
+    }
+
+    assertThat(requestPublish("wide4", createBuild(names, "string")).reason())
+        .contains("column names of all tables");
+    assertThat(requestPublish("narrow", createWideBuild(100, "string")).version()).isEqualTo(1);
+  }
+
   private void swapToWideBuild() {
     swapTo(createWideBuild(COLUMN_COUNT, "string"));
     cluster.scheduler.runFor(MINUTE_MILLIS);
@@ -121,12 +135,12 @@ class WideTableScenarioTest extends ScenarioFixture {
 
   /** The names of one such build count as about 3.5 MB. */
   private BuildDescription createBuildWithRandomNames() {
+    return createBuild(createRandomNames(COLUMN_COUNT), "string");
+  }
+
+  private static List<String> createRandomNames(int count) {
     Random random = new Random(1);
-    return createBuild(
-        Stream.generate(() -> new BigInteger(720, random).toString(16))
-            .limit(COLUMN_COUNT)
-            .toList(),
-        "string");
+    return Stream.generate(() -> new BigInteger(720, random).toString(16)).limit(count).toList();
   }
 
   private BuildDescription createBuild(List<String> names, String type) {

@@ -16,8 +16,11 @@ import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /** The ZooKeeper settings that exist only as system properties. */
 final class ZooKeeperProperties {
-  /** The limit on one transaction, and so on one commit of the state. */
-  static final int MAX_TRANSACTION_BYTES = 64 << 20;
+  /**
+   * The limit on one transaction, and so on one commit of the state. It is five times the limit of
+   * the reconciler on one version of all tables' columns.
+   */
+  static final int MAX_TRANSACTION_BYTES = 256 << 20;
 
   /**
    * The credentials of this member's superuser. They never leave the process, and no ACL admits

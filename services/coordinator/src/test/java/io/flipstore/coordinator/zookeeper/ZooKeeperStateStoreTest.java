@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.adminapi.status.ClusterEvent;
 import io.flipstore.coordinator.ensemble.DiskImage;
 import io.flipstore.coordinator.ensemble.Ensemble;
 import io.flipstore.coordinator.ensemble.StateCodec;
@@ -13,6 +14,7 @@ import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.runtime.CoordinatorAddress;
 import io.flipstore.runtime.Json;
@@ -23,6 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -101,6 +105,30 @@ class ZooKeeperStateStoreTest {
     startMember();
 
     assertThatLaterTermFencesEarlierOne();
+  }
+
+  /** A gap in the history or a new zone rewrites every table. One document stands for them. */
+  @Test
+  void storesACommitOfOver64Mebibytes() throws Exception {
+    byte[] randomBytes = new byte[1 << 20];
+    new Random(1).nextBytes(randomBytes);
+    ClusterEvent event =
+        new ClusterEvent(1, 0, false, false, Base64.getEncoder().encodeToString(randomBytes));
+    ClusterState state =
+        new ClusterState(
+            List.of(), List.of(), List.of(), Collections.nCopies(66, event), ControlRecord.EMPTY);
+
+    // If a slow disk ends the term, the next one repeats the commit, as in a coordinator.
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(() -> {
+          try (StateStore store = member.startTerm()) {
+            store.commitState(state, Routing.createRevision(store.getEpoch(), 1));
+          }
+        });
+
+    assertThat(disk.readImage().orElseThrow().snapshot().length).isGreaterThan(64 << 20);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.state.StagedBuildRecord;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -16,15 +15,23 @@ import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the columns of a dataset. One commit rewrites all its tables, with every column of each
- * placed version, and must stay below ZooKeeper's limit even during a rollback.
+ * Bounds the columns of a dataset and of the cluster. One commit can rewrite all tables, with every
+ * column of each placed version, and must stay below ZooKeeper's limit even during a rollback.
  */
 final class ColumnLimit {
-  /** Bounds one version in a commit, which is compressed. */
+  /** Bounds one version of a dataset in a commit, which is compressed. */
   private static final long MAX_STORED_BYTES = 12 << 20;
 
-  /** Bounds one version on the heap, however well its names compress. */
+  /** Bounds one version of a dataset on the heap, however well its names compress. */
   private static final long MAX_NAME_BYTES = 24 << 20;
+
+  /** How many datasets at those limits a cluster may hold. */
+  private static final int CLUSTER_FACTOR = 4;
+
+  /**
+   * Names of up to this size are accepted in a full cluster, so wide tables block no narrow one.
+   */
+  private static final long NARROW_TABLE_BYTES = 4 << 10;
 
   /** Stands for a column's statistics. */
   private static final long BYTES_PER_COLUMN = 8;
@@ -34,45 +41,78 @@ final class ColumnLimit {
   /** Returns why the tables cannot be one dataset once they have {@code newBuilds}, or null. */
   static @Nullable String findRejection(
       Cluster cluster, Collection<String> tableNames, Map<String, BuildDescription> newBuilds) {
-    List<List<String>> columnsByTable = new ArrayList<>();
-    for (String name : tableNames) {
-      BuildDescription build = newBuilds.get(name);
-      Table table = cluster.tables.get(name);
-      if (build != null) {
-        columnsByTable.add(build.valueColumns());
-      } else if (table != null) {
-        columnsByTable.add(
-            Stream.concat(
-                    Stream.ofNullable(table.findStagedBuild()).map(StagedBuildRecord::build),
-                    table.getPlacedVersions().stream().map(version -> version.publication.build()))
-                .map(summary -> summary.valueColumns())
-                .max(Comparator.comparingLong(ColumnLimit::countBytes))
-                .orElse(List.of()));
-      }
+    return findExcess("a table or dataset", 1, listColumns(cluster, tableNames, newBuilds));
+  }
+
+  /**
+   * Like the above, for the dataset of the tables in {@code newBuilds}. If their columns grow, it
+   * also checks the whole cluster.
+   */
+  static @Nullable String findRejection(
+      Cluster cluster, NavigableMap<String, BuildDescription> newBuilds) {
+    Dataset dataset = cluster.findDataset(newBuilds.firstKey());
+    String rejection =
+        findRejection(
+            cluster, dataset == null ? newBuilds.keySet() : dataset.getTableNames(), newBuilds);
+    boolean isGrowing =
+        newBuilds.entrySet().stream()
+            .anyMatch(build ->
+                countBytes(build.getValue().valueColumns())
+                    > Math.max(
+                        NARROW_TABLE_BYTES,
+                        countBytes(findWidestColumns(cluster, build.getKey()))));
+    if (rejection != null || !isGrowing) {
+      return rejection;
     }
+    List<String> tableNames =
+        Stream.concat(cluster.tables.keySet().stream(), newBuilds.keySet().stream())
+            .distinct()
+            .toList();
+    return findExcess("all tables", CLUSTER_FACTOR, listColumns(cluster, tableNames, newBuilds));
+  }
+
+  private static List<List<String>> listColumns(
+      Cluster cluster, Collection<String> tableNames, Map<String, BuildDescription> newBuilds) {
+    return tableNames.stream()
+        .map(name -> {
+          BuildDescription build = newBuilds.get(name);
+          return build != null ? build.valueColumns() : findWidestColumns(cluster, name);
+        })
+        .toList();
+  }
+
+  private static List<String> findWidestColumns(Cluster cluster, String tableName) {
+    Table table = cluster.tables.get(tableName);
+    if (table == null) {
+      return List.of();
+    }
+    return Stream.concat(
+            Stream.ofNullable(table.findStagedBuild()).map(StagedBuildRecord::build),
+            table.getPlacedVersions().stream().map(version -> version.publication.build()))
+        .map(summary -> summary.valueColumns())
+        .max(Comparator.comparingLong(ColumnLimit::countBytes))
+        .orElse(List.of());
+  }
+
+  private static @Nullable String findExcess(
+      String scope, int factor, List<List<String>> columnsByTable) {
     long nameBytes = columnsByTable.stream().mapToLong(ColumnLimit::countBytes).sum();
-    if (nameBytes > MAX_NAME_BYTES) {
-      return describeExcess("", MAX_NAME_BYTES, nameBytes);
+    if (nameBytes > factor * MAX_NAME_BYTES) {
+      return describeExcess(scope, "", factor * MAX_NAME_BYTES, nameBytes);
     }
+    long maxStoredBytes = factor * MAX_STORED_BYTES;
     long statisticsBytes = BYTES_PER_COLUMN * columnsByTable.stream().mapToLong(List::size).sum();
     // A version stores each name twice.
-    if (2 * nameBytes + statisticsBytes <= MAX_STORED_BYTES) {
+    if (2 * nameBytes + statisticsBytes <= maxStoredBytes) {
       return null;
     }
     long storedBytes =
         2 * columnsByTable.stream().mapToLong(ColumnLimit::countCompressedBytes).sum()
             + statisticsBytes;
-    return storedBytes <= MAX_STORED_BYTES
+    return storedBytes <= maxStoredBytes
         ? null
-        : describeExcess(" in the coordinators' compressed state", MAX_STORED_BYTES, storedBytes);
-  }
-
-  /** Like the above, for the dataset of the tables in {@code newBuilds}. */
-  static @Nullable String findRejection(
-      Cluster cluster, NavigableMap<String, BuildDescription> newBuilds) {
-    Dataset dataset = cluster.findDataset(newBuilds.firstKey());
-    return findRejection(
-        cluster, dataset == null ? newBuilds.keySet() : dataset.getTableNames(), newBuilds);
+        : describeExcess(
+            scope, " in the coordinators' compressed state", maxStoredBytes, storedBytes);
   }
 
   private static long countBytes(List<String> columns) {
@@ -91,8 +131,9 @@ final class ColumnLimit {
     }
   }
 
-  private static String describeExcess(String location, long maxBytes, long actualBytes) {
-    return "the column names of a table or dataset may take %d bytes%s, but would take %d; use fewer columns or shorter names"
-        .formatted(maxBytes, location, actualBytes);
+  private static String describeExcess(
+      String scope, String location, long maxBytes, long actualBytes) {
+    return "the column names of %s may take %d bytes%s, but would take %d; use fewer columns or shorter names"
+        .formatted(scope, maxBytes, location, actualBytes);
   }
 }

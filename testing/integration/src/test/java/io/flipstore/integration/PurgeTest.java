@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that {@code purge --wait} succeeds only when nothing of the old builds is left. */
 class PurgeTest {
@@ -67,6 +68,16 @@ class PurgeTest {
                 .assertExitCode(1)
                 .stderr())
         .contains("already used");
+  }
+
+  @Test
+  void purgeIsRefusedAfterAPushHasFailedInItsBuild(@TempDir Path directory) throws Exception {
+    CLUSTER.pushTable("unbuilt", Map.of("k", "old"));
+    Path input = Files.writeString(directory.resolve("rows.csv"), "key,value\nk,a\nk,b\n");
+    CLUSTER.runInProcess("push unbuilt --wait", input).assertExitCode(1);
+
+    assertThat(CLUSTER.runInProcess("purge unbuilt --yes --wait").assertExitCode(1).stderr())
+        .contains("is still served");
   }
 
   @Test

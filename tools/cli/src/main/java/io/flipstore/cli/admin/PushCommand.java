@@ -1,8 +1,11 @@
 package io.flipstore.cli.admin;
 
 import io.flipstore.adminapi.CoordinatorClient;
+import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.IdempotencyKey;
+import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.cli.UsageException;
 import io.flipstore.cli.build.BuildOptions;
 import io.flipstore.cli.build.BuildSummary;
 import io.flipstore.format.Manifest;
@@ -28,12 +31,28 @@ final class PushCommand extends AdminCommand {
       buildId = earlier.get().buildId();
       output.printProgress("Skipped the build: the idempotency key belongs to build " + buildId);
     } else {
-      Manifest manifest =
-          build.runBuild(
-              config.loadStoreSettings(), BuildId.createRandomForKey(key.idempotencyKey()));
+      Manifest manifest = runBuild(client, key);
       buildId = manifest.buildId();
       output.printProgress(BuildSummary.of(manifest).formatText());
     }
     swap.runSwap(client, output, waiter -> waiter.publish(publish.createRequest(key, buildId)));
+  }
+
+  /** A failed build counts as a failed publish, so that {@code purge} refuses afterwards. */
+  private Manifest runBuild(CoordinatorClient client, IdempotencyKey key) throws IOException {
+    try {
+      return build.runBuild(
+          config.loadStoreSettings(), BuildId.createRandomForKey(key.idempotencyKey()));
+    } catch (UsageException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      try {
+        // The leader refuses an id without a build. The failed build's id may have a manifest.
+        client.requestPublish(PublishRequest.create(key.table(), BuildId.createRandom()));
+      } catch (AdminException reportFailure) {
+        e.addSuppressed(reportFailure);
+      }
+      throw e;
+    }
   }
 }

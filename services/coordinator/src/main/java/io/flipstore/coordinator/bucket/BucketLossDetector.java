@@ -112,6 +112,7 @@ final class BucketLossDetector {
         // A version that was never published can have the flag without a record.
         .filter(version -> version.publishedAtMillis() != null)
         .filter(version -> version.flags().contains(VersionRecord.Flag.RECORDED))
+        .filter(version -> !wasRestoredByRelease030(version))
         .sorted(
             Comparator.comparing(
                     (VersionRecord version) -> requireNonNull(version.publishedAtMillis()))
@@ -120,6 +121,14 @@ final class BucketLossDetector {
                 .reversed())
         .map(VersionRecord::publication)
         .toList();
+  }
+
+  /** That restore sets the flag without reading the record, and gives all times the same value. */
+  private static boolean wasRestoredByRelease030(VersionRecord version) {
+    Long requestedAtMillis = version.publication().requestedAtMillis();
+    return version.publication().idempotencyKey().isEmpty()
+        && requestedAtMillis.equals(version.publishedAtMillis())
+        && requestedAtMillis.equals(version.finishedAtMillis());
   }
 
   private static String getKey(Publication record) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BucketLayout;
@@ -135,6 +137,26 @@ class EndpointLossTest {
     clearSecondEndpoint();
 
     new BuildRepository(store).acceptRecordLoss(TABLE, 2);
+
+    assertThatCode(() -> BucketLossDetector.checkRecords(store, state)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void versionThatRelease030RestoredNeedsNoRecord() throws IOException {
+    VersionRecord restored =
+        new VersionRecord(
+            BucketLossTest.createVersion(store, 1).publication(),
+            VersionState.REMOVED,
+            SwapOutcome.LIVE,
+            null,
+            List.of(VersionRecord.Flag.RECORDED),
+            0L,
+            Map.of("a", 0L),
+            0L,
+            null);
+    TableRecord table =
+        new TableRecord(TABLE, 1, false, false, TablePolicy.DEFAULTS, Map.of(), List.of(restored));
+    ClusterState state = new ClusterState(List.of(), List.of(table), List.of());
 
     assertThatCode(() -> BucketLossDetector.checkRecords(store, state)).doesNotThrowAnyException();
   }

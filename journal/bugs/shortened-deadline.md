@@ -9,7 +9,7 @@
 **Fix.** The state stores the longest lease that may be running. A new leader uses it until every server has its routing, or that time has passed. Swaps in between get the longer deadline, and `status` reports it.
 
 Both scripts assume what no correct leader can do. `followup-7` waits for the flip that must not happen, and so ends in a harness error. `followup-k14` expects a cut-off server to stop before its lease ends; nothing can reach that server.
-The tests check what its report expects instead: the swap stays pending, and the reported deadline is true.
+The tests check what its report expects instead: the swap stays pending, and the reported deadline is true. `noZoneFlipsWhileMostServersHoldLeasesOfALongerDeadline` has the case of `followup-7`, and `swapIsPendingWhileAnIsolatedZoneServesUnderALongerLease` that of `followup-k14`.
 
 A model testing this fix showed that the stored duration is missing after a leader of 0.3.0 (`swaps-2`). The leader now also learns it from the leases in the first heartbeats.
 It showed too that `deadline_at_millis` fell back to the short deadline during a longer swap (`swaps-5`); it now follows the swap's own expiry.

@@ -210,17 +210,19 @@ final class DatasetRestorer {
     WitnessedVersion source = sources.get(table.name);
     Set<BuildId> purgedBuilds = table.getPurgedBuilds();
     List<VersionRecord> records = new ArrayList<>();
+    List<String> resumedAliasKeys = List.of();
     Map<String, Long> activeVersions = new TreeMap<>();
     for (WitnessedVersion version : versions) {
       if (version.tables.contains(table)) {
         Publication publication = version.getPublication(table);
-        records.add(
+        boolean isResumed = version.equals(source) && restoredKind != VersionKind.RESTORE;
+        VersionRecord record =
             version.createRecord(
-                version.equals(source) && restoredKind != VersionKind.RESTORE
-                    ? publication.withIdempotencyKey("")
-                    : publication,
+                isResumed ? publication.withIdempotencyKey("") : publication,
                 getTableFlags(table, version, purgedBuilds),
-                epochMillis));
+                epochMillis);
+        records.add(isResumed ? record.withAliasKeys(List.of()) : record);
+        resumedAliasKeys = isResumed ? record.aliasKeys() : resumedAliasKeys;
         table
             .getRouting()
             .activeVersions()
@@ -232,7 +234,8 @@ final class DatasetRestorer {
       }
     }
     if (source != null) {
-      records.add(republishVersion(table, source.getPublication(table)));
+      records.add(
+          republishVersion(table, source.getPublication(table)).withAliasKeys(resumedAliasKeys));
     }
     warnOfMissingManifests(table, purgedBuilds);
     StagedBuildRecord staged = findStagedBuild(table, source, purgedBuilds);

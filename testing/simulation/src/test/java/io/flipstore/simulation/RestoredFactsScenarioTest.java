@@ -13,6 +13,7 @@ import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.state.TableRecord;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +119,49 @@ class RestoredFactsScenarioTest extends ScenarioFixture {
 
     assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, false))
         .hasMessageContaining("is still served");
+  }
+
+  @Test
+  void resumedSwapTakesTheAliasKeys() {
+    swapToSmallBuild();
+    BuildDescription build = createLargeBuild(30);
+    cluster.startSwap(TABLE, build);
+    PublishRequest alias = new PublishRequest(TABLE, build.buildId(), false, "alias", null);
+    assertThat(cluster.publishBuild(alias).version()).isEqualTo(2);
+    cluster.scheduler.runFor(3_000);
+
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(3 * MINUTE_MILLIS);
+
+    assertOutcome(cluster.publishBuild(alias).version(), SwapOutcome.LIVE);
+  }
+
+  @Test
+  void appliedRequestIsNotAppliedAgain() {
+    swapToSmallBuild();
+    getReconciler().setFrozen(TABLE, false);
+    getReconciler().markApplied("unfreeze-request");
+    cluster.scheduler.runFor(2_000);
+
+    cluster.restoreFromWitnesses();
+
+    assertThat(getReconciler().isApplied("unfreeze-request")).isTrue();
+  }
+
+  @Test
+  void idOfAKnownBuildIsRefusedForAnotherBuild() {
+    BuildDescription live = createBuild(1, 1, "string", 0);
+    swapTo(live);
+    BuildDescription rebuilt =
+        cluster.blobStore.addBuild(
+            new BuildDescription(
+                live.buildId(), 0, 1, 1_000, 2, "key", List.of("value"), live.partitionBytes()));
+
+    PublishResult result =
+        cluster.publishBuild(new PublishRequest(TABLE, rebuilt.buildId(), true, "rerun", null));
+
+    assertThat(result.state()).isEqualTo(PublishResult.State.REJECTED);
+    assertThat(result.reason()).contains("names another build");
   }
 
   @Test

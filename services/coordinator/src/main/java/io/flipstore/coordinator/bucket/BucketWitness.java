@@ -174,7 +174,8 @@ public final class BucketWitness {
         new FleetRecord(
             servers.stream().filter(server -> !omitted.contains(server)).toList(),
             fleet.maxLeaseMillis(),
-            fleet.removedServerIds()));
+            fleet.removedServerIds(),
+            fleet.appliedRequestIds()));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,7 +94,26 @@ final class PublishChecks {
             && table.getVersions().stream()
                 .anyMatch(version ->
                     version.buildId.equals(build.buildId()) && version.hasFlag(Flag.PURGED));
-    return isPurged ? "build " + build.buildId() + " was purged" : null;
+    if (isPurged) {
+      return "build " + build.buildId() + " was purged";
+    }
+    return table != null && hasOtherBuildWithId(table, build)
+        ? "build id %s already names another build of the table; build again with a new --idempotency-key or --build-id"
+            .formatted(build.buildId())
+        : null;
+  }
+
+  /** The bucket's binding of an id is missing if the bucket has returned from an older backup. */
+  private static boolean hasOtherBuildWithId(Table table, BuildDescription build) {
+    return Stream.concat(
+            Stream.ofNullable(table.findStagedBuild()).map(StagedBuildRecord::build),
+            table.getVersions().reversed().stream()
+                .filter(version -> !version.isDropped())
+                .map(version -> version.publication.build()))
+        .filter(known -> known.buildId().equals(build.buildId()))
+        .limit(1)
+        .filter(known -> known.builtAtMillis() != 0) // A restore found no manifest.
+        .anyMatch(known -> known.builtAtMillis() != build.builtAtMillis());
   }
 
   /** Returns the latest data time that a current version of {@code table} has or inherited. */

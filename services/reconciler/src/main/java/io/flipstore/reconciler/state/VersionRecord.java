@@ -64,6 +64,21 @@ public record VersionRecord(
         List.of());
   }
 
+  public VersionRecord withAliasKeys(List<String> keys) {
+    return new VersionRecord(
+        publication,
+        stage,
+        outcome,
+        reason,
+        flags,
+        publishedAtMillis,
+        activatedAtMillis,
+        finishedAtMillis,
+        latency,
+        keys,
+        zonesAtCommit);
+  }
+
   /** A fact that stays true once set. */
   public enum Flag {
     /** Its publish record is in the bucket, or is no longer needed. */

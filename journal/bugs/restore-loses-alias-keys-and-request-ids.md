@@ -1,0 +1,11 @@
+# A restore lost the later keys of a pending swap, and the ids of applied commands
+
+**Found by** a model reading the code.
+
+**How it showed.** In the simulation, a second publish of a downloading build was retried after a restore. It reported `superseded`, although the build went live. A command whose reply was lost could take effect again after a restore.
+
+**Cause.** The resumed version took only the first key. Applied request ids were not in the bucket.
+
+**Fix and cost.** The resumed version takes all keys. The snapshot of the servers has the last 256 request ids, so each command now rewrites it. A command does not wait for that write, which starts together with the one that it does wait for.
+
+**Tests.** `RestoredFactsScenarioTest.resumedSwapTakesTheAliasKeys` and `appliedRequestIsNotAppliedAgain`.

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.orc.OrcFile;
+import org.apache.parquet.column.Encoding;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.api.java.JavaRDD;
@@ -27,6 +28,15 @@ final class SparkFileChecks {
   }
 
   private record Batch<T>(List<T> values) implements Serializable {}
+
+  private record FileSchema(List<String> columnNames, boolean hasDeltaStrings)
+      implements Serializable {}
+
+  /**
+   * @param filesByColumnNames the first file with each distinct list of columns
+   * @param hasDeltaStrings whether a Parquet file has the encoding DELTA_BYTE_ARRAY
+   */
+  record Schemas(Map<List<String>, HadoopFile> filesByColumnNames, boolean hasDeltaStrings) {}
 
   private SparkFileChecks() {}
 
@@ -57,30 +67,38 @@ final class SparkFileChecks {
   }
 
   /**
-   * Returns the first file with each distinct list of columns. Fails on a file without a valid
-   * schema, such as an empty one, which Spark would skip.
+   * Fails on a file without a valid schema, such as an empty one, which Spark would skip.
    *
    * @param format parquet, orc or avro
    */
-  static Map<List<String>, HadoopFile> readColumnNames(
-      SparkSession session, SparkListing listing, String format) throws IOException {
+  static Schemas readSchemas(SparkSession session, SparkListing listing, String format)
+      throws IOException {
     List<HadoopFile> files = List.copyOf(listing.getRelativePaths().keySet());
-    List<List<String>> names = mapFiles(session, files, file -> readFileColumns(file, format));
+    List<FileSchema> schemas = mapFiles(session, files, file -> readFileSchema(file, format));
     Map<List<String>, HadoopFile> filesByNames = new LinkedHashMap<>();
     for (int index = 0; index < files.size(); index++) {
       // Hive writes an ORC file without columns for an empty bucket.
-      if (!names.get(index).isEmpty()) {
-        filesByNames.putIfAbsent(names.get(index), files.get(index));
+      List<String> names = schemas.get(index).columnNames();
+      if (!names.isEmpty()) {
+        filesByNames.putIfAbsent(names, files.get(index));
       }
     }
-    return filesByNames;
+    return new Schemas(filesByNames, schemas.stream().anyMatch(FileSchema::hasDeltaStrings));
   }
 
-  private static List<String> readFileColumns(HadoopFile file, String format)
-      throws InputException {
+  /** Reads each Avro file in full, without decompressing it. */
+  static List<AvroSummary> readAvroSummaries(SparkSession session, SparkListing listing)
+      throws IOException {
+    return mapFiles(
+        session,
+        listing.getRelativePaths().keySet().stream().filter(file -> file.sizeBytes() > 0).toList(),
+        AvroSummary::readFile);
+  }
+
+  private static FileSchema readFileSchema(HadoopFile file, String format) throws InputException {
     // Hive names its empty bucket files like 000000_0, without an extension.
     if (file.sizeBytes() == 0 && !file.getPath().getName().contains(".")) {
-      return List.of();
+      return new FileSchema(List.of(), false);
     }
     if (file.sizeBytes() == 0) {
       throw new InputException(
@@ -88,21 +106,27 @@ final class SparkFileChecks {
     }
     try {
       return switch (format) {
-        case "parquet" -> readParquetColumns(file);
-        case "orc" -> readOrcColumns(file);
-        default -> readAvroColumns(file);
+        case "parquet" -> readParquetSchema(file);
+        case "orc" -> new FileSchema(readOrcColumns(file), false);
+        default -> new FileSchema(readAvroColumns(file), false);
       };
     } catch (IOException | RuntimeException e) {
       throw new InputException(file.getName() + ": cannot read the file: " + e.getMessage(), e);
     }
   }
 
-  private static List<String> readParquetColumns(HadoopFile file) throws IOException {
+  private static FileSchema readParquetSchema(HadoopFile file) throws IOException {
     try (var reader =
         ParquetFileReader.open(HadoopInputFile.fromPath(file.getPath(), file.getConfiguration()))) {
-      return reader.getFileMetaData().getSchema().getFields().stream()
-          .map(field -> field.getName())
-          .toList();
+      ParquetChecksums.checkPages(file, reader.getFooter());
+      return new FileSchema(
+          reader.getFileMetaData().getSchema().getFields().stream()
+              .map(field -> field.getName())
+              .toList(),
+          reader.getFooter().getBlocks().stream()
+              .flatMap(rowGroup -> rowGroup.getColumns().stream())
+              .filter(chunk -> !chunk.isEncrypted())
+              .anyMatch(chunk -> chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY)));
     }
   }
 

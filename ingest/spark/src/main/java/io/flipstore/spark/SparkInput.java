@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Column;
@@ -93,10 +94,15 @@ final class SparkInput {
     this.liveManifest = liveManifest;
     options.putAll(userOptions);
     listing = SparkListing.listInputs(session, options, List.of(inputs));
-    filesByColumnNames =
+    SparkFileChecks.Schemas schemas =
         SCHEMA_FORMATS.contains(this.format)
-            ? SparkFileChecks.readColumnNames(session, listing, this.format)
-            : Map.of();
+            ? SparkFileChecks.readSchemas(session, listing, this.format)
+            : new SparkFileChecks.Schemas(Map.of(), false);
+    filesByColumnNames = schemas.filesByColumnNames();
+    if (schemas.hasDeltaStrings()) {
+      // The vectorized reader returns wrong bytes if such a page is not compressed.
+      session.conf().set("spark.sql.parquet.enableVectorizedReader", false);
+    }
   }
 
   /** Returns false for a source that decides itself which files it reads, such as Delta Lake. */
@@ -181,17 +187,28 @@ final class SparkInput {
         continue;
       }
       names.add(name);
-      for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
-        if (file.getKey().stream().noneMatch(name::equalsIgnoreCase)) {
-          throw new InputException(
-              file.getValue().getName()
-                  + ": column "
-                  + Header.quoteName(name)
-                  + " is only in this file's directory name, but other files have it, and Spark cannot combine the two. Write all files with that column or all without it");
-        }
-      }
+      checkAllFilesHaveColumn(name);
     }
     return names;
+  }
+
+  private void checkAllFilesHaveColumn(String name) throws InputException {
+    for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
+      if (file.getKey().stream().noneMatch(name::equalsIgnoreCase)) {
+        throw createSharedColumnError(file.getValue().getName(), name, "");
+      }
+    }
+  }
+
+  private static InputException createSharedColumnError(
+      String fileName, String columnName, String alternative) {
+    return new InputException(
+        fileName
+            + ": column "
+            + Header.quoteName(columnName)
+            + " is only in this file's directory name"
+            + alternative
+            + ", but other files have it, and Spark cannot combine the two. Write all files with that column or all without it, or use 'flipstore build'");
   }
 
   /** Loads the files without the columns of their directories. */
@@ -215,12 +232,18 @@ final class SparkInput {
       if (!sharedColumns.contains(name)) {
         rows = rows.withColumn(name, stringColumns.contains(name) ? text : text.cast("long"));
       } else if (format.equals("json") || format.equals("xml")) {
-        // A row of these formats can omit a column that other rows have.
-        StructField field = fields[header.getColumnIndex(name)];
-        rows =
-            rows.withColumn(
-                field.name(),
-                functions.coalesce(getColumn(field.name()), text.cast(field.dataType())));
+        // In these formats, Spark reads a column that a file lacks as it reads a column of nulls.
+        Column values = getColumn(fields[header.getColumnIndex(name)].name());
+        List<Row> ambiguousFiles =
+            rows.filter(text.isNotNull())
+                .groupBy(fileUrl)
+                .agg(functions.count(values).as("value_count"))
+                .filter("value_count = 0")
+                .takeAsList(1);
+        if (!ambiguousFiles.isEmpty()) {
+          throw createSharedColumnError(
+              ambiguousFiles.get(0).getString(0), name, " or is null in all its rows");
+        }
       }
     }
     return convertNullDirectories(rows, options.get("nullValue"), sharedColumns);
@@ -257,7 +280,11 @@ final class SparkInput {
         ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest);
     List<String> addedColumns = new ArrayList<>(listing.findDirectoryColumns());
     if (selection.valueRule() == ColumnSelection.ValueRule.REQUESTED) {
+      checkInputDirectoryColumns(selection.valueColumns());
       addedColumns.addAll(selection.valueColumns());
+    }
+    if (format.equals("avro")) {
+      checkAvroFiles(rows, selection);
     }
     // Spark would read a column that a file lacks as null.
     for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
@@ -266,6 +293,33 @@ final class SparkInput {
               .withColumns(addedColumns.stream().distinct().toList()));
     }
     return new Selected(selection, EncodedRows.selectRows(rows, selection.mapColumns(header)));
+  }
+
+  /**
+   * Where a file lacks a requested column, {@code flipstore build} takes it from a directory of the
+   * input's own path, but Spark would read null.
+   */
+  private void checkInputDirectoryColumns(List<String> requestedColumns) throws InputException {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    listing
+        .getRelativePaths()
+        .keySet()
+        .forEach(file -> names.addAll(PartitionPath.parsePath(file.getName()).keySet()));
+    listing.findDirectoryColumns().forEach(names::remove);
+    for (String name : requestedColumns) {
+      if (names.contains(name)) {
+        checkAllFilesHaveColumn(name);
+      }
+    }
+  }
+
+  private void checkAvroFiles(Dataset<Row> rows, ColumnSelection selection) throws IOException {
+    List<AvroSummary> summaries = SparkFileChecks.readAvroSummaries(session, listing);
+    if (!options.containsKey("avroSchema") && !options.containsKey("avroSchemaUrl")) {
+      AvroSummary.checkTypes(summaries, List.of(selection.keyColumn()));
+      AvroSummary.checkTypes(summaries, selection.valueColumns());
+    }
+    AvroSummary.checkRowCount(summaries, rows::count);
   }
 
   private DataFrameReader createReader(Map<String, String> userOptions) {

@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.GlobExpander;
+import org.apache.hadoop.fs.GlobPattern;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -203,7 +205,7 @@ final class SparkListing {
                   : ""));
     }
     if (GLOB_CHARACTER.matcher(pattern.getName()).find()) {
-      checkMatchedFiles(fileSystem, matches);
+      checkMatchedFiles(fileSystem, input, matches);
     }
     for (FileStatus match : matches) {
       Path path = match.getPath();
@@ -244,11 +246,11 @@ final class SparkListing {
   }
 
   /** Checks the files that a glob matches against the other files of their directories. */
-  private static void checkMatchedFiles(FileSystem fileSystem, FileStatus[] matches)
+  private static void checkMatchedFiles(FileSystem fileSystem, String glob, FileStatus[] matches)
       throws IOException {
     Map<Path, Set<String>> namesByDirectory = new TreeMap<>();
     for (FileStatus match : matches) {
-      if (match.isFile()) {
+      if (match.isFile() && !DirectoryChecks.isHidden(match.getPath().getName())) {
         namesByDirectory
             .computeIfAbsent(match.getPath().getParent(), unused -> new HashSet<>())
             .add(match.getPath().getName());
@@ -256,14 +258,35 @@ final class SparkListing {
     }
     for (Map.Entry<Path, Set<String>> directory : namesByDirectory.entrySet()) {
       DirectoryChecks checks = new DirectoryChecks(directory.getKey().toString());
+      Set<String> selectedNames = directory.getValue();
+      Set<String> fileNames = new HashSet<>();
       for (FileStatus child : fileSystem.listStatus(directory.getKey())) {
-        if (child.isFile()) {
-          checks.addEntry(
-              child.getPath().getName(), Instant.ofEpochMilli(child.getModificationTime()));
+        String name = child.getPath().getName();
+        if ((child.isFile() || DirectoryChecks.isHidden(name))
+            && checks.addEntry(name, Instant.ofEpochMilli(child.getModificationTime()))) {
+          fileNames.add(name);
+        }
+        if (isUnfinishedMatch(glob, name)) {
+          selectedNames.add(name);
         }
       }
-      checks.checkSelectedFiles(directory.getValue());
+      checks.checkSelectedFiles(selectedNames);
+      ExportMetadata.checkSelectedFiles(
+          glob,
+          fileNames,
+          selectedNames,
+          name -> fileSystem.open(new Path(directory.getKey(), name)));
     }
+  }
+
+  /** Returns whether {@code name} is an unfinished copy of a file that {@code glob} would match. */
+  private static boolean isUnfinishedMatch(String glob, String name) throws IOException {
+    if (!name.endsWith(DirectoryChecks.COPYING_SUFFIX)) {
+      return false;
+    }
+    String finalName = name.substring(0, name.length() - DirectoryChecks.COPYING_SUFFIX.length());
+    return GlobExpander.expand(glob).stream()
+        .anyMatch(pattern -> new GlobPattern(new Path(pattern).getName()).matches(finalName));
   }
 
   private void addFile(FileSystem fileSystem, FileStatus status, String relativePath)

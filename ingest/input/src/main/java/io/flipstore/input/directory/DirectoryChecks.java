@@ -16,6 +16,10 @@ import java.util.regex.Pattern;
 /** Refuses an input directory whose data files are not exactly the rows of a table. */
 public final class DirectoryChecks {
   public static final String SUCCESS_MARKER = "_SUCCESS";
+
+  /** Hadoop's shell appends this to the name of a file until it has copied the file. */
+  public static final String COPYING_SUFFIX = "._COPYING_";
+
   // Uncommitted output of Hadoop's committers and shell, Spark, Hive, Beam and Flink.
   static final Pattern TEMPORARY_NAME =
       Pattern.compile(
@@ -77,7 +81,7 @@ public final class DirectoryChecks {
           directory,
           getEntries(directory).keySet(),
           name -> getEntries(directory + name + "/").keySet());
-      checkCommitted(directory);
+      checkCommitted(directory, getEntries(directory).keySet());
       checkTransactions(directory, getEntries(directory).keySet());
       Map<String, Instant> files = new TreeMap<>(getEntries(directory));
       files.keySet().removeIf(name -> entriesByDirectory.containsKey(directory + name + "/"));
@@ -100,6 +104,7 @@ public final class DirectoryChecks {
    * or belong to an incomplete job. A part that exists but is not selected is not missing.
    */
   public void checkSelectedFiles(Set<String> selectedNames) throws InputException {
+    checkCommitted(root, selectedNames);
     checkTransactions(root, selectedNames);
     new PartNumberChecks(
             input, root, getEntries(root), selectedNames, findSuccessTime(root), Optional.empty())
@@ -133,10 +138,13 @@ public final class DirectoryChecks {
     return entriesByDirectory.getOrDefault(directory, Map.of());
   }
 
-  private void checkCommitted(String directory) throws InputException {
+  private void checkCommitted(String directory, Set<String> selectedNames) throws InputException {
     Map<String, Instant> entries = getEntries(directory);
     Optional<String> temporaryName =
-        entries.keySet().stream().filter(TEMPORARY_NAME.asMatchPredicate()).findFirst();
+        entries.keySet().stream()
+            .filter(TEMPORARY_NAME.asMatchPredicate())
+            .filter(name -> isHidden(name) || selectedNames.contains(name))
+            .findFirst();
     if (temporaryName.isEmpty()) {
       return;
     }
@@ -146,7 +154,9 @@ public final class DirectoryChecks {
         || !isHidden(temporaryName.get())
         || entries.entrySet().stream()
             .anyMatch(entry ->
-                !isHidden(entry.getKey()) && !isCommittedBy(entry.getValue(), successTime))) {
+                selectedNames.contains(entry.getKey())
+                    && !isHidden(entry.getKey())
+                    && !isCommittedBy(entry.getValue(), successTime))) {
       throw createUncommittedError(input, directory + temporaryName.get());
     }
   }

@@ -52,15 +52,41 @@ public final class ExportMetadata {
       }
     }
     if (!urlsByManifest.isEmpty()) {
-      checkManifests(input, urlsByManifest, dataPaths);
+      checkManifests(input, urlsByManifest, dataPaths, dataPaths);
     }
     return dataPaths;
   }
 
+  /**
+   * Checks the manifests among {@code names}, the files of one directory, that list any of {@code
+   * selectedNames}. Their files must exist, but need not be selected.
+   */
+  public static void checkSelectedFiles(
+      String input, Set<String> names, Set<String> selectedNames, FileOpener opener)
+      throws IOException {
+    Set<String> dataNames = new TreeSet<>(selectedNames);
+    Map<String, List<String>> urlsByManifest = new TreeMap<>();
+    for (String name : names) {
+      List<String> urls = name.endsWith(MANIFEST_SUFFIX) ? readUrls(name, opener) : List.of();
+      if (!urls.isEmpty()) {
+        dataNames.remove(name);
+      }
+      if (urls.stream().anyMatch(url -> findListedFile("", url, selectedNames).isPresent())) {
+        urlsByManifest.put(name, urls);
+      }
+    }
+    if (!urlsByManifest.isEmpty()) {
+      checkManifests(input, urlsByManifest, names, dataNames);
+    }
+  }
+
   private static void checkManifests(
-      String input, Map<String, List<String>> urlsByManifest, Set<String> dataPaths)
+      String input,
+      Map<String, List<String>> urlsByManifest,
+      Set<String> dataPaths,
+      Set<String> selectedPaths)
       throws InputException {
-    Set<String> unlistedPaths = new TreeSet<>(dataPaths);
+    Set<String> unlistedPaths = new TreeSet<>(selectedPaths);
     for (Map.Entry<String, List<String>> manifest : urlsByManifest.entrySet()) {
       String directory = manifest.getKey().substring(0, manifest.getKey().lastIndexOf('/') + 1);
       for (String url : manifest.getValue()) {

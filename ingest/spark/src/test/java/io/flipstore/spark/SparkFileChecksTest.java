@@ -1,0 +1,224 @@
+package io.flipstore.spark;
+
+import static io.flipstore.spark.SelectedRecords.readRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.input.InputException;
+import io.flipstore.input.row.LiveManifestLookup;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Inputs in which Spark's own readers would change or omit rows without an error. */
+class SparkFileChecksTest {
+  @AutoClose private static final SparkSession SESSION = ExportJob.createLocalSession();
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'type':'record','name':'s','fields':[{'name':'a','type':'int'}]} | {'type':'record','name':'s','fields':[{'name':'a','type':'int'},{'name':'b','type':'int'}]}
+          {'type':'bytes','logicalType':'decimal','precision':10,'scale':2} | {'type':'bytes','logicalType':'decimal','precision':10,'scale':4}
+          {'type':'long','logicalType':'timestamp-millis'} | 'long'
+          {'type':'array','items':'float'} | {'type':'array','items':'double'}
+          """)
+  void refusesAvroColumnWithTwoTypes(String firstType, String secondType) throws IOException {
+    writeAvro("a.avro", firstType);
+    writeAvro("b.avro", secondType);
+    List<AvroSummary> summaries = readAvroSummaries();
+
+    assertThatThrownBy(() -> AvroSummary.checkTypes(summaries, List.of("VALUE")))
+        .hasMessageContainingAll("a.avro", "b.avro", "Spark would convert");
+    assertThatCode(() -> AvroSummary.checkTypes(summaries, List.of("key")))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsAvroTypesWithSameValues() throws IOException {
+    writeAvro("a.avro", "{'type':'record','name':'s','fields':[{'name':'a','type':'long'}]}");
+    writeAvro(
+        "b.avro", "{'type':'record','name':'t','fields':[{'name':'a','type':['null','int']}]}");
+
+    assertThatCode(() -> AvroSummary.checkTypes(readAvroSummaries(), List.of("key", "value")))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesTruncatedAvroBlock() throws IOException {
+    Path file = writeAvro("a.avro", "'long'");
+    byte[] content = Files.readAllBytes(file);
+
+    for (int missingBytes : List.of(1, 16, 18, 20)) {
+      Files.write(file, Arrays.copyOf(content, content.length - missingBytes));
+      assertThatThrownBy(this::readAvroSummaries)
+          .isInstanceOf(InputException.class)
+          .hasMessageContainingAll("a.avro", "truncated");
+    }
+  }
+
+  @Test
+  void comparesRowCountOnlyAfterEmptyAvroBlock() throws IOException {
+    Path file = writeAvro("a.avro", "'long'");
+    assertThatCode(() -> AvroSummary.checkRowCount(readAvroSummaries(), () -> 0))
+        .doesNotThrowAnyException();
+    byte[] content = Files.readAllBytes(file);
+    Files.write(file, new byte[2], StandardOpenOption.APPEND);
+    Files.write(
+        file,
+        Arrays.copyOfRange(content, content.length - DataFileConstants.SYNC_SIZE, content.length),
+        StandardOpenOption.APPEND);
+    List<AvroSummary> summaries = readAvroSummaries();
+
+    assertThatCode(() -> AvroSummary.checkRowCount(summaries, () -> 1)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> AvroSummary.checkRowCount(summaries, () -> 0))
+        .hasMessageContainingAll("a.avro", "empty Avro block");
+  }
+
+  @Test
+  void readsUncompressedDeltaEncodedStrings() throws IOException {
+    String input = writeVersion2Pages().toString();
+    SparkSession session = SESSION.newSession();
+
+    assertThat(readRecords(session, "parquet", Map.of(), input, "key"))
+        .containsExactly("a=stored-value");
+  }
+
+  @Test
+  void verifiesVersion2PagesBeforeSparkReadsThem() throws IOException {
+    Path output = writeVersion2Pages();
+    Path damaged = directory.resolve("damaged.parquet");
+    try (var files = Files.newDirectoryStream(output, "part-*")) {
+      String content = Files.readString(files.iterator().next(), StandardCharsets.ISO_8859_1);
+      Files.writeString(
+          damaged, content.replace("stored-value", "stored-valud"), StandardCharsets.ISO_8859_1);
+    }
+
+    assertThatThrownBy(() ->
+            new SparkInput(
+                SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, damaged.toString()))
+        .hasMessageContainingAll("damaged.parquet", "fails its CRC check");
+  }
+
+  @Test
+  void globNeedsEveryFileOfItsManifest() throws IOException {
+    writeFile("a_0.csv", "key\na\n");
+    writeFile("other.csv", "key\nc\n");
+    writeFile(
+        "manifest", "{\"entries\":[{\"url\":\"s3://b/a_0.csv\"},{\"url\":\"s3://b/a_1.csv\"}]}");
+    assertThatThrownBy(() -> readCsv("a_*.csv")).hasMessageContaining("a_1.csv, which is missing");
+    assertThat(readCsv("other*")).containsExactly("c=");
+
+    writeFile("a_1.csv", "key\nb\n");
+    assertThat(readCsv("a_0*")).containsExactly("a=");
+    assertThatThrownBy(() -> readCsv("*.csv")).hasMessageContaining("does not list other.csv");
+  }
+
+  @Test
+  void globRefusesUncommittedJob() throws IOException {
+    writeFile("cookies-r-00000", "key\na\n");
+    writeFile("_temporary/0/cookies-r-00001", "");
+    assertThatThrownBy(() -> readCsv("*")).hasMessageContaining("failed or is still running");
+
+    writeFile("_SUCCESS", "");
+    assertThat(readCsv("*")).containsExactly("a=");
+  }
+
+  @Test
+  void globRefusesOnlyUnfinishedCopyThatItWouldMatch() throws IOException {
+    writeFile("data_0.csv", "key\na\n");
+    writeFile("data_1.csv._COPYING_", "key\n");
+
+    assertThatThrownBy(() -> readCsv("*.csv")).hasMessageContaining("data_1.csv._COPYING_");
+    assertThat(readCsv("data_0*.csv")).containsExactly("a=");
+  }
+
+  @Test
+  void jsonNullIsNotReplacedByDirectoryText() throws IOException {
+    Map<String, String> options = Map.of("inferTimestamp", "true");
+    writeFile(
+        "country=us/a.json",
+        "{\"key\":\"a\",\"country\":null}\n{\"key\":\"b\",\"country\":\"US\"}");
+    assertThat(readRecords(SESSION, "json", options, directory.toString(), "key"))
+        .containsExactlyInAnyOrder("a=", "b=US");
+
+    writeFile("country=de/b.json", "{\"key\":\"c\",\"country\":null}");
+    assertThatThrownBy(() -> readRecords(SESSION, "json", options, directory.toString(), "key"))
+        .hasMessageContainingAll("country=de/b.json", "null in all its rows");
+  }
+
+  @Test
+  void refusesColumnOfInputPathThatOnlySomeFilesHave() throws IOException {
+    SESSION.sql("SELECT 'a' AS key").write().parquet(directory + "/day=1");
+    SESSION.sql("SELECT 'b' AS key, 2 AS day").write().parquet(directory + "/day=2");
+    SparkInput input =
+        new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, directory + "/day=*");
+
+    assertThatThrownBy(() -> input.selectRecords("key", List.of("day")))
+        .hasMessageContainingAll("day=1", "other files have");
+  }
+
+  private Path writeVersion2Pages() {
+    Path output = directory.resolve("output");
+    SESSION
+        .sql("SELECT 'a' AS key, 'stored-value' AS value")
+        .write()
+        .option("compression", "none")
+        .option("parquet.writer.version", "v2")
+        .parquet(output.toString());
+    return output;
+  }
+
+  /** Writes one row with a null value, which takes three bytes. */
+  private Path writeAvro(String name, String valueType) throws IOException {
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                "{'type':'record','name':'row','fields':[{'name':'key','type':'string'},{'name':'value','type':['null',%s]}]}"
+                    .formatted(valueType)
+                    .replace('\'', '"'));
+    GenericRecord row = new GenericData.Record(schema);
+    row.put("key", "a");
+    Path file = directory.resolve(name);
+    try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>(schema))) {
+      writer.create(schema, file.toFile()).append(row);
+    }
+    return file;
+  }
+
+  private List<AvroSummary> readAvroSummaries() throws IOException {
+    return SparkFileChecks.readAvroSummaries(
+        SESSION, SparkListing.listInputs(SESSION, Map.of(), List.of(directory.toString())));
+  }
+
+  private List<String> readCsv(String glob) throws IOException {
+    return readRecords(SESSION, "csv", Map.of(), directory + "/" + glob, "key");
+  }
+
+  private void writeFile(String name, String text) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    Files.writeString(directory.resolve(name), text);
+  }
+}

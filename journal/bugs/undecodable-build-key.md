@@ -2,7 +2,7 @@
 
 **Found by.** A model reviewing the builders' fixes, which asked whether `deriveBuildId` can give two inputs one id.
 
-**Symptom.** The keys `run-ä` and `run-ö`, from a Latin-1 shell, reach the program as one text. The second `build` would return
+**Symptom.** The keys `run-ä` and `run-ö`, from a Latin-1 shell, reach the program as one text. The second `build` returned
 the first one's build and read no input.
 
 **Cause.** The JVM replaces each invalid byte of an argument with U+FFFD.

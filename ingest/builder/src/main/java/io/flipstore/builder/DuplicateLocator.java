@@ -25,7 +25,7 @@ final class DuplicateLocator {
   static String describeConflicts(
       BuildContext context, RecordSource source, DuplicateReport report) {
     DuplicateLocator locator = new DuplicateLocator(report.getExampleKeys());
-    try (SplitReader reader = source.openReader()) {
+    try (SplitReader reader = source.openReader(context.settings().temporaryDirectory())) {
       context.runPhase(
           BuildProgress.Phase.LOCATING_DUPLICATES,
           () -> locator.scanSplits(reader),

@@ -35,7 +35,7 @@ final class InputDistributor implements RecordSink {
     HashFunction hashFunction = context.createHashFunction();
     AtomicInteger maxRecordBytes = new AtomicInteger();
     AtomicInteger nextWorkerIndex = new AtomicInteger();
-    try (SplitReader reader = source.openReader()) {
+    try (SplitReader reader = source.openReader(context.settings().temporaryDirectory())) {
       List<RecordSample> samples =
           context.runPhase(
               BuildProgress.Phase.READING,

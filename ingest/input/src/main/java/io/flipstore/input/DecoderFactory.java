@@ -6,20 +6,30 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the decoder for each file of one pass, and owns what they share. Thread-safe. */
 final class DecoderFactory implements AutoCloseable {
+  static final String HEAP_HINT =
+      ". Raise the heap with FLIPSTORE_JAVA_OPTIONS=-Xmx, or write smaller pages";
+
   // A ranged GET has a latency of tens of milliseconds, so it must be larger than a local read.
   private static final int REMOTE_SPLIT_FACTOR = 8;
 
   private final InputSettings settings;
+  private final Path temporaryDirectory;
   private final BufferPool localBuffers;
   private final BufferPool remoteBuffers;
   private @Nullable HardwoodContext parquetContext;
 
   DecoderFactory(InputSettings settings, int splitBytes) {
+    this(settings, splitBytes, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  DecoderFactory(InputSettings settings, int splitBytes, Path temporaryDirectory) {
+    this.temporaryDirectory = temporaryDirectory;
     this.settings = settings;
     localBuffers = new BufferPool(splitBytes);
     remoteBuffers = new BufferPool(splitBytes * REMOTE_SPLIT_FACTOR);
@@ -54,7 +64,8 @@ final class DecoderFactory implements AutoCloseable {
       case JSONL -> new JsonLinesDecoder(content, settings, buffers);
       case AVRO -> new AvroDecoder(content, localBuffers.getSplitBytes());
       case PARQUET ->
-          new ParquetDecoder(content, getParquetContext(), localBuffers.getSplitBytes());
+          new ParquetDecoder(
+              content, getParquetContext(), localBuffers.getSplitBytes(), temporaryDirectory);
     };
   }
 
@@ -86,9 +97,7 @@ final class DecoderFactory implements AutoCloseable {
     } else if (getRootCause(cause) instanceof StreamConstraintsException limit) {
       problem = "in the schema, " + JsonLinesParser.describeLimit(limit);
     } else if (problem.contains("maxWorkingSetBytes")) {
-      problem =
-          problem.replaceFirst(" \\(hardwood[^)]*\\)", "")
-              + ". Raise the heap with FLIPSTORE_JAVA_OPTIONS=-Xmx, or write smaller pages";
+      problem = problem.replaceFirst(" \\(hardwood[^)]*\\)", "") + HEAP_HINT;
     } else if (cause instanceof AccessDeniedException) {
       problem = "permission denied";
     } else if (cause instanceof CharacterCodingException) {

@@ -6,6 +6,7 @@ import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
@@ -74,9 +75,18 @@ public final class FileSource implements RecordSource {
 
   @Override
   public SplitReader openReader() {
+    return createReader(new DecoderFactory(settings, splitBytes));
+  }
+
+  @Override
+  public SplitReader openReader(Path temporaryDirectory) {
+    return createReader(new DecoderFactory(settings, splitBytes, temporaryDirectory));
+  }
+
+  private SplitReader createReader(DecoderFactory decoders) {
     return new FileSplitReader(
         new FileScheduler(files),
-        new DecoderFactory(settings, splitBytes),
+        decoders,
         selection,
         partitionColumns,
         () -> lister.checkUnchanged(files));

@@ -1,12 +1,15 @@
 package io.flipstore.input;
 
 import dev.hardwood.HardwoodContext;
+import dev.hardwood.internal.reader.engine.ReadEngine;
+import dev.hardwood.internal.reader.memory.WorkingSet;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.ColumnType;
@@ -14,10 +17,14 @@ import io.flipstore.input.row.Field;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +41,24 @@ final class ParquetDecoder implements FileDecoder {
   private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
   private static final int COLUMNS_PER_SPLIT = 128;
   private static final int MAX_BATCH_SIZE_FACTOR = 16;
+
+  /** Hardwood's limit for the decoded pages of one file. Its default is the whole heap. */
+  private static final String WORKING_SET_PROPERTY = WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY;
+
+  /** The parallel collector keeps a third of the heap for new objects, and thrashes above that. */
+  private static final int WORKING_SET_HEAP_PERCENT = 60;
+
+  /** One page of each column of a copy takes at most this fraction of the working set. */
+  private static final int COPY_PAGE_FRACTION = 8;
+
+  /** Hardwood's default for the stored bytes that it reads ahead, whatever the heap's size. */
+  private static final long MAX_FETCH_AHEAD_BYTES = 256L * 1024 * 1024;
+
+  /** The heap for one entry of a list: its levels and offsets, and copies of its value. */
+  private static final int LIST_ENTRY_BYTES = 48;
+
+  private final HardwoodContext context;
+  private final Path temporaryDirectory;
   private final InputFile file;
   private final ParquetFileReader reader;
   private final FileMetaData metadata;
@@ -43,9 +68,23 @@ final class ParquetDecoder implements FileDecoder {
   private final long heapBytes;
 
   private final AtomicLong readRowCount = new AtomicLong();
+  private List<SchemaNode> selectedSchemas = List.of();
   private @Nullable ParquetBatchReader batchReader;
 
-  ParquetDecoder(FileContent content, HardwoodContext context, int splitBytes) throws IOException {
+  /** The reader of a copy with small pages, once the file's own pages have exceeded the limit. */
+  private @Nullable ParquetFileReader copyReader;
+
+  /** Kept so that every thread reports the cause. */
+  private @Nullable Exception copyFailure;
+
+  /** The rows that the current {@link #batchReader} has returned. */
+  private long batchRowCount;
+
+  ParquetDecoder(
+      FileContent content, HardwoodContext context, int splitBytes, Path temporaryDirectory)
+      throws IOException {
+    this.context = context;
+    this.temporaryDirectory = temporaryDirectory;
     content.close();
     if (content.isCompressed()) {
       throw new IOException("Parquet needs random access, so decompress the file first");
@@ -77,6 +116,14 @@ final class ParquetDecoder implements FileDecoder {
 
   static HardwoodContext createContext() {
     HARDWOOD_LOGGER.setLevel(Level.WARNING);
+    System.getProperties()
+        .putIfAbsent(
+            WORKING_SET_PROPERTY,
+            Long.toString(Runtime.getRuntime().maxMemory() / 100 * WORKING_SET_HEAP_PERCENT));
+    System.getProperties()
+        .putIfAbsent(
+            ReadEngine.FETCH_AHEAD_BYTES_PROPERTY,
+            Long.toString(Math.min(MAX_FETCH_AHEAD_BYTES, Runtime.getRuntime().maxMemory() / 16)));
     return HardwoodContext.create();
   }
 
@@ -93,21 +140,108 @@ final class ParquetDecoder implements FileDecoder {
 
   @Override
   public synchronized void selectColumns(ColumnMapping mapping) throws IOException {
-    List<SchemaNode> selected =
-        mapping.getSelectedIndexes(header).stream().map(columnSchemas::get).toList();
+    selectedSchemas = mapping.getSelectedIndexes(header).stream().map(columnSchemas::get).toList();
     if (metadata.numRows() > 0) {
-      // If directory names supply all selected columns, one column is read for the row count.
-      List<String> names =
-          (selected.isEmpty() ? columnSchemas.subList(0, 1) : selected)
-              .stream().map(SchemaNode::name).toList();
-      batchReader =
-          new ParquetBatchReader(
-              reader
-                  .buildColumnReaders(createProjection(names))
-                  .batchSize(chooseBatchRowCount())
-                  .build(),
-              selected,
-              FileCalendar.fromMetadata(this::findMetadata));
+      if (!metadata.rowGroups().isEmpty() && hasLargeLists()) {
+        copyReader = copyWithSmallPages();
+      }
+      batchReader = openBatchReader(copyReader == null ? reader : copyReader);
+    }
+  }
+
+  /** Finds the lists whose memory Hardwood allocates without comparing it with its limit. */
+  private boolean hasLargeLists() throws IOException {
+    Predicate<ColumnSchema> isProjected = createProjectionFilter();
+    long limitBytes = WorkingSet.maxWorkingSetBytes();
+    for (ColumnSchema column : reader.getFileSchema().getColumns()) {
+      if (column.maxRepetitionLevel() == 0 || !isProjected.test(column)) {
+        continue;
+      }
+      ColumnChunk chunk =
+          metadata.rowGroups().stream()
+              .map(rowGroup -> rowGroup.columns().get(column.columnIndex()))
+              .max(Comparator.comparingLong(other -> other.metaData().numValues()))
+              .orElseThrow();
+      long entryCount = chunk.metaData().numValues();
+      // Without an offset index, all pages of the chunk are decoded ahead of the reader.
+      if (chunk.offsetIndexOffset() == null
+          && chunk.metaData().totalUncompressedSize() + entryCount * Long.BYTES > limitBytes) {
+        return true;
+      }
+      if (entryCount > limitBytes / LIST_ENTRY_BYTES
+          && new ParquetPageReader(file, context, column, chunk, 0).readFirstEntryCount()
+              > limitBytes / LIST_ENTRY_BYTES) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Predicate<ColumnSchema> createProjectionFilter() {
+    Set<String> names = Set.copyOf(findProjectedNames());
+    return column -> names.isEmpty() || names.contains(column.fieldPath().topLevelName());
+  }
+
+  private ParquetBatchReader openBatchReader(ParquetFileReader source) throws IOException {
+    batchRowCount = 0;
+    List<String> names = findProjectedNames();
+    return new ParquetBatchReader(
+        source
+            .buildColumnReaders(
+                names.isEmpty()
+                    ? ColumnProjection.all()
+                    : ColumnProjection.columns(names.toArray(String[]::new)))
+            .batchSize(chooseBatchRowCount(source.getFileMetaData()))
+            .build(),
+        selectedSchemas,
+        FileCalendar.fromMetadata(this::findMetadata));
+  }
+
+  /** Returns the next batch with unread rows, which may also have rows that were read before. */
+  private ParquetBatchReader.@Nullable Batch readBatch() throws IOException {
+    while (batchReader != null) {
+      try {
+        ParquetBatchReader.Batch batch = batchReader.readBatch();
+        batchRowCount += batch == null ? 0 : batch.rowCount();
+        if (batch == null || batchRowCount > readRowCount.get()) {
+          return batch;
+        }
+      } catch (IOException | RuntimeException e) {
+        if (copyReader != null || !String.valueOf(e.getMessage()).contains(WORKING_SET_PROPERTY)) {
+          throw e;
+        }
+        batchReader.close();
+        batchReader = null; // Releases its pages before the copy allocates others.
+        try {
+          copyReader = copyWithSmallPages();
+          batchReader = openBatchReader(copyReader);
+        } catch (IOException | RuntimeException failure) {
+          copyFailure = failure;
+        }
+      }
+    }
+    if (copyFailure != null) {
+      throw DecoderFactory.describeFailure(file, copyFailure);
+    }
+    return null;
+  }
+
+  private ParquetFileReader copyWithSmallPages() throws IOException {
+    long workingSetBytes = WorkingSet.maxWorkingSetBytes();
+    long pageBytes = workingSetBytes / COPY_PAGE_FRACTION / reader.getFileSchema().getColumnCount();
+    ParquetCopy copy = ParquetCopy.createFile(file.name(), temporaryDirectory);
+    try {
+      new ParquetPageSplitter(
+              file,
+              context,
+              /* maxInputPageBytes= */ workingSetBytes / WORKING_SET_HEAP_PERCENT * 100,
+              (int) Math.min(FileSource.SPLIT_BYTES, pageBytes),
+              copy.openOutput())
+          .copyFile(reader, createProjectionFilter());
+      return ParquetFileReader.open(copy, context);
+    } catch (IOException | RuntimeException e) {
+      copy.close();
+      throw e;
     }
   }
 
@@ -127,20 +261,25 @@ final class ParquetDecoder implements FileDecoder {
             : ParquetTypes.getType(columnSchemas.get(column)));
   }
 
-  /** No path of Hardwood can express a name that is empty or has a dot of its own. */
-  private static ColumnProjection createProjection(List<String> names) {
+  /** Returns the columns that Hardwood must read, or an empty list for all of them. */
+  private List<String> findProjectedNames() {
+    // If directory names supply all selected columns, one column is read for the row count.
+    List<String> names =
+        (selectedSchemas.isEmpty() ? columnSchemas.subList(0, 1) : selectedSchemas)
+            .stream().map(SchemaNode::name).toList();
+    // No path of Hardwood can express a name that is empty or has a dot of its own.
     return names.stream().anyMatch(name -> name.isEmpty() || name.contains("."))
-        ? ColumnProjection.all()
-        : ColumnProjection.columns(names.toArray(String[]::new));
+        ? List.of()
+        : names;
   }
 
   /** Each column of a batch costs a handoff between threads, so wide files get larger batches. */
-  private int chooseBatchRowCount() {
+  private int chooseBatchRowCount(FileMetaData source) {
     int columnCount = Math.max(1, reader.getFileSchema().getColumnCount());
     long batchBytes =
         (long) splitBytes * Math.min(MAX_BATCH_SIZE_FACTOR, 1 + columnCount / COLUMNS_PER_SPLIT);
     long rowBytes =
-        metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).sum() / metadata.numRows();
+        source.rowGroups().stream().mapToLong(RowGroup::totalByteSize).sum() / source.numRows();
     // The limits on counts bound the memory where a dictionary makes the stored rows small.
     int maxRowCount = Math.min(MAX_BATCH_ROW_COUNT, 1 + MAX_BATCH_VALUE_COUNT / columnCount);
     return (int) Math.min(maxRowCount, 1 + batchBytes / (1 + rowBytes));
@@ -150,8 +289,9 @@ final class ParquetDecoder implements FileDecoder {
   public boolean readNextSplit(RowOutput output) throws IOException {
     ParquetBatchReader.Batch batch;
     long firstRow;
+    int firstIndex;
     synchronized (this) {
-      batch = batchReader == null ? null : batchReader.readBatch();
+      batch = readBatch();
       if (batch == null) {
         if (readRowCount.get()
             != metadata.rowGroups().stream().mapToLong(RowGroup::numRows).sum()) {
@@ -159,7 +299,8 @@ final class ParquetDecoder implements FileDecoder {
         }
         return false;
       }
-      firstRow = readRowCount.getAndAdd(batch.rowCount()) + 1;
+      firstRow = batchRowCount - batch.rowCount() + 1;
+      firstIndex = (int) (readRowCount.getAndSet(batchRowCount) + 1 - firstRow);
     }
     RowEncoder encoder = output.encoder();
     Field[] fields =
@@ -167,7 +308,7 @@ final class ParquetDecoder implements FileDecoder {
             .map(encoder::getField)
             .toArray(Field[]::new);
     ParquetColumn[] columns = batch.columns().toArray(ParquetColumn[]::new);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    for (int row = firstIndex; row < batch.rowCount(); row++) {
       for (int index = 0; index < fields.length; index++) {
         columns[index].copyValue(row, fields[index]);
       }
@@ -186,7 +327,8 @@ final class ParquetDecoder implements FileDecoder {
 
   @Override
   public synchronized void close() throws IOException {
-    try (reader) {
+    try (reader;
+        ParquetFileReader unused = copyReader) {
       if (batchReader != null) {
         batchReader.close();
       }

@@ -1,6 +1,7 @@
 package io.flipstore.input;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** The records of one build. A source can be read any number of times. */
@@ -11,6 +12,11 @@ public interface RecordSource extends AutoCloseable {
 
   /** Starts one pass over all records. */
   SplitReader openReader() throws IOException;
+
+  /** Starts a pass that creates any temporary files in {@code temporaryDirectory}. */
+  default SplitReader openReader(Path temporaryDirectory) throws IOException {
+    return openReader();
+  }
 
   @Override
   default void close() {}

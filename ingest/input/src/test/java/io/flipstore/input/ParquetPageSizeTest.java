@@ -1,25 +1,29 @@
 package io.flipstore.input;
 
 import static io.flipstore.input.Inputs.assertRefused;
+import static io.flipstore.input.Inputs.readPairs;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One DELTA_BYTE_ARRAY page of 3 KB from PyArrow, with 3,000 rows of one value of 200 KB. */
+/** Files whose decoded pages exceed the builder's share of the heap. */
 class ParquetPageSizeTest {
+  /** One DELTA_BYTE_ARRAY page of 3 KB from PyArrow, with 3,000 rows of one value of 200 KB. */
   private static final Path FILE = Path.of("src/test/resources/repeated-prefix.parquet");
 
-  /** Hardwood's default is the maximum heap. */
+  /** From DuckDB: two row groups with small pages, and then one with a PLAIN page of 2 MB. */
+  private static final Path LARGE_LAST_PAGE = Path.of("src/test/resources/large-last-page.parquet");
+
   private static final String HEAP_PROPERTY = "hardwood.internal.maxWorkingSetBytes";
 
-  @BeforeEach
-  void limitHeap() {
-    System.setProperty(HEAP_PROPERTY, Long.toString(256L << 20));
-  }
+  @TempDir Path directory;
 
   @AfterEach
   void restoreHeap() {
@@ -28,20 +32,74 @@ class ParquetPageSizeTest {
 
   @Test
   void pageLargerThanHeapIsRefusedWithItsSize() {
-    assertRefused(FILE, "bytes to decode", "Raise the heap");
+    limitHeap(1 << 20);
+
+    assertRefused(LARGE_LAST_PAGE, "bytes to decode", "Raise the heap");
   }
 
   @Test
-  @ExpectedToFail("Hardwood decodes a whole page at once")
   void readsPageLargerThanHeap() throws Exception {
+    limitHeap(256 << 20);
+
+    assertThat(countValueBytes(FILE, directory)).isEqualTo(3_000L * 200_000);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void continuesAfterRowsThatWereReadBeforeLargePage() throws Exception {
+    limitHeap(3 << 20);
+
+    assertThat(readPairs(LARGE_LAST_PAGE)).isEqualTo(createExpectedPairs());
+  }
+
+  @Test
+  void createsCopyInTemporaryDirectory() {
+    limitHeap(3 << 20);
+    Path missingDirectory = directory.resolve("missing");
+
+    assertThatThrownBy(() -> countValueBytes(LARGE_LAST_PAGE, missingDirectory))
+        .hasMessageContaining(missingDirectory.toString());
+  }
+
+  /** From DuckDB: one page with 500 lists of 1,000 integers. */
+  @Test
+  void readsLargePageOfLists() throws Exception {
+    Path file = Path.of("src/test/resources/large-list-page.parquet");
+    List<String> expected = readPairs(file);
+    limitHeap(22 << 20);
+
+    assertThat(readPairs(file)).hasSize(500).isEqualTo(expected);
+    assertThatThrownBy(() -> countValueBytes(file, directory.resolve("missing")))
+        .hasMessageContaining("missing");
+  }
+
+  @Test
+  @ExpectedToFail("A page is decompressed whole")
+  void readsPageWhoseDecompressedBytesExceedHeap() throws Exception {
+    limitHeap(1 << 20);
+
+    assertThat(readPairs(LARGE_LAST_PAGE)).isEqualTo(createExpectedPairs());
+  }
+
+  private static void limitHeap(long sizeBytes) {
+    System.setProperty(HEAP_PROPERTY, Long.toString(sizeBytes));
+  }
+
+  private static List<String> createExpectedPairs() {
+    return IntStream.range(0, 6_144)
+        .mapToObj(row -> "k" + row + "=" + row + "x".repeat(row < 4_096 ? 1 : 1_000))
+        .toList();
+  }
+
+  static long countValueBytes(Path file, Path temporaryDirectory) throws Exception {
     long[] valueBytes = {0};
     try (FileSource source =
-            Inputs.openSource(FILE, InputSettings.DEFAULTS, FileSource.SPLIT_BYTES);
-        SplitReader reader = source.openReader()) {
+            Inputs.openSource(file, InputSettings.DEFAULTS, FileSource.SPLIT_BYTES);
+        SplitReader reader = source.openReader(temporaryDirectory)) {
       while (reader.readNextSplit(
           (key, keyOffset, keyLength, value, valueOffset, valueLength, line) ->
               valueBytes[0] += valueLength)) {}
     }
-    assertThat(valueBytes[0]).isEqualTo(3_000L * 200_000);
+    return valueBytes[0];
   }
 }

@@ -68,6 +68,25 @@ class PausedBuilderTest {
     }
   }
 
+  /** With equal input, no conditional upload of a file would stop the late attempt. */
+  @Test
+  void buildThatFinishesBeforeTheClaimStopsTheLateAttempt() {
+    AtomicInteger claimCount = new AtomicInteger();
+    BlobStore store =
+        new InMemoryBlobStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) throws IOException {
+            if (claimCount.getAndIncrement() == 0) {
+              buildTable(this, "a,1\n");
+            }
+            return super.putIfAbsent(key, content);
+          }
+        };
+
+    assertThat(catchThrowable(() -> buildTable(store, "a,1\n")))
+        .hasMessageContaining("already has a build with id");
+  }
+
   @Test
   void builderWhoseFilesWereCleanedUpWritesNoManifest() throws IOException {
     BlobStore store =

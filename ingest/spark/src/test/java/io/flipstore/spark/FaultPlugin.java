@@ -11,6 +11,7 @@ import org.apache.spark.api.plugin.SparkPlugin;
 public final class FaultPlugin implements SparkPlugin, ExecutorPlugin {
   /**
    * The job property that names a file "kill" or "stall". The task that deletes it has the fault.
+   * The deletion of a file "*.csv" is itself the fault.
    */
   static final String FAULT_FILE_PROPERTY = "flipstore.test.fault.file";
 
@@ -38,6 +39,9 @@ public final class FaultPlugin implements SparkPlugin, ExecutorPlugin {
     boolean hasUploaded =
         context.partitionId() == 0 && context.taskMetrics().shuffleReadMetrics().recordsRead() > 0;
     if (faultFile == null || !hasUploaded || !new File(faultFile).delete()) {
+      return;
+    }
+    if (faultFile.endsWith(".csv")) {
       return;
     }
     if (faultFile.endsWith("kill")) {

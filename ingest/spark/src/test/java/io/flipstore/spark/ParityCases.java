@@ -173,6 +173,20 @@ final class ParityCases {
         "key,value\na,1\n",
         "b.csv",
         "key,v\nb,2\n");
+    Path changed = writeText("changed/a.csv", "key\na\n").getParent();
+    expectations.add(
+        new Expectation(
+            new ParityJob.Case(
+                "changed",
+                changed.toString(),
+                "csv",
+                "key",
+                List.of(),
+                Map.of(),
+                changed.resolve("b.csv").toString()),
+            changed,
+            CsvSettings.DEFAULTS,
+            "b.csv: the file changed or was deleted"));
     addText("gap", "csv", "has no part 1", "part-00000", "key\na\n", "part-00002", "key\nb\n");
     // Java's file API can create such a name only from a URI.
     Files.writeString(

@@ -54,3 +54,6 @@ candidates. Both are fixed, and neither is confirmed as the cause.
 
 The old code did not hang in 2,925 start-and-stop cycles of the load generator on four contended cores, nor in 50 small
 swap runs. Five of those reached the 100 s limit of the experiment on an overloaded machine, all after printing their report.
+
+A later search did not find the cause either. It read the benchmark, the load generator, the echo baseline and the local cluster's shutdown, and saw no further wait
+that could not end. Ten small runs on three cores, with a thread dump ready at 100 s, ended in 32 to 39 s. That is too few to show a fault of one run in 75.

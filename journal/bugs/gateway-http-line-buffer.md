@@ -11,4 +11,7 @@ Charging the buffer to the budget would let idle connections occupy most of it, 
 
 **Cost.** One new decoder for each request with a long line. Not timed.
 
+**TLS at the limit.** With the fix, a gateway with a heap of 512 MB held 9,950 idle TLS connections, each after a request line of 12 KB and a value of 100 KB. Its live heap rose from 14 to 126 MB,
+about 11 KB each. It then answered all of 120 lookups of a 16 MB value, 40 at a time (one run).
+
 **Tests.** `IdleConnectionMemoryTest.retainsNoBufferOfALongHttpHead` (20,520 bytes without the fix), and `LongHttpLineTest` for pipelines across a replacement.

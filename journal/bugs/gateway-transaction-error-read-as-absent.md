@@ -13,6 +13,7 @@ commands with null. The gateway cannot know their number, so the reply has that 
 
 At first only a caller that named itself Lettuce got that array, which left out releases before 6.3 and a custom library name. The rule now needs no name: it applies to an `EXEC` that precedes
 every other `MULTI` and `EXEC` of its connection, the only one that can end an earlier connection's transaction. Closing the connection instead would make Lettuce resend `EXEC` without end (by reading).
+Through a proxy that cut the connection inside a transaction, Lettuce 5.3.7 and 6.2.7 returned null for a stored key before this change, and an error after it.
 
 **Cost.** Clients that raised the error of `EXEC` itself, such as Jedis and ioredis, now report it for each command, as they do with Redis. A stray `EXEC` on a new connection, such as from `redis-cli`, prints 10,000 errors.
 

@@ -194,10 +194,10 @@ public final class RoutingStore {
     try {
       bytes = Files.readAllBytes(path);
     } catch (IOException e) {
-      if (!Errno.isCorruptPath(e)) {
+      if (!Errno.isCorruptPath(e) && !Errno.EIO.isCauseOf(e)) {
         throw e;
       }
-      ERRORS.warn("Ignoring " + path + ", whose file system needs fsck", e);
+      ERRORS.warn("Ignoring " + path + ", which is damaged on disk", e);
       return createWitness(0, new byte[0]);
     }
     ByteBuffer content = ByteBuffer.wrap(bytes);

@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RoutingStoreTest {
@@ -26,6 +28,15 @@ class RoutingStoreTest {
   private RoutingStore openStore() throws IOException {
     return new RoutingStore(
         directory.resolve("routing.bin"), AtomicFiles::write, "cluster", "server");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void ignoresFileWithBadSector() throws IOException {
+    // A read of the unmapped address 0 fails with EIO.
+    Files.createSymbolicLink(directory.resolve("routing.bin"), Path.of("/proc/self/mem"));
+
+    assertThat(openStore().getHighestRevision()).isZero();
   }
 
   @Test

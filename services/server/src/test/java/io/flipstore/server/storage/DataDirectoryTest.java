@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryTest {
   @TempDir Path root;
@@ -26,6 +27,23 @@ class DataDirectoryTest {
     Files.writeString(root.resolve("identity.json"), "{\"format_version\": 2}");
     assertThatThrownBy(() -> new DataDirectory(root, "cluster", "server").initializeDirectory())
         .hasMessageContaining("format version '2', expected '1'");
+  }
+
+  @Test
+  @ExpectedToFail("Nothing records that the directory was corrupt, so it counts as deleted")
+  void buildStaysListedAfterFsckHasMovedItsFiles() throws IOException {
+    DataDirectory directory = new DataDirectory(root, "cluster", "server");
+    BuildKey build = new BuildKey("t", new BuildId(7));
+    directory.initializeDirectory();
+    Path path = Files.createDirectory(root.resolve("tables/t")).resolve(build.buildId().toString());
+    Files.createSymbolicLink(path, path);
+    directory.listBuilds();
+
+    // fsck clears a corrupt directory, and links its files into lost+found.
+    Files.delete(path);
+    Files.createFile(Files.createDirectory(root.resolve("lost+found")).resolve("#12"));
+
+    assertThat(new DataDirectory(root, "cluster", "server").listBuilds()).containsExactly(build);
   }
 
   @Test

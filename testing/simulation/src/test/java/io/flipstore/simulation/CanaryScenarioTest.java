@@ -198,6 +198,25 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertThat(assertOutcome(served, SwapOutcome.SUPERSEDED).retryVersion()).isEqualTo(bad + 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 1000, 0.9", "40, 20, 0.05"})
+  void laterZoneIsJudgedAfterAnEarlierOneHasPassed(int lookupCount, int keyCount, double hitRate) {
+    traffic.zones.retainAll(Set.of("a", "c"));
+    traffic.unaffectedZones.add("a");
+    traffic.sampledLookupCount = lookupCount;
+    traffic.sampledKeyCount = keyCount;
+    traffic.hitRate = hitRate;
+    assertVerdict(true);
+  }
+
+  @Test
+  void checkWaitsWhileFewKeysAmongManyLookupsAccumulate() {
+    traffic.zones.retainAll(Set.of("a", "c"));
+    traffic.pollingZones.add("a");
+    traffic.sampledKeyCount = 1;
+    assertVerdict(true);
+  }
+
   private void assertVerdict(boolean isBad) {
     swapTo(createSmallBuild());
     cluster.scheduler.runFor(1_000);

@@ -141,6 +141,19 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void zoneWithOnlyDrainedServersDoesNotFailTheSwap() {
+    swapTo(createSmallBuild());
+    List<SimulatedServer> servers = getServersOfZone("a");
+    servers.stream().skip(2).forEach(server -> getReconciler().drainServer(server.id));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    servers.stream().limit(2).forEach(SimulatedServer::killProcess);
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+
+    waitUntilActive("c", version);
+    assertOutcome(version, SwapOutcome.LIVE);
+  }
+
+  @Test
   void rollbackDoesNotAllowThePurgeAfterARejectedPublish() {
     swapTo(createSmallBuild());
     swapTo(createSmallBuild());

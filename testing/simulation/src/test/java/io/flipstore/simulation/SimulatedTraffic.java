@@ -27,6 +27,9 @@ final class SimulatedTraffic {
   /** The zones whose clients request only ten distinct keys. */
   final Set<String> pollingZones = new HashSet<>();
 
+  /** The zones whose keys a bad build still has. */
+  final Set<String> unaffectedZones = new HashSet<>();
+
   /** The distinct keys that each sample adds to a server's results, up to 1000. */
   int sampledKeyCount = 1000;
 
@@ -72,7 +75,8 @@ final class SimulatedTraffic {
               (earlier == null ? 0 : earlier.lookupCount()) + sampledLookupCount,
               keyCount,
               countHits(baseline, keyCount),
-              countHits(activated.getLast(), keyCount),
+              countHits(
+                  unaffectedZones.contains(server.zone) ? baseline : activated.getLast(), keyCount),
               0));
     }
   }

@@ -31,6 +31,9 @@ final class CanaryCheck {
   /** After this many heartbeat intervals without a new hit, the sample counts as complete. */
   private static final int SAMPLE_HEARTBEAT_COUNT = 2;
 
+  /** The most keys that a zone has had toward a verdict, and when it reached that count. */
+  record SampleSize(long count, long growthMillis) {}
+
   private final Cluster cluster;
   private final boolean hasRestartedServer;
   private final Version previous;
@@ -71,12 +74,13 @@ final class CanaryCheck {
   /** Notes whether the results suffice for a verdict, and when they last grew. */
   void recordResults() {
     version.isJudged |= getJudgedResults().values().stream().anyMatch(this::isConclusive);
-    long hitCount =
-        flippedZones.stream().mapToLong(zone -> sumResults(zone).baselineHitCount()).sum();
-    if (hitCount > version.sampledHitCount) {
-      version.lastSampledHitMillis = cluster.nowMillis;
+    for (Zone zone : flippedZones) {
+      long count = countEvidence(sumResults(zone));
+      SampleSize size = version.sampleSizesByZone.get(zone.name);
+      if (count > (size == null ? 0 : size.count())) {
+        version.sampleSizesByZone.put(zone.name, new SampleSize(count, cluster.nowMillis));
+      }
     }
-    version.sampledHitCount = hitCount;
   }
 
   /**
@@ -85,35 +89,36 @@ final class CanaryCheck {
    */
   boolean isAwaitingResults() {
     return hasRestartedServer
-        || isVerdictDue()
+        || (version.soakStartMillis != null && isVerdictDue())
         || flippedZones.stream()
-            .anyMatch(zone ->
-                zone.getServers().stream()
-                        .anyMatch(server -> server.heartbeat == null && server.isAwaited())
-                    || (predictLookupCount(zone.getServers()) >= policy.minLookupCount()
-                        && hasTooFewResults(sumResults(zone))));
+            .flatMap(zone -> zone.getServers().stream())
+            .anyMatch(server -> server.heartbeat == null && server.isAwaited());
   }
 
-  /** Returns whether the soak has given no verdict yet, and further results can give one. */
   private boolean isVerdictDue() {
-    return version.soakStartMillis != null
-        && !version.isJudged
-        && (countLookups() < policy.minLookupCount()
-            || flippedZones.stream().anyMatch(this::isSampleGrowing));
+    return (!version.isJudged && countLookups() < policy.minLookupCount())
+        || flippedZones.stream().anyMatch(this::isVerdictDue);
   }
 
-  private boolean isSampleGrowing(Zone zone) {
+  /** Returns whether the zone has too few results for a verdict, and is about to get more. */
+  private boolean isVerdictDue(Zone zone) {
+    // Until the version is judged, the lookups of other zones count too.
+    long minLookupCount =
+        version.isJudged
+            ? policy.minLookupCount()
+            : Math.min(MIN_EVENT_COUNT, policy.minLookupCount());
+    if (predictLookupCount(zone.getServers()) < minLookupCount) {
+      return false;
+    }
     CanaryReport sum = sumResults(zone);
-    return sum.keyCount() >= MIN_EVENT_COUNT
-        ? cluster.nowMillis - version.lastSampledHitMillis
-            <= SAMPLE_HEARTBEAT_COUNT * cluster.settings.heartbeatInterval().toMillis()
-        : predictLookupCount(zone.getServers()) >= MIN_EVENT_COUNT && hasTooFewResults(sum);
-  }
-
-  /** Once enough lookups have named only a few distinct keys, waiting adds no evidence. */
-  private boolean hasTooFewResults(CanaryReport sum) {
+    SampleSize size = version.sampleSizesByZone.get(zone.name);
+    boolean isGrowing =
+        size != null
+            && cluster.nowMillis - size.growthMillis()
+                <= SAMPLE_HEARTBEAT_COUNT * cluster.settings.heartbeatInterval().toMillis();
     return sum.keyCount() == 0
-        || (sum.keyCount() < MIN_EVENT_COUNT && sum.lookupCount() < policy.minLookupCount());
+        || sum.lookupCount() < policy.minLookupCount()
+        || (!isConclusive(sum) && isGrowing);
   }
 
   private long countLookups() {
@@ -121,7 +126,11 @@ final class CanaryCheck {
   }
 
   private boolean isConclusive(CanaryReport sum) {
-    return (isHitRateChecked() ? sum.baselineHitCount() : sum.keyCount()) >= MIN_EVENT_COUNT;
+    return countEvidence(sum) >= MIN_EVENT_COUNT;
+  }
+
+  private long countEvidence(CanaryReport sum) {
+    return isHitRateChecked() ? sum.baselineHitCount() : sum.keyCount();
   }
 
   /** A forced publish is known to differ in size or columns, so its hit rate may differ too. */

@@ -6,6 +6,7 @@ import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.placement.RetainedFiles;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
@@ -150,7 +151,14 @@ public final class DownloadPhase {
     List<Version> current = version.getDataset().getActiveVersions(zone);
     return Rollout.mayBeServing(
             cluster, current.isEmpty() ? version.getTableVersions() : current, zone)
-        && !rollout.isCovered(version, zone);
+        && !rollout.isCovered(version, zone)
+        && !isBeyondRepair(zone, current);
+  }
+
+  /** Returns whether the zone lacks partitions that none of its servers can take over. */
+  private boolean isBeyondRepair(Zone zone, List<Version> current) {
+    return zone.getServers().stream().noneMatch(Server::isEligible)
+        && current.stream().anyMatch(active -> !new Coverage(cluster, active, zone).isComplete());
   }
 
   private void handleDeadline(

@@ -12,7 +12,9 @@ import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +37,7 @@ public final class Version {
   /** Whether this leader has seen enough canary results of some zone. */
   boolean isJudged;
 
-  /** The sampled keys that the previous version has, and when that count last grew. */
-  long sampledHitCount;
-
-  long lastSampledHitMillis = Timing.DISTANT_PAST;
+  final Map<String, CanaryCheck.SampleSize> sampleSizesByZone = new HashMap<>();
 
   /** When a restart or an outage last discarded results that the canary check still needed. */
   long checkRestartMillis = Timing.DISTANT_PAST;
@@ -148,6 +147,7 @@ public final class Version {
   void restartCanaryCheck(long nowMillis) {
     if (!isJudged) {
       soakStartMillis = null;
+      sampleSizesByZone.clear();
       checkRestartMillis = nowMillis;
     }
   }

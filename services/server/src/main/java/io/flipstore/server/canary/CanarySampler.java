@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,8 @@ public final class CanarySampler implements AutoCloseable {
   record VersionPair(String table, VersionRouting baseline, VersionRouting version) {}
 
   /** {@code keyHashes} has each counted key, so that none counts twice. Only the loop uses it. */
-  private record Comparison(CanaryReport report, int roundCount, Set<Long> keyHashes) {}
+  private record Comparison(
+      CanaryReport report, int roundCount, Set<Long> keyHashes, SampleWindow window) {}
 
   private final ServingState state;
   private final LookupServer lookupServer;
@@ -102,21 +104,36 @@ public final class CanarySampler implements AutoCloseable {
       return IDLE_INTERVAL;
     }
     int busyCount =
-        Math.toIntExact(pairs.stream().map(this::getTraffic).filter(this::hasNewLookups).count());
-    int keyCount = Math.ceilDiv(KEYS_PER_ROUND, Math.max(1, busyCount));
+        Math.toIntExact(
+            pairs.stream()
+                .map(pair -> getTraffic(pair.table, pair.version))
+                .filter(this::hasNewLookups)
+                .count());
+    int sharedKeyCount = Math.ceilDiv(KEYS_PER_ROUND, Math.max(1, busyCount));
     Map<VersionTraffic, Comparison> next = new HashMap<>();
     for (VersionPair pair : pairs) {
-      VersionTraffic traffic = getTraffic(pair);
+      VersionTraffic traffic = getTraffic(pair.table, pair.version);
       Comparison previous = comparisons.get(traffic);
       if (previous == null || previous.report.baselineVersion() != pair.baseline.version()) {
         previous =
-            new Comparison(CanaryReport.createEmpty(pair.baseline.version()), 0, new HashSet<>());
+            new Comparison(
+                CanaryReport.createEmpty(pair.baseline.version()),
+                0,
+                new HashSet<>(),
+                new SampleWindow());
       }
       CanaryReport report = previous.report;
       Set<Long> keyHashes = previous.keyHashes;
       KeyHasher hasher = new KeyHasher(pair.version.hashSeed());
+      SampleWindow window = previous.window;
+      window.recordRound(
+          traffic.getLookupCount() + getTraffic(pair.table, pair.baseline).getLookupCount());
+      int keyCount = window.getKeyCount(sharedKeyCount);
       List<byte[]> keys =
-          traffic.requestedKeys.takeSample(keyHashes.size() < MAX_KEY_COUNT ? keyCount : 0);
+          keyHashes.size() < MAX_KEY_COUNT
+              ? traffic.requestedKeys.takeSample(
+                  window.chooseSkippedCount(keyCount, ThreadLocalRandom.current()), keyCount)
+              : traffic.requestedKeys.takeSample(0);
       keys.removeIf(key -> keyHashes.contains(hasher.hashKey(key)));
       report =
           report.addCounts(
@@ -129,14 +146,15 @@ public final class CanarySampler implements AutoCloseable {
                   traffic.getLookupCount() - report.lookupCount()));
       next.put(
           traffic,
-          new Comparison(report, report.keyCount() == 0 ? 0 : previous.roundCount + 1, keyHashes));
+          new Comparison(
+              report, report.keyCount() == 0 ? 0 : previous.roundCount + 1, keyHashes, window));
     }
     comparisons = next;
     return ROUND_INTERVAL;
   }
 
-  private VersionTraffic getTraffic(VersionPair pair) {
-    return lookupServer.getTraffic(pair.table, pair.version.version(), pair.version.buildId());
+  private VersionTraffic getTraffic(String table, VersionRouting version) {
+    return lookupServer.getTraffic(table, version.version(), version.buildId());
   }
 
   private boolean hasNewLookups(VersionTraffic traffic) {

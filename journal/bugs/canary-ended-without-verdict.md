@@ -11,6 +11,10 @@ The sampler also divided its keys among all swapping tables, idle and unchanged 
 **Fix.** A version counts as judged only by the rule of the verdict. Until then, the check waits while a flipped zone can still supply keys or its hits are growing, and the lookups of all zones
 count toward the minimum. The sampler skips unchanged builds and divides its keys among the tables with lookups.
 
+A model testing this fix showed three gaps (`swaps2-1` to `swaps2-3`). A later zone was not waited for once an earlier one had passed, nor was a growing sample below 50 keys;
+one rule now applies to each zone. A batch always gave its first 32 keys; the sample now starts at a random offset, and has 256 keys after a pause in the traffic.
+
 **Cost.** A table whose sample gives no verdict can wait up to the soak time and ten seconds after each flip.
 
-**Tests.** `CanaryScenarioTest.polledKeysOfAnEarlierZoneDoNotEndTheCheck`, `checkWaitsWhileTheHitsOfASlowSampleAccumulate`, `lookupsOfAllZonesCountTowardTheMinimum` and `CanarySamplerTest`.
+**Tests.** `CanaryScenarioTest.polledKeysOfAnEarlierZoneDoNotEndTheCheck`, `checkWaitsWhileTheHitsOfASlowSampleAccumulate`, `lookupsOfAllZonesCountTowardTheMinimum` `laterZoneIsJudgedAfterAnEarlierOneHasPassed` and `checkWaitsWhileFewKeysAmongManyLookupsAccumulate`.
+`CanarySamplerTest` and `SampleWindowTest` test new code, so the reports' scripts are the evidence that the sampler failed before.

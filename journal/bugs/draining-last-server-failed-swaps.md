@@ -8,4 +8,7 @@
 
 **Fix.** Draining servers receive new builds while their zone has no other running server.
 
-**Tests.** `SavedVersionScenarioTest.drainingServerGetsNewBuildsIfItsZoneHasNoOtherServer`.
+A model testing this fix showed that the swap still failed if the other server died after the placement (`swaps2-4`). A zone that lacks live partitions, and has no server
+that can take them over, no longer holds back the first flip.
+
+**Tests.** `zoneWithOnlyDrainedServersDoesNotFailTheSwap` and `SavedVersionScenarioTest.drainingServerGetsNewBuildsIfItsZoneHasNoOtherServer`.

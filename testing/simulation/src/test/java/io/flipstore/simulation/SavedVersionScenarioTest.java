@@ -144,9 +144,12 @@ class SavedVersionScenarioTest extends ScenarioFixture {
   void zoneWithOnlyDrainedServersDoesNotFailTheSwap() {
     swapTo(createSmallBuild());
     List<SimulatedServer> servers = getServersOfZone("a");
-    servers.stream().skip(2).forEach(server -> getReconciler().drainServer(server.id));
+    List<SimulatedServer> undrained = chooseServerOfEachGroup();
+    servers.stream()
+        .filter(server -> !undrained.contains(server))
+        .forEach(server -> getReconciler().drainServer(server.id));
     cluster.scheduler.runFor(MINUTE_MILLIS);
-    servers.stream().limit(2).forEach(SimulatedServer::killProcess);
+    undrained.forEach(SimulatedServer::killProcess);
     long version = cluster.startSwap(TABLE, createSmallBuild());
 
     waitUntilActive("c", version);

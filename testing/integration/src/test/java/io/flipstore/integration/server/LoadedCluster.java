@@ -110,7 +110,7 @@ final class LoadedCluster implements AutoCloseable {
     return pushAndStartLoad(driver);
   }
 
-  void stageGeneration(BenchDriver driver, int generation) throws IOException {
+  private void stageGeneration(BenchDriver driver, int generation) throws IOException {
     String buildId = driver.buildGeneration(generation).getFirst().buildId();
     testCluster.runInProcess("stage --wait", getTable(), buildId).assertSuccess();
   }

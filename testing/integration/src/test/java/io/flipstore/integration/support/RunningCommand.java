@@ -36,14 +36,15 @@ public final class RunningCommand implements AutoCloseable {
     return process;
   }
 
-  /** The timeout applies to each child process of a script, as it would if the test ran that. */
+  /** Each child process of a script renews the timeout, which at most doubles it. */
   public CommandResult waitForResult() throws IOException, InterruptedException {
     try {
       Set<ProcessHandle> children = Set.of();
       long startNanos = System.nanoTime();
+      long lastRenewalNanos = startNanos + TimeUnit.MINUTES.toNanos(TIMEOUT_MINUTES);
       while (!process.waitFor(CHILD_POLL_SECONDS, TimeUnit.SECONDS)) {
         Set<ProcessHandle> current = process.children().collect(Collectors.toSet());
-        if (!children.containsAll(current)) {
+        if (!children.containsAll(current) && System.nanoTime() - lastRenewalNanos < 0) {
           startNanos = System.nanoTime();
         }
         children = current;

@@ -1,11 +1,15 @@
-# A purge succeeds while `fsck` has left the build's files in `lost+found`
+# A purge succeeded while `fsck` had left the build's files in `lost+found`
 
 **Found by** a model testing the servers' fixes (`servers2-2`).
 
-**How it shows.** A purge waits for a corrupt build directory. After `fsck` it exits with 0, although the partition files are intact in `lost+found`.
+**How it showed.** A purge waited for a corrupt build directory. After `fsck` it exited with 0, although the partition files were intact in `lost+found`. While it waited, only the server's log named `fsck`.
 
-**Cause.** A missing directory counts as deleted, and nothing records that it was corrupt.
+**Cause.** A missing directory counted as deleted, and nothing recorded that it had been corrupt.
 
-**Open.** No fix has been tried. The server cannot read `lost+found` unless it is root, so a fix needs a durable marker that the operator clears.
+**Fix.** A server that finds a corrupt directory, at a scan, a download or a deletion, writes a marker into `unerased/` in its data directory. The marker of a build keeps that build in the heartbeat. The marker of a table's directory or of `tables` sets `hasUnscannedDisk`. Leaders of 0.3.0 wait for both too. `status` shows the instruction, and the operator deletes the marker. The markers of all disks are in the data directory, because a corrupt file system is often remounted read-only. A failed write is retried every second.
 
-**Tests.** `DataDirectoryTest.buildStaysListedAfterFsckHasMovedItsFiles`, which is expected to fail.
+**Cost.** One more step after `fsck`. A server of 0.3.0 ignores markers.
+
+**Open.** If `fsck` runs before the server has seen the corruption, as at a boot, or the data directory stays read-only until then, there is no marker. Only root can list `lost+found`. A durable list of builds would not close the gap: `fsck` can keep a directory and move only its entries, and every build that 0.3.0 deletes after a downgrade would block purges.
+
+**Tests.** `UnerasedFilesTest.purgeWaitsAfterFsckUntilMarkerIsDeleted`, `DataDirectoryTest.buildStaysListedAfterFsckHasMovedItsFiles` and `UnerasedMarkersTest`, whose `buildStaysListedAfterFsckOfUnobservedCorruption` is expected to fail.

@@ -1,5 +1,6 @@
 package io.flipstore.server;
 
+import io.flipstore.adminapi.heartbeat.DiskState;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.runtime.CallbackMetrics;
 import io.flipstore.server.cluster.ClusterView;
@@ -107,7 +108,7 @@ final class ServerMetrics {
         "Disks that are unavailable for reads or for writes.",
         () ->
             volumes.createReports(state.getInventory()).stream()
-                .filter(disk -> disk.problem() != null)
+                .filter(disk -> disk.problem() != null && disk.state() != DiskState.HEALTHY)
                 .count());
     metrics.addGauge(
         "disk_used_bytes", "Size of all partition files.", () -> state.getInventory().usedBytes());

@@ -165,8 +165,7 @@ class RestoredFactsScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "A copy of a data directory has the identity of the original, as a moved disk has")
+  @ExpectedToFail("A block-level copy of a data directory is indistinguishable from a moved disk")
   void purgeWaitsForTheOriginalOfACopiedDataDirectory() {
     swapToSmallBuild();
     SimulatedServer original = cluster.servers.getFirst();

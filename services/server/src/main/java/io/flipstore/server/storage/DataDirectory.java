@@ -6,6 +6,8 @@ import io.flipstore.runtime.Errno;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.FilePermissions;
 import io.flipstore.runtime.Json;
+import io.flipstore.runtime.RepeatedErrorLog;
+import io.flipstore.server.lookup.system.DirectFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -32,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * identity.json                              format version, cluster id, server id, disk id
  * disks.json                                 see DiskRegistry
+ * origin.json                                see DirectoryOrigin
+ * unerased/                                  see UnerasedMarkers
  * write-probe                                one block, see Volume
  * routing.bin                                see RoutingStore
  * staging-rate.json                          see DownloadCapacity
@@ -39,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * tables/TABLE/BUILD_ID/00000.partition      verified and synced before it got this name
  * tables/TABLE/BUILD_ID/*.replacement        the same, if the usual name cannot be replaced
  * tables/TABLE/BUILD_ID/*.partial, *.deleted being downloaded or deleted
- * tables/TABLE@replacement/BUILD_ID/         a build whose usual directory has a corrupt inode
+ * tables/TABLE@replacement/BUILD_ID/         a build whose usual directory is corrupt
  * </pre>
  */
 public final class DataDirectory {
@@ -48,17 +52,43 @@ public final class DataDirectory {
   /** No table name contains this character. */
   private static final String REPLACEMENT_SUFFIX = "@replacement";
 
+  private static final int BAD_SECTOR_ATTEMPT_COUNT = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final RepeatedErrorLog ERRORS = new RepeatedErrorLog(LOG);
 
   record StoredIdentity(int formatVersion, String clusterId, String serverId, long diskId) {}
+
+  /** Lists a directory. Tests substitute one that reports I/O errors. */
+  @FunctionalInterface
+  interface DirectoryLister {
+    List<Path> listEntries(Path directory) throws IOException;
+  }
 
   private final Path root;
   private final String clusterId;
   private final String serverId;
+  private final UnerasedMarkers markers;
+  private final DirectoryLister lister;
   private final Set<String> corruptTables = ConcurrentHashMap.newKeySet();
   private final Set<BuildKey> replacedBuilds = ConcurrentHashMap.newKeySet();
 
   public DataDirectory(Path root, String clusterId, String serverId) {
+    this(root, clusterId, serverId, DataDirectory::listEntries);
+  }
+
+  DataDirectory(Path root, String clusterId, String serverId, DirectoryLister lister) {
+    this(root, clusterId, serverId, lister, new UnerasedMarkers(getIdentityFile(root)));
+  }
+
+  private DataDirectory(
+      Path root,
+      String clusterId,
+      String serverId,
+      DirectoryLister lister,
+      UnerasedMarkers markers) {
+    this.lister = lister;
+    this.markers = markers;
     this.root = root;
     this.clusterId = clusterId;
     this.serverId = serverId;
@@ -74,6 +104,8 @@ public final class DataDirectory {
                   FORMAT_VERSION, clusterId, serverId, new SecureRandom().nextLong())));
     }
     long diskId = readDiskId();
+    DirectoryOrigin.checkOrigin(this, diskId);
+    requireIntactDirectory(getTablesDirectory(), null);
     createDirectory(getTablesDirectory());
     FilePermissions.restrictAccess(getTablesDirectory());
     FilePermissions.restrictAccess(root);
@@ -107,7 +139,7 @@ public final class DataDirectory {
   }
 
   DataDirectory withRoot(Path otherRoot) {
-    return new DataDirectory(otherRoot, clusterId, serverId);
+    return new DataDirectory(otherRoot, clusterId, serverId, lister, markers);
   }
 
   public Path getRoot() {
@@ -115,7 +147,16 @@ public final class DataDirectory {
   }
 
   public Path getIdentityFile() {
+    return getIdentityFile(root);
+  }
+
+  private static Path getIdentityFile(Path root) {
     return root.resolve("identity.json");
+  }
+
+  /** Returns the markers of all disks of the server. */
+  UnerasedMarkers getMarkers() {
+    return markers;
   }
 
   Path getWriteProbeFile() {
@@ -141,14 +182,16 @@ public final class DataDirectory {
         .resolve(file.getFileName() + "." + suffix + "." + extension);
   }
 
-  /** Lists the builds, and determines the directory of each. */
+  /** Lists the builds that have a directory or a marker, and determines the directory of each. */
   public List<BuildKey> listBuilds() throws IOException {
-    Set<BuildKey> builds = new LinkedHashSet<>();
+    requireIntactDirectory(getTablesDirectory(), null);
+    markers.synchronizeFiles();
+    Set<BuildKey> builds = new LinkedHashSet<>(markers.getBuilds());
     corruptTables.clear();
     for (Path tableDirectory : listEntries(getTablesDirectory())) {
       String name = tableDirectory.getFileName().toString();
       String table = name.replace(REPLACEMENT_SUFFIX, "");
-      if (isCorrupt(tableDirectory)) {
+      if (checkCorruption(tableDirectory, null)) {
         corruptTables.add(table);
         continue;
       }
@@ -156,7 +199,7 @@ public final class DataDirectory {
         try {
           BuildKey build = new BuildKey(table, BuildId.parse(directory.getFileName().toString()));
           builds.add(build);
-          if (!name.equals(table) || isCorrupt(directory)) {
+          if (!name.equals(table) || checkCorruption(directory, build)) {
             replacedBuilds.add(build);
           }
         } catch (IllegalArgumentException e) {
@@ -167,13 +210,13 @@ public final class DataDirectory {
     return List.copyOf(builds);
   }
 
-  /** Returns whether the disk may hold builds that {@link #listBuilds} could not list. */
-  public boolean hasCorruptTableDirectory() {
-    return !corruptTables.isEmpty();
+  /** Returns whether files may exist of builds that {@link #listBuilds} could not list. */
+  public boolean mayHaveUnlistedBuilds() {
+    return !corruptTables.isEmpty() || markers.hasMarkerForAllBuilds();
   }
 
   public List<Path> listFiles(BuildKey build) throws IOException {
-    return listEntries(getBuildDirectory(build));
+    return lister.listEntries(getBuildDirectory(build));
   }
 
   /** Throws if the disk is not mounted, and so creates nothing beneath its mount point. */
@@ -184,6 +227,7 @@ public final class DataDirectory {
     } catch (IOException e) {
       if (Errno.isCorruptPath(e)) {
         // The inode has become corrupt since the scan. Later downloads use the other directory.
+        markCorruptDirectory(getBuildDirectory(build), build);
         replacedBuilds.add(build);
       }
       throw e;
@@ -196,15 +240,20 @@ public final class DataDirectory {
 
   /** Deletes the directories of a build, with their remaining files, and their parents if empty. */
   public synchronized void deleteBuildDirectory(BuildKey build) throws IOException {
-    deleteDirectory(getBuildDirectory(build, REPLACEMENT_SUFFIX));
+    deleteDirectory(build, REPLACEMENT_SUFFIX);
     if (!corruptTables.contains(build.table())) {
-      // This fails for a corrupt inode, so the build stays reported and its purge waits for fsck.
-      deleteDirectory(getBuildDirectory(build, ""));
+      deleteDirectory(build, "");
     }
     replacedBuilds.remove(build);
+    if (markers.getBuilds().contains(build)) {
+      // After a failure the build stays reported, so its purge waits.
+      throw new IOException("Files of the build may be in lost+found; see 'flipstore status'");
+    }
   }
 
-  private static void deleteDirectory(Path buildDirectory) throws IOException {
+  private void deleteDirectory(BuildKey build, String tableSuffix) throws IOException {
+    Path buildDirectory = getBuildDirectory(build, tableSuffix);
+    requireIntactDirectory(buildDirectory, build);
     IOException failure = null;
     for (Path file : listEntries(buildDirectory)) {
       try {
@@ -243,19 +292,59 @@ public final class DataDirectory {
         .resolve(build.buildId().toString());
   }
 
-  /** Throws for any other failure, because that may be transient or affect the whole disk. */
-  private static boolean isCorrupt(Path directory) throws IOException {
+  private void requireIntactDirectory(Path directory, @Nullable BuildKey build) throws IOException {
+    if (checkCorruption(directory, build)) {
+      throw new IOException(
+          "Directory " + directory + " is corrupt, so its file system needs fsck");
+    }
+  }
+
+  /**
+   * Returns whether {@code directory} has a corrupt inode or a bad sector, and adds a marker if so.
+   * Throws for any other failure, because that may be transient or affect the whole disk.
+   *
+   * @param build null if the directory may hold several builds
+   */
+  private boolean checkCorruption(Path directory, @Nullable BuildKey build) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        lister.listEntries(directory);
+        return false;
+      } catch (IOException e) {
+        if (Errno.EIO.isCauseOf(e)) {
+          // A bad sector fails each listing, while the disk answers the reads between them.
+          verifyDiskResponds();
+          if (attempt < BAD_SECTOR_ATTEMPT_COUNT) {
+            continue;
+          }
+        } else if (!Errno.isCorruptPath(e)) {
+          throw e;
+        }
+        ERRORS.warn("A directory is corrupt, so its file system needs fsck", e);
+        markCorruptDirectory(directory, build);
+        return true;
+      }
+    }
+  }
+
+  private void verifyDiskResponds() throws IOException {
+    readDiskId();
     try {
-      listEntries(directory);
-      return false;
+      DirectFiles.readFirstBlock(getIdentityFile(), DirectFiles.DIRECT);
     } catch (IOException e) {
-      if (!Errno.isCorruptPath(e)) {
+      if (Errno.EIO.isCauseOf(e)) {
         throw e;
       }
-      LOG.warn(
-          "Skipping a corrupt directory, whose file system needs fsck: {}", Errors.describe(e));
-      return true;
+    } catch (UnsupportedOperationException e) {
+      // The file system has no direct I/O, so only readDiskId tests the disk.
     }
+  }
+
+  private void markCorruptDirectory(Path directory, @Nullable BuildKey build) {
+    markers.addMarker(
+        build,
+        "Directory %s was found corrupt. Run fsck on its file system, delete the files that fsck has moved to lost+found"
+            .formatted(directory.toAbsolutePath().normalize()));
   }
 
   private StoredIdentity readIdentity() throws IOException {
@@ -273,7 +362,7 @@ public final class DataDirectory {
     }
   }
 
-  private static List<Path> listEntries(Path directory) throws IOException {
+  static List<Path> listEntries(Path directory) throws IOException {
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.toList();
     } catch (NoSuchFileException | NotDirectoryException e) {

@@ -324,6 +324,10 @@ public final class Volume implements AutoCloseable {
   /** Overwrites one block without a sync, because a flush of the device's cache delays lookups. */
   private void writeProbeBlock() throws IOException {
     verifyIdentity();
+    if (disk.getIndex() == 0) {
+      // The data directory has the markers of all disks.
+      directory.getMarkers().synchronizeFiles();
+    }
     Set<OpenOption> options =
         supportsDirectIo()
             ? Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE, DirectFiles.DIRECT)

@@ -151,7 +151,9 @@ public final class Volumes implements AutoCloseable {
               volume.toString(),
               status.state(),
               status.ageSeconds(),
-              status.problem(),
+              status.problem() == null && volume.equals(getPrimary())
+                  ? volume.getDirectory().getMarkers().findProblem()
+                  : status.problem(),
               usedBytes,
               freeBytes == null ? 0 : Math.max(0, usedBytes + freeBytes)));
     }

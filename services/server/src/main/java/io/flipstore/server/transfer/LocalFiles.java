@@ -265,7 +265,7 @@ final class LocalFiles {
         !loadedVolumes.containsAll(volumes.getAll())
             || !volumes.findUnlistedDisks().isEmpty()
             || loadedVolumes.stream()
-                .anyMatch(volume -> volume.getDirectory().hasCorruptTableDirectory());
+                .anyMatch(volume -> volume.getDirectory().mayHaveUnlistedBuilds());
     Inventory inventory =
         new Inventory(snapshots, getUsedBytes(), usedBytesByVolume, hasUnscannedDisk);
     if (!inventory.equals(state.getInventory())) {

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoryTest {
   @TempDir Path root;
@@ -30,7 +29,6 @@ class DataDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("Nothing records that the directory was corrupt, so it counts as deleted")
   void buildStaysListedAfterFsckHasMovedItsFiles() throws IOException {
     DataDirectory directory = new DataDirectory(root, "cluster", "server");
     BuildKey build = new BuildKey("t", new BuildId(7));

@@ -69,6 +69,9 @@ record FileSystemScenarios(Cluster cluster, Operator operator, Load load) {
       operator.completeSwap(THIRD);
       load.expectServed(THIRD);
     });
+    // The original of the copied directory still has files of the first build.
+    operator.startCommand("purge", TABLE, "--yes", "--wait", "--timeout=5s").expectFailure();
+    Command.runProgram("rm", "-r", directory + ".old", directory + "/unerased");
     operator.runCommand("purge", TABLE, "--yes", "--wait");
   }
 

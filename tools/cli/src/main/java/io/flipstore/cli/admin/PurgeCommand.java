@@ -156,7 +156,8 @@ final class PurgeCommand extends TableOrDatasetCommand {
               + formatList(report.pendingServerIds())
               + "; run the command again. For a decommissioned server, first erase its disks and run 'flipstore decommission ID --disk-erased'."
               + " For a previous disk, first erase it and run 'flipstore decommission ID --previous-disks-erased'."
-              + " For a missing disk, first erase or destroy it, run 'flipstore forget-disk PATH --data-dir DIR' on the server's host and restart the server");
+              + " For a missing disk, first erase or destroy it, run 'flipstore forget-disk PATH --data-dir DIR' on the server's host and restart the server."
+              + " For a corrupt or copied directory, follow the instruction in 'flipstore status'");
     }
     if (!report.isBucketPurged()) {
       throw createFailure("The purge is not complete at the timeout; run the command again");

@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.request;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -173,13 +174,34 @@ class ReadPathFaultTest {
     assertThat(shared.statistics.getDiskReadCount()).isEqualTo(2L * keyCount);
   }
 
+  @Test
+  @ExpectedToFail("Only a later read overwrites the memory of a read slot")
+  void closingFileErasesItsRecordsFromReadSlots() throws IOException {
+    OpenPartition partition = serveFile(writeFile(1, 900), 0);
+    sendLookups(connectClient(), 1, Lane.INTERACTIVE, 1);
+    ByteBuffer slot = runningReads.getFirst().data.duplicate().clear();
+    completeReads();
+
+    shared.catalog = new Catalog(List.of(), null);
+    partitions.remove(partition);
+    partition.close();
+
+    assertThat(ISO_8859_1.decode(slot).toString())
+        .doesNotContain(new String(createValue(900), ISO_8859_1));
+  }
+
   private static byte[] createKey(int keyIndex) {
     return ("key-" + keyIndex).getBytes(UTF_8);
   }
 
-  private Path writeFile(int keyCount, int valueBytes) throws IOException {
+  private static byte[] createValue(int valueBytes) {
     byte[] value = new byte[valueBytes];
     new Random(1).nextBytes(value);
+    return value;
+  }
+
+  private Path writeFile(int keyCount, int valueBytes) throws IOException {
+    byte[] value = createValue(valueBytes);
     List<Map.Entry<byte[], byte[]>> records = new ArrayList<>();
     for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
       records.add(Map.entry(createKey(keyIndex), value));

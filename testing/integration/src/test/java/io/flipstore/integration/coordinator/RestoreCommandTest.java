@@ -87,6 +87,9 @@ class RestoreCommandTest {
     CLUSTER.runInProcess("publish other --idempotency-key alias-key", liveBuildId).assertSuccess();
     assertThat(readSnapshots("other")).contains("alias-key");
     nodes.killNode(BLOB_SERVICE_ID);
+    CLUSTER.runInProcess("policy other --retained-build-count 4").assertExitCode(1);
+    // A request would fail on the unrecorded policy, and make a 0.2.0 leader remove buildId.
+    CLUSTER.runInProcess("unstage other", liveBuildId).assertSuccess();
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(CLUSTER.runInProcess("unstage other").assertExitCode(1).stderr())
           .contains("no longer has that build staged, but");

@@ -38,10 +38,11 @@ final class UnstageCommand extends TableOrDatasetCommand {
   private Report unstageBuild(
       CoordinatorClient client, String table, List<AdminException> failures) {
     StagedBuildStatus staged = client.getTableStatus(table).stagedBuild();
-    BuildId buildId =
-        staged == null || (expectedBuildId != null && !staged.buildId().equals(expectedBuildId))
-            ? null
-            : staged.buildId();
+    if (staged != null && expectedBuildId != null && !staged.buildId().equals(expectedBuildId)) {
+      // A leader of release 0.2.0 ignores the id in the request, and removes any staged build.
+      return new Report(table, null);
+    }
+    BuildId buildId = staged == null ? null : staged.buildId();
     try {
       // An unused id removes nothing, but waits until the bucket records an earlier removal.
       client.unstageBuild(table, buildId == null ? BuildId.createRandom() : buildId);

@@ -9,6 +9,7 @@ import io.flipstore.objectstore.BuildMarker;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.state.StagedBuildRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,9 +17,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Carries out the bucket's part of {@code flipstore purge} during one term. Thread-safe. */
 public final class BucketPurger {
@@ -69,8 +71,10 @@ public final class BucketPurger {
     // An unpublished build that is newer than every served one is about to be published.
     Instant cutoff =
         loop.callReconciler(reconciler -> reconciler.getPurgeCutoffBuilds(table)).stream()
-            .map(creationTimes::get)
-            .filter(Objects::nonNull)
+            .flatMap(buildId ->
+                Optional.ofNullable(creationTimes.get(buildId))
+                    .or(() -> findRecordedCreationTime(table, buildId))
+                    .stream())
             .max(Comparator.naturalOrder())
             .orElse(Instant.MAX);
     creationTimes.values().removeIf(time -> time.isAfter(cutoff));
@@ -93,6 +97,20 @@ public final class BucketPurger {
     deleter.deleteNoncurrentVersions(table);
     witness.checkForLoss(loop.getCommittedState());
     return new PurgeResult(deletedBuilds, unfinishedBuilds.isEmpty(), unfinishedBuilds, keptBuilds);
+  }
+
+  /** Returns the creation time that the state has, for a build that the bucket has lost. */
+  private Optional<Instant> findRecordedCreationTime(String table, BuildId buildId) {
+    return loop.getCommittedState().tables().stream()
+        .filter(known -> known.name().equals(table))
+        .flatMap(known ->
+            Stream.concat(
+                known.versions().stream().map(version -> version.publication().build()),
+                Stream.ofNullable(known.stagedBuild()).map(StagedBuildRecord::build)))
+        .filter(build -> build.buildId().equals(buildId))
+        .filter(build -> build.builtAtMillis() != 0) // A restore found no manifest.
+        .map(build -> Instant.ofEpochMilli(build.builtAtMillis()))
+        .findAny();
   }
 
   /** A patch shows the position and length of each row that only its base had. */

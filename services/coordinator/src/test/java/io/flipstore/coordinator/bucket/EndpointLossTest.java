@@ -142,6 +142,19 @@ class EndpointLossTest {
   }
 
   @Test
+  void acceptedLossDoesNotCoverALaterLossOfAnotherEndpoint() throws IOException {
+    ClusterState state = startLeader(store, publishVersions(3));
+    clearEndpoint(0);
+    new BuildRepository(store).acceptRecordLoss(TABLE, 3);
+    BucketLossDetector.checkRecords(store, state);
+
+    clearSecondEndpoint();
+
+    assertThatThrownBy(() -> BucketLossDetector.checkRecords(store, state))
+        .hasMessageContaining("Endpoint 2 of 2");
+  }
+
+  @Test
   void versionThatRelease030RestoredNeedsNoRecord() throws IOException {
     VersionRecord restored =
         new VersionRecord(
@@ -176,8 +189,12 @@ class EndpointLossTest {
   }
 
   private void clearSecondEndpoint() throws IOException {
+    clearEndpoint(1);
+  }
+
+  private void clearEndpoint(int endpointIndex) throws IOException {
     for (BlobInfo object : store.list("")) {
-      if (store.getEndpointIndex(object.key()) == 1) {
+      if (store.getEndpointIndex(object.key()) == endpointIndex) {
         store.delete(object.key());
       }
     }

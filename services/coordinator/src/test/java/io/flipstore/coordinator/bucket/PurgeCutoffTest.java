@@ -1,0 +1,90 @@
+package io.flipstore.coordinator.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.flipstore.adminapi.status.SwapOutcome;
+import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionState;
+import io.flipstore.coordinator.leader.RunningLoop;
+import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BuildRepository;
+import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.objectstore.StoredBuild;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.PlacementRecord;
+import io.flipstore.reconciler.state.Publication;
+import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.VersionRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Which unpublished builds a purge deletes if the bucket has lost the live build. */
+class PurgeCutoffTest {
+  private static final String TABLE = "table";
+
+  private final InMemoryBlobStore store = new InMemoryBlobStore();
+  private final BuildRepository repository = new BuildRepository(store);
+
+  @Test
+  void deletesOnlyBuildsThatAreOlderThanTheLostLiveBuild() throws IOException {
+    writeBuild(1);
+    Publication live = writeBuild(2);
+    Publication newer = writeBuild(3);
+    repository.deleteBuild(TABLE, live.build().buildId());
+    repository.acceptRecordLoss(TABLE, live.version());
+
+    try (RunningLoop term = new RunningLoop(createState(live))) {
+      term.loop.checkRecordedVersions(List.of());
+      BucketPurger purger =
+          new BucketPurger(
+              term.loop,
+              store,
+              new BucketWitness(store, "test"),
+              new BuildDeleter(term.loop, store));
+      await().atMost(Duration.ofMinutes(1)).until(() -> purger.purgeBucket(TABLE).isBucketPurged());
+    }
+
+    assertThat(repository.listBuilds(TABLE))
+        .extracting(StoredBuild::buildId)
+        .containsExactly(newer.build().buildId());
+  }
+
+  /** Returns once a further build would have a later creation time. */
+  private Publication writeBuild(long number) throws IOException {
+    Publication publication = BucketLossTest.createVersion(store, number).publication();
+    await().until(() -> System.currentTimeMillis() > publication.build().builtAtMillis());
+    return publication;
+  }
+
+  private static ClusterState createState(Publication live) {
+    long nowMillis = System.currentTimeMillis();
+    VersionRecord version =
+        new VersionRecord(
+            live,
+            VersionState.ACTIVE,
+            SwapOutcome.LIVE,
+            null,
+            List.of(VersionRecord.Flag.RECORDED),
+            nowMillis,
+            Map.of("a", nowMillis),
+            nowMillis,
+            null);
+    TableRecord table =
+        new TableRecord(
+            TABLE,
+            live.version(),
+            false,
+            false,
+            TablePolicy.DEFAULTS,
+            Map.of("a", live.version()),
+            List.of(version));
+    PlacementRecord placement =
+        new PlacementRecord(
+            TABLE, live.build().buildId(), Manifest.FORMAT_VERSION, List.of(4096L), List.of());
+    return new ClusterState(List.of(), List.of(table), List.of(placement));
+  }
+}

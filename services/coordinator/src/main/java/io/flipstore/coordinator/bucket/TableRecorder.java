@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * restore keeps them. Thread-safe.
  *
  * <p>Nothing is written before the leader has compared its state with the bucket, which may be
- * newer or belong to another cluster.
+ * newer or belong to another cluster. Nor is anything written while the bucket has lost objects:
+ * snapshots on an empty mount point would displace the intact ones on other endpoints.
  */
 public final class TableRecorder {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -108,6 +109,7 @@ public final class TableRecorder {
   }
 
   private void recordTable(CommitId commit, TableRecord table) throws IOException {
+    witness.checkForLoss(loop.getCommittedState());
     long storedDroppedVersion =
         witness.updateDropRecord(table.name(), table.droppedVersion(), commit.zxid());
     if (table.droppedVersion() < storedDroppedVersion) {
@@ -119,6 +121,7 @@ public final class TableRecorder {
   }
 
   private void recordServers(CommitId commit, FleetRecord fleet) throws IOException {
+    witness.checkForLoss(loop.getCommittedState());
     witness.writeServers(commit, fleet);
     witness.checkForLoss(loop.getCommittedState());
   }

@@ -102,6 +102,24 @@ class BucketLossTest {
                 .hasMessageContaining(ADVICE));
   }
 
+  /** Two snapshots on an empty mount point would make the leader delete all intact ones. */
+  @Test
+  void noSnapshotIsWrittenDuringTheLoss() throws IOException {
+    TableRecorder recorder = new TableRecorder(loop, witness);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          assertThatThrownBy(() -> recorder.confirmTable(TABLE, "Not recorded"))
+              .hasMessageContaining(ADVICE);
+          assertThatThrownBy(() -> recorder.confirmServers("Not recorded"))
+              .hasMessageContaining(ADVICE);
+        });
+
+    assertThat(store.list(BucketLayout.getSnapshotsPrefix(TABLE))).isEmpty();
+    assertThat(store.list(BucketLayout.SERVERS_PREFIX)).isEmpty();
+  }
+
   @Test
   void statusReportsTheLoss() {
     Thread.startVirtualThread(new BucketProbe(loop, store)::runUntilTermEnds);

@@ -6,6 +6,8 @@
 
 **Cause.** The resumed version took only the first key. Applied request ids were not in the bucket.
 
-**Fix and cost.** The resumed version takes all keys. The snapshot of the servers has the last 256 request ids, so each command now rewrites it. A command does not wait for that write, which starts together with the one that it does wait for.
+**Fix and cost.** The resumed version takes all keys.
 
-**Tests.** `RestoredFactsScenarioTest.resumedSwapTakesTheAliasKeys` and `appliedRequestIsNotAppliedAgain`.
+**Still open.** Storing the request ids in the snapshot of the servers [caused a worse bug](retried-command-skipped-after-restore.md), and was undone.
+
+**Tests.** `RestoredFactsScenarioTest.resumedSwapTakesTheAliasKeys`, and `appliedRequestIsNotAppliedAgain`, which is expected to fail.

@@ -137,6 +137,24 @@ class RestoredFactsScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void requestWhoseEffectIsLostCanBeAppliedAgain() {
+    swapToSmallBuild();
+    Snapshot<TableRecord> unfrozenTable = cluster.blobStore.tableSnapshots.get(TABLE);
+    getReconciler().setFrozen(TABLE, true);
+    getReconciler().markApplied("freeze-request");
+    cluster.scheduler.runFor(2_000);
+    cluster.blobStore.tableSnapshots.put(TABLE, unfrozenTable);
+
+    cluster.restoreFromWitnesses();
+
+    assertThat(getReconciler().getTableStatus(TABLE).isFrozen()).isFalse();
+    assertThat(getReconciler().isApplied("freeze-request")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The bucket does not record request ids",
+      withExceptions = AssertionError.class)
   void appliedRequestIsNotAppliedAgain() {
     swapToSmallBuild();
     getReconciler().setFrozen(TABLE, false);

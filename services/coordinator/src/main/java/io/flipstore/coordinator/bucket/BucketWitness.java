@@ -40,6 +40,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -103,6 +104,29 @@ public final class BucketWitness {
     }
     BucketLossDetector.checkMarkers(store, /* wereMarkersWritten= */ false);
     return zxid;
+  }
+
+  /**
+   * Fails if the bucket lacks what a leader has written, unless that loss is accepted. An empty
+   * mount point has no completion record, so {@link #readHighestZxid} takes it for a new bucket.
+   *
+   * @param highestZxid the result of {@link #readHighestZxid}
+   * @param tables the result of {@link #readTables} for {@code routing}
+   */
+  public void checkBeforeRestore(long highestZxid, Routing routing, List<TableWitness> tables)
+      throws IOException {
+    Set<String> recordedTables =
+        tables.stream()
+            .filter(table -> table.highestVersion() > 0)
+            .map(TableWitness::table)
+            .collect(Collectors.toSet());
+    boolean hasUnrecordedTable =
+        routing.tables().values().stream()
+            .anyMatch(table ->
+                !table.activeVersions().isEmpty() && !recordedTables.contains(table.name()));
+    if (highestZxid == 0 || hasUnrecordedTable) {
+      BucketLossDetector.checkMarkers(store, /* wereMarkersWritten= */ true);
+    }
   }
 
   /** Returns null if the bucket has no intact list of servers. */
@@ -174,8 +198,7 @@ public final class BucketWitness {
         new FleetRecord(
             servers.stream().filter(server -> !omitted.contains(server)).toList(),
             fleet.maxLeaseMillis(),
-            fleet.removedServerIds(),
-            fleet.appliedRequestIds()));
+            fleet.removedServerIds()));
   }
 
   /**

@@ -57,7 +57,9 @@ record RestoredState(
           "Most servers did not report. Repeat any rollback that was made while the bucket was down");
     }
     List<TableWitness> tables = bucket.readTables(routing, unreadableObjects::add);
-    long bucketEpoch = engine.getEpoch(bucket.readHighestZxid());
+    long bucketZxid = bucket.readHighestZxid();
+    bucket.checkBeforeRestore(bucketZxid, routing, tables);
+    long bucketEpoch = engine.getEpoch(bucketZxid);
     ClusterState state =
         StateRestorer.restoreState(
             routing, tables, fleet, System.currentTimeMillis(), warnings::add);

@@ -1,0 +1,11 @@
+# A `drop` that was retried across a restore succeeded without an effect
+
+**Found by** a model testing the fixes of restore (`restore2-1-retried-drop-skipped-after-restore`).
+
+**How it showed.** The bucket stored the snapshot of the servers, but not yet that of the table, and the coordinators lost their state. After the restore, the retry exited with 0, and the table was still served.
+
+**Cause.** An unreleased fix had put the ids of applied requests into the snapshot of the servers. A restore could so keep an id and lose its effect.
+
+**Fix and cost.** That fix is undone: a restore forgets all request ids. A command whose reply was lost can again take effect a second time if it is retried across a restore. Keeping both properties needs each id in the same object as its effect, and a dataset's command has several.
+
+**Test.** `RestoredFactsScenarioTest.requestWhoseEffectIsLostCanBeAppliedAgain`.

@@ -11,6 +11,6 @@ It waits up to 10 s for a successor before it rejoins, because it could otherwis
 
 **Result.** A `push --wait` that began at the cut finished after 26 s.
 
-**Cost.** The leader reads one more object every 3 s. It does not hand over while a follower runs release 0.3.0 or is cut off too, or if only a blob service without `cluster.json` is out of its reach.
+**Cost.** The leader reads one more object every 3 s. It does not hand over while a follower runs release 0.3.0 or is cut off too.
 
 **Tests.** `ResignationCheckTest.resignsOnlyIfItAloneKeepsFailingToReadTheBucket`.

@@ -3,6 +3,7 @@ package io.flipstore.coordinator.bucket;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.EndpointMarkers;
 import io.flipstore.protocol.Durations;
 import io.flipstore.runtime.Errors;
 import java.time.Duration;
@@ -39,10 +40,14 @@ public record BucketProbe(LeaderLoop loop, BlobStore store) {
     }
   }
 
-  /** Returns whether this process can reach the bucket, whatever that holds. */
+  /** Returns whether this process can reach every endpoint of the bucket, whatever that holds. */
   public static boolean canReadBucket(BlobStore store) {
     try {
-      return findProblem(() -> store.get(BucketWitness.MARKER_KEY)) == null;
+      return findProblem(() -> {
+        store.get(BucketWitness.MARKER_KEY);
+        return new EndpointMarkers(store).findUnmarkedEndpoints();
+      })
+          == null;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return false;

@@ -69,8 +69,15 @@ public final class DiskRegistry {
           "Data directory %s has no record of disk %s, only of %s"
               .formatted(dataDirectory, path, entries.stream().map(Entry::path).toList()));
     }
-    // Release 0.3.0 recorded a disk that had taken a missing disk's path beside that disk.
     Long presentId = DataDirectory.findStoredDiskId(path);
+    for (Entry entry : entries) {
+      if (presentId != null && presentId.equals(entry.diskId()) && !entry.path().equals(path)) {
+        throw new IOException(
+            "Path %s holds the disk that is recorded at %s. Restart the server, and pass the path that 'flipstore status' then names"
+                .formatted(path, entry.path()));
+      }
+    }
+    // Release 0.3.0 recorded a disk that had taken a missing disk's path beside that disk.
     List<Entry> unerased =
         entries.stream().filter(entry -> entry.path().equals(path) && !entry.isErased()).toList();
     boolean keepsPresentDisk =

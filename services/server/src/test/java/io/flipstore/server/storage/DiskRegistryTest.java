@@ -62,6 +62,14 @@ class DiskRegistryTest {
         .withMessageContaining("is not erased");
   }
 
+  @Test
+  void forgetDiskDoesNotAdviseErasingADiskThatHasMoved() {
+    assertThatIOException()
+        .isThrownBy(() -> DiskRegistry.forgetDisk(primary.getRoot(), first.getRoot()))
+        .withMessageContaining("recorded at " + second.getRoot())
+        .withMessageNotContaining("Delete");
+  }
+
   private void assertOnlySurvivingDiskIsUnerased() throws IOException {
     assertThat(openRegistry().getUnerasedDisks())
         .map(DiskRegistry.Entry::diskId)

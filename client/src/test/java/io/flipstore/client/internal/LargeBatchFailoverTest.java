@@ -8,21 +8,20 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two cases of {@link OverloadTest}, with a seed for which batches fail. */
+/** Two cases of {@link OverloadTest}, with seeds that leave the batches little time. */
 @Execution(ExecutionMode.CONCURRENT)
 class LargeBatchFailoverTest {
   private static final long SEED = 23;
 
   @Test
-  @ExpectedToFail("One of eight batches fails")
   void failsNoBatchWhenItsZoneIsCutOffAndRoundTripsAreLong() {
-    QueueingModel model = new QueueingModel(2, 4, 1_250_000, /* clientsPerZone= */ 2, SEED);
-    model.roundTripNanos = 100 * MILLISECOND;
-    startTransferAfterLoad(model);
-    model
-        .findServers(server -> server.zone.equals("a"))
-        .forEach(server -> server.isUnresponsive = true);
-    assertThat(model.runLoad(2, /* keyCount= */ 10_000, 4).errorShare()).isZero();
+    assertThat(measureErrorShareInCutOffZone(SEED)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("One of eight batches fails")
+  void failsNoBatchWhenItsZoneIsCutOffWithAnotherSeed() {
+    assertThat(measureErrorShareInCutOffZone(/* seed= */ 38)).isZero();
   }
 
   @Test
@@ -36,6 +35,16 @@ class LargeBatchFailoverTest {
       server.cycleNanos = 505 * MILLISECOND;
     }
     assertThat(model.runLoad(10, /* keyCount= */ 2000, 5).errorShare()).isZero();
+  }
+
+  private static double measureErrorShareInCutOffZone(long seed) {
+    QueueingModel model = new QueueingModel(2, 4, 1_250_000, /* clientsPerZone= */ 2, seed);
+    model.roundTripNanos = 100 * MILLISECOND;
+    startTransferAfterLoad(model);
+    model
+        .findServers(server -> server.zone.equals("a"))
+        .forEach(server -> server.isUnresponsive = true);
+    return model.runLoad(2, /* keyCount= */ 10_000, 4).errorShare();
   }
 
   private static void startTransferAfterLoad(QueueingModel model) {

@@ -7,14 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client with one lookup every two seconds, whose retry budget only time restores. */
 class SparseClientBudgetTest {
   private final QueueingModel model = new QueueingModel(1, 1, 10_000, 1, /* seed= */ 1);
 
   @Test
-  @ExpectedToFail("Each answer after its timeout empties the budget before it has a token again")
   void leavesASlowServerAfterASharedSlowdown() {
     runLookups(5);
     model.servers.forEach(server -> server.replyDelayNanos = 1600 * MILLISECOND);

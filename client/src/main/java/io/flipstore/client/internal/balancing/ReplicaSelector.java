@@ -68,16 +68,20 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   private final ConnectionPool pool;
   private final long failoverNanos;
   private final List<@Nullable Backend<T>> backendsByNumber = new ArrayList<>();
+
+  // Of the last answer from any server. The latency is 0 before the first.
   private long lastLatencyNanos;
+  private long lastAnsweredSendNanos;
 
   public ReplicaSelector(ConnectionPool pool) {
     this.pool = pool;
     failoverNanos = pool.settings.failoverDelay().toNanos();
   }
 
-  /** Records the latency of an answer from any server. */
-  public void recordLatency(long latencyNanos) {
-    lastLatencyNanos = latencyNanos;
+  /** Records an answer from any server to a lookup that was sent at {@code sentNanos}. */
+  public void recordAnswer(long sentNanos, long nowNanos) {
+    lastLatencyNanos = nowNanos - sentNanos;
+    lastAnsweredSendNanos = sentNanos;
   }
 
   /**
@@ -153,17 +157,26 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
     Endpoint endpoint = backend.endpoint;
     SendWindow<T> window = backend.getWindow(lookup.getLane());
     boolean isSilent = endpoint.getReplyWaitNanos(nowNanos) > failoverNanos;
-    // Only a lost race moves first attempts away from a silent server, since others may be silent
-    // too.
+    // Silence alone moves no first attempt away from a server, since others may be silent too.
     boolean mayAvoid =
         lookup.wasSent()
             ? endpoint.isCrossZone
                 || lookup.suspectsZone(endpoint.zone, /* failoverNanos= */ 0, nowNanos)
-            : lookup.isDelayedBulkLookup(nowNanos) && (endpoint.isCrossZone || !isSilent);
+            : lookup.isDelayedBulkLookup(nowNanos)
+                && (endpoint.isCrossZone || !isSilent || isOvertaken(endpoint, nowNanos));
     return mayAvoid
         && (isSilent
             || !window.hasRoom()
             || window.isSlowerThan(pool.unresponsiveNanos / 2, nowNanos));
+  }
+
+  /**
+   * Returns whether the last answered lookup was sent in the second half of the silence of {@code
+   * endpoint}, which rules out a cause that all servers share.
+   */
+  private boolean isOvertaken(Endpoint endpoint, long nowNanos) {
+    return lastLatencyNanos > 0
+        && nowNanos - lastAnsweredSendNanos < endpoint.getReplyWaitNanos(nowNanos) / 2;
   }
 
   /** Returns false behind a shared queue, where the answers of other servers are about as late. */

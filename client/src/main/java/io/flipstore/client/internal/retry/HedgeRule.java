@@ -33,6 +33,7 @@ final class HedgeRule {
   /** The latest send time of an attempt that any server has answered. */
   private long lastAnsweredSendNanos;
 
+  /** The time of the last answer that was not {@linkplain #isOvertaken overtaken}. */
   private long lastAnswerNanos;
 
   // The server that gave the latest late answers, and how many in a row.
@@ -49,7 +50,9 @@ final class HedgeRule {
   void recordAnswer(Attempt attempt, long nowNanos) {
     Backend<KeyLookup> backend = attempt.window.backend;
     long latencyNanos = nowNanos - attempt.sentNanos;
-    lastAnswerNanos = nowNanos;
+    if (!isOvertaken(attempt)) {
+      lastAnswerNanos = nowNanos;
+    }
     if (attempt.sentNanos - lastAnsweredSendNanos > 0) {
       lastAnsweredSendNanos = attempt.sentNanos;
     }
@@ -79,9 +82,17 @@ final class HedgeRule {
     return selectDelayNanos(attempt, nowNanos) - attempt.getOverdueNanos(nowNanos);
   }
 
-  /** Returns whether any server has answered a lookup after {@code nanos}. */
+  /** Returns whether an answer that was not overtaken has arrived after {@code nanos}. */
   boolean hasAnswerSince(long nanos) {
     return lastAnswerNanos - nanos > 0;
+  }
+
+  /**
+   * Returns whether an attempt that was sent much later has been answered, which rules out a queue
+   * that all servers share.
+   */
+  boolean isOvertaken(Attempt attempt) {
+    return lastAnsweredSendNanos - attempt.sentNanos > attempt.lookup.request.timeoutNanos / 4;
   }
 
   Verdict judgeAttempt(Attempt attempt, long nowNanos) {

@@ -123,7 +123,7 @@ final class LookupSender {
   void recordAnswer(Attempt attempt, long nowNanos) {
     lastLatencyNanos = nowNanos - attempt.sentNanos;
     lookupCountSinceAnswer = 0;
-    selector.recordLatency(lastLatencyNanos);
+    selector.recordAnswer(attempt.sentNanos, nowNanos);
     if (!hasRefusal
         && lastLatencyNanos < overloadedTimeoutNanos / 8
         && !slotHolders.hasMoreThan(1)

@@ -17,6 +17,9 @@ import java.util.concurrent.atomic.LongAdder;
 final class RetryPolicy {
   private static final long MIN_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
+  /** About the time in which an empty {@link RetryBudget} regains a token. */
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(5000);
+
   private final LookupSender sender;
   private final Router router;
   private final LookupCounters counters;
@@ -30,6 +33,7 @@ final class RetryPolicy {
   private final CheckSchedule waitingLookups = new CheckSchedule();
 
   private long lastDuplicateNanos;
+  private boolean hasExpiredAnswerSinceDuplicate;
 
   RetryPolicy(
       ConnectionPool pool,
@@ -67,8 +71,9 @@ final class RetryPolicy {
       rule.recordAnswer(attempt, nowNanos);
       if (outcome == Attempt.Outcome.FIRST_ANSWER) {
         recordWinner(attempt, nowNanos);
-      } else if (lookup.request.hasTimedOut) {
+      } else if (lookup.request.hasTimedOut && !rule.isOvertaken(attempt)) {
         budget.recordExpiredAnswer(nowNanos);
+        hasExpiredAnswerSinceDuplicate = true;
       }
     } else if (!lookup.isDone && !attempt.isSuperseded) {
       retryLookup(lookup, nowNanos);
@@ -204,13 +209,15 @@ final class RetryPolicy {
 
   private void hedgeLookup(Attempt attempt, long nowNanos) {
     KeyLookup lookup = attempt.lookup;
-    if (isSilenceUntested(attempt, nowNanos)) {
+    boolean isProbeDue = isProbeDue(attempt, nowNanos);
+    if (isProbeDue || isSilenceUntested(attempt, nowNanos)) {
       budget.restoreToken(nowNanos);
     }
     HedgeRule.Verdict verdict = rule.judgeAttempt(attempt, nowNanos);
     boolean isLost = verdict == HedgeRule.Verdict.LOST;
     boolean isDue =
         isLost
+            || isProbeDue
             || (verdict == HedgeRule.Verdict.LATE && budget.hasToken(lookup.tokenCount, nowNanos));
     // Behind a network partition, the replicas that have not refused the version never reply.
     boolean isSuccessorDue =
@@ -239,6 +246,17 @@ final class RetryPolicy {
   }
 
   /**
+   * Returns whether answers after their timeout have emptied the budget, and no recent duplicate
+   * has tested whether the other replicas are as slow. One slow server would otherwise keep the
+   * budget empty, and the client would never leave it.
+   */
+  private boolean isProbeDue(Attempt attempt, long nowNanos) {
+    return hasExpiredAnswerSinceDuplicate
+        && nowNanos - lastDuplicateNanos > PROBE_INTERVAL_NANOS
+        && attempt.isAtRisk(nowNanos);
+  }
+
+  /**
    * Returns whether the answers to a busy client have stopped, and no duplicate has been sent
    * since. The queue that emptied its budget does not explain that.
    */
@@ -263,6 +281,7 @@ final class RetryPolicy {
 
   private void chargeDuplicate(KeyLookup lookup, LongAdder counter, long nowNanos) {
     lastDuplicateNanos = nowNanos;
+    hasExpiredAnswerSinceDuplicate = false;
     budget.chargeDuplicate();
     lookup.tokenCount++;
     counter.increment();

@@ -6,6 +6,6 @@
 
 **Cause.** Every rollback cleared the record of the failed publish, although it serves even older data.
 
-**Fix.** A rollback clears only the failure that a restore records for a missing manifest. `status` shows a rejection until the next publish.
+**Fix.** A rollback clears only the failure that a restore records for a missing manifest. An automatic retry clears none. `status` shows a rejection until the next publish.
 
-**Tests.** `SavedVersionScenarioTest.rollbackDoesNotAllowThePurgeAfterARejectedPublish`.
+**Tests.** `SavedVersionScenarioTest.rollbackDoesNotAllowThePurgeAfterARejectedPublish` and `CanaryScenarioTest.retryDoesNotClearTheRejectionOfALaterPublish`.

@@ -229,7 +229,7 @@ public final class Cluster {
                 appliedRequests.getRequestIds(),
                 earlierLeases.getMaxLeaseMillis(),
                 hasEndpointMarkers,
-                earlierLeases.hasUnknownLeases(),
+                earlierLeases.getUnknownLeaseServerIds(),
                 removedServers.getIds()));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {

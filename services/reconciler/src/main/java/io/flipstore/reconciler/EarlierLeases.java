@@ -3,6 +3,9 @@ package io.flipstore.reconciler;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.state.ControlRecord;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The leases that earlier leaders granted under a longer {@code swap.deadline}. They run until each
@@ -14,16 +17,20 @@ public final class EarlierLeases {
   /** Whether the previous leader stored no duration, so that only servers can report it. */
   private final boolean isDurationMissing;
 
+  /** The servers that may hold a lease whose duration neither the state nor a server has shown. */
+  private final Set<String> unknownLeaseServerIds = new TreeSet<>();
+
   private long maxLeaseMillis;
-  private boolean hasUnknownLeases;
 
   EarlierLeases(Cluster cluster, ControlRecord stored) {
     this.cluster = cluster;
     maxLeaseMillis = cluster.timing.leaseMillis;
     raiseLeaseDuration(stored.maxLeaseMillis());
     isDurationMissing = stored.maxLeaseMillis() == 0;
-    hasUnknownLeases =
-        stored.hasUnknownLeases() || (isDurationMissing && !cluster.fleet.getServers().isEmpty());
+    unknownLeaseServerIds.addAll(stored.unknownLeaseServerIds());
+    if (isDurationMissing) {
+      cluster.fleet.getServers().forEach(server -> unknownLeaseServerIds.add(server.id));
+    }
   }
 
   /**
@@ -31,7 +38,9 @@ public final class EarlierLeases {
    * leader of release 0.3.0.
    */
   public void recordLease(long remainingMillis) {
-    hasUnknownLeases &= !isDurationMissing;
+    if (isDurationMissing) {
+      unknownLeaseServerIds.clear();
+    }
     if (remainingMillis > maxLeaseMillis) {
       // Other servers may have renewed their leases a little later.
       raiseLeaseDuration(
@@ -57,15 +66,12 @@ public final class EarlierLeases {
     return maxLeaseMillis;
   }
 
-  /** Returns whether neither the state nor any server has shown how long the earlier leases are. */
-  public boolean hasUnknownLeases() {
-    return hasUnknownLeases;
+  public boolean hasUnknownLease(Server server) {
+    return unknownLeaseServerIds.contains(server.id);
   }
 
-  /** Returns whether {@code server} may hold a lease of this or any earlier leader. */
-  public boolean mayHoldLease(Server server) {
-    return (hasUnknownLeases && server.heartbeat == null)
-        || server.mayHoldLease(cluster.nowMillis, maxLeaseMillis);
+  List<String> getUnknownLeaseServerIds() {
+    return List.copyOf(unknownLeaseServerIds);
   }
 
   public boolean mayBeRunning() {
@@ -83,17 +89,21 @@ public final class EarlierLeases {
   }
 
   void forgetIfEnded() {
-    hasUnknownLeases = hasUnknownLeases && !hasEveryServerReported();
-    if (mayBeRunning() && (cluster.nowMillis > getEndMillis() || hasEveryServerReported())) {
+    unknownLeaseServerIds.removeIf(id -> {
+      Server server = cluster.fleet.findServer(id);
+      return server == null || hasReported(server);
+    });
+    if (mayBeRunning()
+        && (cluster.nowMillis > getEndMillis()
+            || cluster.fleet.getServers().stream().allMatch(this::hasReported))) {
 
       maxLeaseMillis = cluster.timing.leaseMillis;
       cluster.events.addRecovery("The shortened swap.deadline now applies to new swaps");
     }
   }
 
-  private boolean hasEveryServerReported() {
+  private boolean hasReported(Server server) {
     long firstRevision = Routing.createRevision(Routing.getEpoch(cluster.revision), 0);
-    return cluster.fleet.getServers().stream()
-        .allMatch(server -> server.getAcknowledgedRevision() > firstRevision);
+    return server.getAcknowledgedRevision() > firstRevision;
   }
 }

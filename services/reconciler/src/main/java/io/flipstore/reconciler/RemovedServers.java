@@ -7,9 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/**
- * The servers that were decommissioned while unresponsive, and so may still serve under a lease.
- */
+/** The decommissioned servers that may not know it, and so may still serve under a lease. */
 public final class RemovedServers {
   private record LastReport(long heartbeatMillis, long routingRevision) {}
 

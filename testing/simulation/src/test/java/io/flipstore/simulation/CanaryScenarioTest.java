@@ -1,6 +1,7 @@
 package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
@@ -64,6 +65,25 @@ class CanaryScenarioTest extends ScenarioFixture {
     swapTo(createSmallBuild());
     BuildDescription live = createSmallBuild();
     swapTo(live);
+    createWaitingRetry();
+    long rollback = cluster.requestRollback(RollbackRequest.create(TABLE)).version();
+    assertThat(assertOutcome(rollback, SwapOutcome.LIVE).buildId()).isEqualTo(live.buildId());
+  }
+
+  @Test
+  void retryDoesNotClearTheRejectionOfALaterPublish() {
+    swapTo(createSmallBuild());
+    long retry = createWaitingRetry();
+    getReconciler().setFrozen(TABLE, true);
+    requestPublish(TABLE, createSmallBuild());
+    assertOutcome(retry, SwapOutcome.LIVE);
+    assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, false))
+        .hasMessageContaining("is still served");
+  }
+
+  /** Returns the number of a retry that waits for an automatic rollback. */
+  private long createWaitingRetry() {
+
     traffic.zones.retainAll(Set.of("c"));
     cluster.isolatedZones.add("c");
     cluster.scheduler.runFor(20_000);
@@ -75,8 +95,7 @@ class CanaryScenarioTest extends ScenarioFixture {
         () -> getTableStatus().versions().getLast().version() == next + 2, MINUTE_MILLIS, 10);
     assertThat(getReconciler().getVersionStatus(TABLE, next + 2).stage())
         .isEqualTo(VersionState.RESERVED);
-    long rollback = cluster.requestRollback(RollbackRequest.create(TABLE)).version();
-    assertThat(assertOutcome(rollback, SwapOutcome.LIVE).buildId()).isEqualTo(live.buildId());
+    return next + 2;
   }
 
   @ParameterizedTest

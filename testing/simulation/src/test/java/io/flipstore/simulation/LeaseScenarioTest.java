@@ -173,6 +173,40 @@ class LeaseScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void serversThatReportedAfterAnUpgradeHaveKnownLeasesUnderTheNextLeader() {
+    swapTo(createSmallBuild());
+    cluster.servers.forEach(SimulatedServer::killProcess);
+    cluster.servers.stream().skip(1).forEach(SimulatedServer::startProcess);
+    ClusterState state = cluster.committedState;
+    cluster.committedState = new ClusterState(state.servers(), state.tables(), state.placements());
+    cluster.electLeader();
+    cluster.scheduler.runFor(5 * MINUTE_MILLIS);
+    killZone("a");
+    killZone("b");
+    cluster.electLeader();
+    cluster.scheduler.runFor(31 * MINUTE_MILLIS);
+
+    waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropNamesADrainedServerOnlyIfItMissedItsDecommission(boolean isCutOff) {
+    swapTo(createSmallBuild());
+    List<SimulatedServer> servers = getServersOfZone("a");
+    servers.stream().limit(2).forEach(server -> getReconciler().drainServer(server.id));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    SimulatedServer drained = servers.get(1);
+    drained.dropsRequests = isCutOff;
+    getReconciler().decommissionServer(drained.id);
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(5_000);
+
+    assertThat(getReconciler().getDropPendingServerIds(TABLE))
+        .isEqualTo(isCutOff ? List.of(drained.id) : List.of());
+  }
+
+  @Test
   void shorterDeadlineAppliesAtOnceIfEveryServerHasReported() {
     swapTo(createSmallBuild());
     shortenDeadline();

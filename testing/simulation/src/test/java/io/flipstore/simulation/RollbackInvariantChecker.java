@@ -7,6 +7,7 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -154,7 +155,8 @@ final class RollbackInvariantChecker {
   private boolean isOutOfTime(TableRecord table, List<VersionRecord> activated) {
     long servedNumber =
         activated.stream()
-            .filter(older -> older.stage() == VersionState.ACTIVE && !isCancelled(older))
+            .filter(older -> !isCancelled(older))
+            .sorted(Comparator.comparing(older -> older.stage() != VersionState.ACTIVE))
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);

@@ -198,6 +198,7 @@ public final class BucketWitness {
         new FleetRecord(
             servers.stream().filter(server -> !omitted.contains(server)).toList(),
             fleet.maxLeaseMillis(),
+            fleet.unknownLeaseServerIds(),
             fleet.removedServerIds()));
   }
 

@@ -79,10 +79,10 @@ public final class ServerOperations {
           "Server '%s' is running but receives no heartbeat responses or has an expired certificate, so it would keep its leases; stop it first"
               .formatted(id));
     }
-    List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
-    if (isUnresponsive) {
+    if (isUnresponsive || !server.allocations.getAll().isEmpty()) {
       cluster.removedServers.addServer(server);
     }
+    List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
     cluster.fleet.removeServer(server, getTablesOnDisk(isUnresponsive ? null : server.heartbeat));
     cluster.events.addInfo("Server %s was decommissioned", id);
   }

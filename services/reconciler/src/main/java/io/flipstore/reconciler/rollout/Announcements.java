@@ -57,18 +57,25 @@ public final class Announcements {
     boolean isRecorded =
         version.getTableVersions().stream().allMatch(table -> table.hasFlag(Flag.RECORDED));
     DatasetVersion live = version.getDataset().findNewest(VersionState.ACTIVE);
-    if (isRecorded
-        && live != null
-        && !cluster.earlierLeases.mayBeRunning()
-        && !cluster.earlierLeases.hasUnknownLeases()
-        && cluster.nowMillis >= live.expiry.getEstimatedMillis()) {
-      return true; // No server can answer from an older version.
-    }
+    // After the expiry, only a lease of unknown duration lets a server answer from an older
+    // version.
+    boolean isExpired =
+        isRecorded
+            && live != null
+            && !cluster.earlierLeases.mayBeRunning()
+            && cluster.nowMillis >= live.expiry.getEstimatedMillis();
+    Predicate<Server> mayHoldLease =
+        server ->
+            cluster.earlierLeases.hasUnknownLease(server)
+                || (!isExpired
+                    && server.mayHoldLease(
+                        cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis()));
+
     // A gateway counts only lease holders. The start gate counts all, unless it has the record.
     Predicate<Server> isStale =
         server ->
             !hasRevision(server, version.announcedRevision, !isRecorded)
-                && (!isRecorded || cluster.earlierLeases.mayHoldLease(server));
+                && (!isRecorded || mayHoldLease.test(server));
     return !ServerQuorum.isQuorum(
         listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
   }

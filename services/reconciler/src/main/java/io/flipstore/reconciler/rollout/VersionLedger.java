@@ -80,7 +80,7 @@ public final class VersionLedger {
           version.kind == VersionKind.ROLLBACK
               && rejection != null
               && rejection.reason().equals(TableRecord.MISSING_MANIFEST_REASON);
-      if (isNamed || isRepaired) {
+      if ((isNamed && !version.isWaitingRetry()) || isRepaired) {
         tableVersion.table.setLastRejection(null);
       }
       if (tableVersion.table.isStaged(tableVersion.buildId)) {

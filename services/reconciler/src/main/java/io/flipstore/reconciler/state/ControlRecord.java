@@ -10,20 +10,20 @@ import java.util.List;
  * @param appliedRequestIds the latest commands that took effect, oldest first
  * @param maxLeaseMillis the longest lease duration that may still be running; 0 if unknown
  * @param hasEndpointMarkers whether every endpoint of the bucket has received its marker
- * @param hasUnknownLeases whether a server may hold a lease that is longer than {@code
- *     maxLeaseMillis}
+ * @param unknownLeaseServerIds the servers that may hold a lease of any duration
  * @param removedServerIds the decommissioned servers that may still be running with a lease
  */
 public record ControlRecord(
     List<String> appliedRequestIds,
     long maxLeaseMillis,
     boolean hasEndpointMarkers,
-    boolean hasUnknownLeases,
+    List<String> unknownLeaseServerIds,
     List<String> removedServerIds) {
   public static final ControlRecord EMPTY =
-      new ControlRecord(List.of(), 0, false, false, List.of());
+      new ControlRecord(List.of(), 0, false, List.of(), List.of());
 
   public ControlRecord {
+    unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
   }
 }

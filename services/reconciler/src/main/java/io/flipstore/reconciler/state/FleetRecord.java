@@ -8,12 +8,17 @@ import java.util.List;
  * The part of the durable state that a restore needs about servers.
  *
  * @param maxLeaseMillis the longest lease duration that may still be running; 0 if unknown
+ * @param unknownLeaseServerIds the servers that may hold a lease of any duration
  * @param removedServerIds the decommissioned servers that may still be running with a lease
  */
 public record FleetRecord(
-    List<ServerRecord> servers, long maxLeaseMillis, List<String> removedServerIds) {
+    List<ServerRecord> servers,
+    long maxLeaseMillis,
+    List<String> unknownLeaseServerIds,
+    List<String> removedServerIds) {
   public FleetRecord {
     servers = List.copyOf(servers);
+    unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
   }
 
@@ -21,12 +26,14 @@ public record FleetRecord(
     ControlRecord control = state.control();
     return new FleetRecord(
         state.servers(),
-        control.hasUnknownLeases() ? 0 : control.maxLeaseMillis(),
+        control.maxLeaseMillis(),
+        control.unknownLeaseServerIds(),
         control.removedServerIds());
   }
 
   /** Has no request ids: the effect of a request is in another object, which may be older. */
   public ControlRecord toControlRecord() {
-    return new ControlRecord(List.of(), maxLeaseMillis, false, false, removedServerIds);
+    return new ControlRecord(
+        List.of(), maxLeaseMillis, false, unknownLeaseServerIds, removedServerIds);
   }
 }

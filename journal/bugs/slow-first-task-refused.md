@@ -11,16 +11,13 @@ the other parts. Release 0.3.0 built it.
 between the old and the new parts, so a slow writer among active ones passes. No cost was measured.
 
 A later review found that other writers' complete exports were still refused. Their own records now count. A Redshift manifest
-that follows the parts and lists them exempts them. For Beam's counted names, and for Hadoop's names with a `_SUCCESS` that was
-written last, the limit is 12 hours: Hadoop refuses an existing directory, so only a copy can leave stale parts there. A plain copy
-writes the marker first, and a daily copy exceeds that limit.
-
-**Cost.** A copy that preserves times, over a larger Hadoop export of the last 12 hours, is no longer noticed.
+that follows the parts and lists them exempts them. A limit of 12 hours for Beam's names, and for Hadoop's with a `_SUCCESS`, was
+[undone](stale-part-within-twelve-hours.md).
 
 **Open.** Take `data_0.csv` of now and `data_1.csv` of two hours ago, with distinct keys. A slow first writer leaves exactly these
 names, bytes and times, and so does an export of one part over one of two parts (`ingest-K2`). No rule can accept one and refuse
 the other. Accepting both would bring deleted keys back, which is worse than a refusal that naming the files avoids.
 
 **Test.** `WholeExportTest`: `acceptsSlowFirstTaskOfOneJob`, `acceptsSlowWriterOfContinuousExport`,
-`acceptsSlowFirstTasksOfCommittedHadoopJob`, `acceptsSlowFirstPartOfCountedSeries`, `manifestDecidesWhetherOlderPartsAreStale` and
-`refusesHadoopExportThatWasCopiedOverLargerOne`. `acceptsSlowFirstWriterWithoutCommitRecord` is the expected failure.
+`manifestDecidesWhetherOlderPartsAreStale` and `refusesHadoopExportThatWasCopiedOverLargerOne`. The expected failures are
+`acceptsSlowFirstWriterWithoutCommitRecord`, `acceptsSlowFirstTasksOfCommittedHadoopJob` and `acceptsSlowFirstPartOfCountedSeries`.

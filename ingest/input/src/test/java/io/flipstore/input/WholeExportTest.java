@@ -110,13 +110,22 @@ class WholeExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"part-%05d", "part-r-%05d.gz", "part-m-%05d"})
-  void acceptsSlowFirstTasksOfCommittedHadoopJob(String nameFormat) throws IOException {
-    createFiles(today.minus(Duration.ofHours(11)), "a/" + nameFormat.formatted(2));
+  @ValueSource(strings = {"part-%05d", "part-r-%05d.gz", "part-m-%05d", "out-%05d-of-00003.csv"})
+  void refusesPartOfPreviousRebuildDespiteLaterMarker(String nameFormat) throws IOException {
+    createFiles(today.minus(Duration.ofMinutes(61)), "a/" + nameFormat.formatted(2));
     createFiles(today, "a/" + nameFormat.formatted(0), "a/" + nameFormat.formatted(1));
     assertRefused("a", "and all later parts");
 
     createFiles(today, "a/_SUCCESS");
+    assertRefused("a", "and all later parts");
+  }
+
+  @Test
+  @ExpectedToFail("A copy over a larger export leaves the same names and times, and is refused")
+  void acceptsSlowFirstTasksOfCommittedHadoopJob() throws IOException {
+    createFiles(today.minus(Duration.ofHours(11)), "a/part-r-00002");
+    createFiles(today, "a/part-r-00000", "a/part-r-00001", "a/_SUCCESS");
+
     assertFileCount("a", 3);
   }
 
@@ -133,13 +142,12 @@ class WholeExportTest {
   }
 
   @Test
+  @ExpectedToFail("An interrupted overwrite leaves the same names and times, and is refused")
   void acceptsSlowFirstPartOfCountedSeries() throws IOException {
-    createFiles(today, "a/out-00000-of-00002.csv", "b/out-00000-of-00002.csv");
+    createFiles(today, "a/out-00000-of-00002.csv");
     createFiles(today.minus(Duration.ofHours(11)), "a/out-00001-of-00002.csv");
-    createFiles(yesterday, "b/out-00001-of-00002.csv");
 
     assertFileCount("a", 2);
-    assertRefused("b", "and all later parts");
   }
 
   @Test

@@ -38,11 +38,6 @@ final class PartNumberChecks {
   /** Shorter than the interval of a rebuild, and longer than the skew between a job's writers. */
   private static final Duration MIN_STALE_AGE = Duration.ofHours(1);
 
-  /**
-   * Replaces {@link #MIN_STALE_AGE} for a committed job. It still finds a daily copy's leftovers.
-   */
-  private static final Duration MAX_TASK_SKEW = Duration.ofHours(12);
-
   private record Part(String name, String suffix, Instant time) {}
 
   private final String input;
@@ -116,8 +111,7 @@ final class PartNumberChecks {
           && selectedNames.contains(firstName)
           && !JOB_ID.matcher(firstName).find()
           && !followsParts(manifestTime, selectedParts)) {
-        checkNotStale(
-            selectedParts, isOutputOfOneJob(selectedParts) ? MAX_TASK_SKEW : MIN_STALE_AGE);
+        checkNotStale(selectedParts);
         checkNotPartlyOverwritten(selectedParts);
       }
       // A copy can write the marker shortly before its first part. That matters only if gaps are
@@ -150,16 +144,6 @@ final class PartNumberChecks {
     // The listing of a local marker has only milliseconds.
     return time.isPresent()
         && parts.stream().allMatch(part -> part.time().toEpochMilli() <= time.get().toEpochMilli());
-  }
-
-  /**
-   * Hadoop refuses an existing output directory and writes its marker last, whereas a copy starts
-   * with the marker. A larger export of Beam has other names.
-   */
-  private boolean isOutputOfOneJob(List<Part> parts) {
-    Part first = parts.get(0);
-    return COUNTED_SUFFIX.matcher(first.suffix()).matches()
-        || (HADOOP_NAME.matcher(first.name()).matches() && followsParts(successTime, parts));
   }
 
   private boolean isCommitted(NavigableMap<Long, Part> series) {
@@ -224,7 +208,7 @@ final class PartNumberChecks {
   }
 
   /** An export that overwrites one with more parts leaves the highest numbers in place. */
-  private void checkNotStale(List<Part> parts, Duration minAge) throws InputException {
+  private void checkNotStale(List<Part> parts) throws InputException {
     Instant[] newestFrom = new Instant[parts.size() + 1];
     newestFrom[parts.size()] = Instant.MIN;
     for (int index = parts.size() - 1; index >= 0; index--) {
@@ -235,9 +219,7 @@ final class PartNumberChecks {
       oldestBefore = Collections.min(List.of(oldestBefore, parts.get(index - 1).time()));
       // While one writer of an export is slow, the others add parts to other series.
       Instant idleStartTime = idleStartTimes.ceiling(newestFrom[index]);
-      if (idleStartTime != null
-          && idleStartTime.isBefore(oldestBefore)
-          && newestFrom[index].plus(minAge).isBefore(oldestBefore)) {
+      if (idleStartTime != null && idleStartTime.isBefore(oldestBefore)) {
         throw new InputException(
             input
                 + ": "

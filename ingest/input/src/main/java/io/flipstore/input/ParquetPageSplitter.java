@@ -14,7 +14,6 @@ import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.OffsetIndex;
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -127,11 +126,6 @@ final class ParquetPageSplitter {
   private static int copyPage(
       ColumnSchema column, ParquetPageReader pages, ParquetPageWriter writer) throws IOException {
     DataPage page = pages.readDataPage();
-    // A boolean has only one bit, so its page is never large.
-    if (column.type() == PhysicalType.BOOLEAN) {
-      writer.writeWholePage(page);
-      return page.entryCount();
-    }
     int valueCount = 0;
     IntSupplier presence = openLevels(page.definitionLevels(), column.maxDefinitionLevel());
     for (int index = 0; index < page.entryCount(); index++) {

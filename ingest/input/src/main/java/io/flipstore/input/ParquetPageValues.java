@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the values of one Parquet page to the PLAIN encoding, one at a time. */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 final class ParquetPageValues {
-  /** Writes the next value that is not null. */
+  /** Writes the next value that is not null. A boolean takes one byte, 0 or 1. */
   interface ValueCopier {
     void copyValue(OutputStream output) throws IOException;
   }
@@ -53,7 +53,11 @@ final class ParquetPageValues {
   ValueCopier createCopier(Encoding encoding, int valueCount, @Nullable Dictionary dictionary)
       throws IOException {
     return switch (encoding) {
-      case PLAIN -> output -> copyBytes(getPlainLength(), output);
+      case PLAIN ->
+          column.type() == PhysicalType.BOOLEAN
+              ? createBitCopier(valueCount)
+              : output -> copyBytes(getPlainLength(), output);
+      case RLE -> createBooleanRunCopier();
       case PLAIN_DICTIONARY, RLE_DICTIONARY ->
           createDictionaryCopier(requireNonNull(dictionary, "the dictionary page is missing"));
       case DELTA_BINARY_PACKED -> {
@@ -78,6 +82,29 @@ final class ParquetPageValues {
       }
       case BYTE_STREAM_SPLIT -> createStreamCopier(valueCount);
       default -> throw new IOException("a large page has the unsupported encoding " + encoding);
+    };
+  }
+
+  private ValueCopier createBitCopier(int valueCount) {
+    int start = skipBytes((valueCount - 1) / Byte.SIZE + 1);
+    int[] nextIndex = new int[1];
+    return output -> {
+      int index = nextIndex[0]++;
+      output.write((page.get(start + index / Byte.SIZE) >> (index % Byte.SIZE)) & 1);
+    };
+  }
+
+  private ValueCopier createBooleanRunCopier() throws IOException {
+    if (column.type() != PhysicalType.BOOLEAN) {
+      throw new IOException("the encoding RLE is invalid for values of type " + column.type());
+    }
+    int length = page.getInt();
+    RleBitPackingHybridDecoder booleans =
+        new RleBitPackingHybridDecoder(page.array(), skipBytes(length), length, /* bitWidth= */ 1);
+    int[] value = new int[1];
+    return output -> {
+      booleans.readInts(value, 0, 1);
+      output.write(value[0] & 1);
     };
   }
 

@@ -6,11 +6,11 @@ import dev.hardwood.internal.thrift.PageHeaderWriter;
 import dev.hardwood.internal.thrift.ThriftCompactWriter;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PageLocation;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.commons.io.EndianUtils;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.apache.commons.io.output.UnsynchronizedByteArrayOutputStream;
 
@@ -70,7 +70,11 @@ final class ParquetPageWriter {
     UnsynchronizedByteArrayOutputStream body = createBuffer();
     body.write(repetitionBytes);
     body.write(definitionBytes);
-    values.writeTo(body);
+    if (column.type() == PhysicalType.BOOLEAN) {
+      body.write(packBooleans(values.toByteArray()));
+    } else {
+      values.writeTo(body);
+    }
     byte[] bytes = body.toByteArray();
     ThriftCompactWriter header = new ThriftCompactWriter();
     PageHeaderWriter.writeDataPageV2(
@@ -102,30 +106,13 @@ final class ParquetPageWriter {
     return locations;
   }
 
-  /** Writes {@code page} in its own encoding, as version 1, because it may end inside a row. */
-  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
-  void writeWholePage(ParquetPageReader.DataPage page) throws IOException {
-    UnsynchronizedByteArrayOutputStream body = createBuffer();
-    if (column.maxRepetitionLevel() > 0) {
-      EndianUtils.writeSwappedInteger(body, page.repetitionLevels().length);
-      body.write(page.repetitionLevels());
+  /** Converts one byte per boolean to PLAIN, which starts at the least significant bit. */
+  private static byte[] packBooleans(byte[] booleans) {
+    byte[] packed = new byte[(booleans.length + Byte.SIZE - 1) / Byte.SIZE];
+    for (int index = 0; index < booleans.length; index++) {
+      packed[index / Byte.SIZE] |= (byte) (booleans[index] << (index % Byte.SIZE));
     }
-    if (column.maxDefinitionLevel() > 0) {
-      EndianUtils.writeSwappedInteger(body, page.definitionLevels().length);
-      body.write(page.definitionLevels());
-    }
-    body.write(page.values().array(), page.values().position(), page.values().remaining());
-    byte[] bytes = body.toByteArray();
-    ThriftCompactWriter header = new ThriftCompactWriter();
-    PageHeaderWriter.writeDataPageV1(
-        header,
-        page.entryCount(),
-        bytes.length,
-        bytes.length,
-        ParquetPageReader.computeChecksum(bytes),
-        page.encoding());
-    output.write(header.toByteArray());
-    output.write(bytes);
+    return packed;
   }
 
   private static byte[] takeLevels(RleBitPackingHybridEncoder encoder, int maxLevel) {

@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files whose decoded pages exceed the builder's share of the heap. */
@@ -71,6 +73,17 @@ class ParquetPageSizeTest {
     assertThat(readPairs(file)).hasSize(500).isEqualTo(expected);
     assertThatThrownBy(() -> countValueBytes(file, directory.resolve("missing")))
         .hasMessageContaining("missing");
+  }
+
+  /** From PyArrow: one page with 500 lists of 1,001 booleans or nulls, in each encoding. */
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "rle"})
+  void readsLargePageOfBooleanLists(String encoding) throws Exception {
+    Path file = Path.of("src/test/resources/boolean-lists-" + encoding + ".parquet");
+    List<String> expected = readPairs(file);
+    limitHeap(8 << 20);
+
+    assertThat(readPairs(file)).hasSize(500).isEqualTo(expected);
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV options and directory names that Spark's readers interpret differently from Flipstore's. */
 class SparkDialectTest {
@@ -48,6 +49,14 @@ class SparkDialectTest {
     assertThatThrownBy(() -> readCsv(options, text))
         .isInstanceOf(InputException.class)
         .hasMessageContainingAll("a.csv", "after line 1", "a quote is not closed");
+  }
+
+  @Test
+  @ExpectedToFail("The text is also one multi-line field with an unescaped quote, which is allowed")
+  void refusesUnclosedQuoteBeforeQuotedFieldWithUnescapedQuoteHandling() {
+    assertThatThrownBy(() ->
+            readCsv("unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", "key,value\na,\"1\nb,\"2\"\n"))
+        .hasMessageContaining("a quote is not closed");
   }
 
   @Test

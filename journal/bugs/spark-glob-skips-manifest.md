@@ -8,7 +8,8 @@
 **Cause.** The checks of a glob's directory covered only part numbers and Databricks transactions.
 
 **Fix.** They now include uncommitted output, an unfinished copy that the glob would match, and each manifest that lists a matched
-file. A glob may still select a subset. A manifest in a directory above the matched files is not read.
+file. A glob may still select a subset. For manifests above the matched files, see
+[spark-glob-reads-manifest.md](spark-glob-reads-manifest.md).
 
 **Cost.** A read of each manifest in the directory.
 

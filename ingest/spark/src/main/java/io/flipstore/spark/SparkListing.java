@@ -52,6 +52,10 @@ final class SparkListing {
   private final List<String> inputs;
   private final Map<HadoopFile, String> relativePaths = new LinkedHashMap<>();
   private final List<Path> metadataDirectories = new ArrayList<>();
+
+  /** The inputs, in which a glob that matches a metadata file is replaced by its other matches. */
+  private final List<String> loadPaths = new ArrayList<>();
+
   private int matchCount;
   private boolean isStreamingOutput;
 
@@ -105,7 +109,7 @@ final class SparkListing {
 
   /** Loads the listed files with Spark's reader, or fails if that would read other files. */
   Dataset<Row> loadFiles(DataFrameReader reader) throws InputException {
-    List<String> paths = inputs;
+    List<String> paths = loadPaths;
     if (!metadataDirectories.isEmpty()) {
       if (matchCount > 1) {
         throw new InputException(
@@ -141,7 +145,11 @@ final class SparkListing {
   }
 
   static String escapeGlob(HadoopFile file) {
-    return GLOB_CHARACTER.matcher(file.getPath().toString()).replaceAll("\\\\$0");
+    return escapePath(file.getPath());
+  }
+
+  private static String escapePath(Path path) {
+    return GLOB_CHARACTER.matcher(path.toString()).replaceAll("\\\\$0");
   }
 
   /**
@@ -204,13 +212,23 @@ final class SparkListing {
                   ? ". To read the names that start with it, append *"
                   : ""));
     }
-    if (GLOB_CHARACTER.matcher(pattern.getName()).find()) {
-      checkMatchedFiles(fileSystem, input, matches);
+    Set<Path> metadataFiles =
+        GLOB_CHARACTER.matcher(pattern.getName()).find()
+            ? checkMatchedFiles(fileSystem, input, matches)
+            : Set.of();
+    if (metadataFiles.isEmpty()) {
+      loadPaths.add(input);
     }
+    Map<Path, Set<String>> dataPathsByAncestor = new TreeMap<>();
     for (FileStatus match : matches) {
       Path path = match.getPath();
-      if (DirectoryChecks.isHidden(path.getName()) && !path.getName().equals(pattern.getName())) {
+      if (metadataFiles.contains(path)
+          || (DirectoryChecks.isHidden(path.getName())
+              && !path.getName().equals(pattern.getName()))) {
         continue;
+      }
+      if (!metadataFiles.isEmpty()) {
+        loadPaths.add(escapePath(path));
       }
       matchCount++;
       DirectoryChecks checks = new DirectoryChecks(path.toString());
@@ -241,13 +259,58 @@ final class SparkListing {
       }
       for (Map.Entry<String, FileStatus> file : files.entrySet()) {
         addFile(fileSystem, file.getValue(), file.getKey());
+        addToAncestors(match, file.getKey(), dataPathsByAncestor);
+      }
+    }
+    if (GLOB_CHARACTER.matcher(input).find()) {
+      checkAncestorManifests(fileSystem, input, ancestorChecks, dataPathsByAncestor);
+    }
+  }
+
+  /** Adds a data file to the parent of each name=value directory that is or contains its match. */
+  private static void addToAncestors(
+      FileStatus match, String relativePath, Map<Path, Set<String>> dataPathsByAncestor) {
+    Path directory = match.isDirectory() ? match.getPath() : match.getPath().getParent();
+    String dataPath = match.isDirectory() ? relativePath : match.getPath().getName();
+    while (directory.getName().contains("=")) {
+      dataPath = directory.getName() + "/" + dataPath;
+      directory = directory.getParent();
+      dataPathsByAncestor.computeIfAbsent(directory, unused -> new HashSet<>()).add(dataPath);
+    }
+  }
+
+  /** The manifest of a partitioned export is above its name=value directories. */
+  private static void checkAncestorManifests(
+      FileSystem fileSystem,
+      String glob,
+      AncestorChecks ancestorChecks,
+      Map<Path, Set<String>> dataPathsByAncestor)
+      throws IOException {
+    for (Map.Entry<Path, Set<String>> ancestor : dataPathsByAncestor.entrySet()) {
+      Path directory = ancestor.getKey();
+      if (ancestorChecks
+          .listNames(directory.toUri().getPath() + (directory.isRoot() ? "" : "/"), true)
+          .stream()
+          .anyMatch(name ->
+              name.endsWith(ExportMetadata.MANIFEST_SUFFIX) && !DirectoryChecks.isHidden(name))) {
+        Map<String, FileStatus> files = new TreeMap<>();
+        addEntries(fileSystem, directory, "", new DirectoryChecks(directory.toString()), files);
+        ExportMetadata.checkSelectedFiles(
+            glob,
+            files.keySet(),
+            ancestor.getValue(),
+            name -> fileSystem.open(requireNonNull(files.get(name)).getPath()));
       }
     }
   }
 
-  /** Checks the files that a glob matches against the other files of their directories. */
-  private static void checkMatchedFiles(FileSystem fileSystem, String glob, FileStatus[] matches)
-      throws IOException {
+  /**
+   * Checks the files that a glob matches against the other files of their directories.
+   *
+   * @return the matches that are a warehouse's manifests or metadata files
+   */
+  private static Set<Path> checkMatchedFiles(
+      FileSystem fileSystem, String glob, FileStatus[] matches) throws IOException {
     Map<Path, Set<String>> namesByDirectory = new TreeMap<>();
     for (FileStatus match : matches) {
       if (match.isFile() && !DirectoryChecks.isHidden(match.getPath().getName())) {
@@ -256,6 +319,7 @@ final class SparkListing {
             .add(match.getPath().getName());
       }
     }
+    Set<Path> metadataFiles = new HashSet<>();
     for (Map.Entry<Path, Set<String>> directory : namesByDirectory.entrySet()) {
       DirectoryChecks checks = new DirectoryChecks(directory.getKey().toString());
       Set<String> selectedNames = directory.getValue();
@@ -271,12 +335,16 @@ final class SparkListing {
         }
       }
       checks.checkSelectedFiles(selectedNames);
-      ExportMetadata.checkSelectedFiles(
-          glob,
-          fileNames,
-          selectedNames,
-          name -> fileSystem.open(new Path(directory.getKey(), name)));
+      Set<String> dataNames =
+          ExportMetadata.checkSelectedFiles(
+              glob,
+              fileNames,
+              selectedNames,
+              name -> fileSystem.open(new Path(directory.getKey(), name)));
+      selectedNames.removeAll(dataNames);
+      selectedNames.forEach(name -> metadataFiles.add(new Path(directory.getKey(), name)));
     }
+    return metadataFiles;
   }
 
   /** Returns whether {@code name} is an unfinished copy of a file that {@code glob} would match. */

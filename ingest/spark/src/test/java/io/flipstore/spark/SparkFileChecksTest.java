@@ -136,6 +136,43 @@ class SparkFileChecksTest {
     assertThatThrownBy(() -> readCsv("*.csv")).hasMessageContaining("does not list other.csv");
   }
 
+  @ParameterizedTest
+  @CsvSource({"venue_manifest, ''", "venue_.csv.metadata, ''", "venue_manifest, #"})
+  void globOmitsMetadataFile(String metadataName, String comment) throws IOException {
+    writeFile("venue_0.csv", "key\na\n");
+    writeFile("venue_1.csv", "key\nb\n");
+    writeFile(
+        metadataName,
+        "{\"entries\":[{\"url\":\"s3://b/venue_0.csv\"},\n{\"url\":\"s3://b/venue_1.csv\"}]}");
+    // A comment character selects Spark's parser.
+    Map<String, String> options = comment.isEmpty() ? Map.of() : Map.of("comment", comment);
+
+    assertThat(readRecords(SESSION, "csv", options, directory + "/venue_*", "key"))
+        .containsExactlyInAnyOrder("a=", "b=");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*", "day=*", "day=*/*", "*/*/*", "day=*/hour=0", "day=*/hour=0/0000_part_00"})
+  void globNeedsEveryFileOfPartitionedExport(String glob) throws IOException {
+    writeFile("day=1/hour=0/0000_part_00", "key,hour\na,0\n");
+    writeFile(
+        "manifest",
+        """
+        {"entries":[{"url":"s3://b/day=1/hour=0/0000_part_00"},
+                    {"url":"s3://b/day=2/hour=0/0000_part_00"}]}
+        """);
+    assertThatThrownBy(() -> readCsv(glob))
+        .hasMessageContaining("day=2/hour=0/0000_part_00, which is missing");
+
+    writeFile("day=2/hour=0/0000_part_00", "key,hour\nb,0\n");
+    assertThat(readCsv(glob)).containsExactlyInAnyOrder("a=0", "b=0");
+    assertThat(readCsv("day=1*")).containsExactly("a=0");
+
+    writeFile("day=3/hour=0/0000_part_00", "key,hour\nc,0\n");
+    assertThatThrownBy(() -> readCsv(glob)).hasMessageContaining("does not list day=3/");
+    assertThat(readCsv("day=3*")).containsExactly("c=0");
+  }
+
   @Test
   void globRefusesUncommittedJob() throws IOException {
     writeFile("cookies-r-00000", "key\na\n");

@@ -91,7 +91,8 @@ public final class AncestorChecks {
                 lister.findModificationTime(directory + DirectoryChecks.SUCCESS_MARKER)));
   }
 
-  private List<String> listNames(String directory, boolean includesFiles) throws IOException {
+  /** Returns the result of {@link NameLister#listNames}, or no names if access is denied. */
+  public List<String> listNames(String directory, boolean includesFiles) throws IOException {
     try {
       return lister.listNames(directory, includesFiles);
     } catch (AccessDeniedException | BlobAccessDeniedException e) {

@@ -27,7 +27,7 @@ public final class ExportMetadata {
   private static final Pattern ATHENA_FILE =
       Pattern.compile(
           "(\\.(csv|txt)\\.metadata|(^|/)[-\\p{XDigit}]{36}(\\.metadata|-manifest\\.csv))$");
-  static final String MANIFEST_SUFFIX = "manifest";
+  public static final String MANIFEST_SUFFIX = "manifest";
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
   private static final int MAX_KEY_LENGTH = 1_024;
 
@@ -58,16 +58,23 @@ public final class ExportMetadata {
   }
 
   /**
-   * Checks the manifests among {@code names}, the files of one directory, that list any of {@code
-   * selectedNames}. Their files must exist, but need not be selected.
+   * Checks the manifests directly in one directory that list any of {@code selectedNames}. Their
+   * files must exist, but need not be selected.
+   *
+   * @param names the relative paths of the files in or below the directory
+   * @return {@code selectedNames} without Athena's metadata files and those manifests
    */
-  public static void checkSelectedFiles(
+  public static Set<String> checkSelectedFiles(
       String input, Set<String> names, Set<String> selectedNames, FileOpener opener)
       throws IOException {
     Set<String> dataNames = new TreeSet<>(selectedNames);
+    dataNames.removeIf(ATHENA_FILE.asPredicate());
     Map<String, List<String>> urlsByManifest = new TreeMap<>();
     for (String name : names) {
-      List<String> urls = name.endsWith(MANIFEST_SUFFIX) ? readUrls(name, opener) : List.of();
+      List<String> urls =
+          name.endsWith(MANIFEST_SUFFIX) && !name.contains("/")
+              ? readUrls(name, opener)
+              : List.of();
       if (!urls.isEmpty()) {
         dataNames.remove(name);
       }
@@ -78,6 +85,7 @@ public final class ExportMetadata {
     if (!urlsByManifest.isEmpty()) {
       checkManifests(input, urlsByManifest, names, dataNames);
     }
+    return dataNames;
   }
 
   private static void checkManifests(

@@ -8,4 +8,6 @@
 
 **Fix and cost.** The leader also compares the build's creation time with that of the version or staged build that has its id. The manual's repair step now asks for a new key.
 
-**Test.** `RestoredFactsScenarioTest.idOfAKnownBuildIsRefusedForAnotherBuild`.
+A model testing this fix saw that `rollback --to` skipped the comparison, and stalled on files that the servers refused. It now makes the same check.
+
+**Tests.** `RestoredFactsScenarioTest.idOfAKnownBuildIsRefusedForAnotherBuild` and `rollbackToARebuiltIdIsRefused`.

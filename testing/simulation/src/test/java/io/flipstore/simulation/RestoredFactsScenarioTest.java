@@ -167,6 +167,20 @@ class RestoredFactsScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void rollbackToARebuiltIdIsRefused() {
+    BuildDescription target = createBuild(1, 1, "string", 0);
+    swapTo(target);
+    swapTo(createBuild(1, 1, "string", 0));
+    swapTo(createBuild(1, 1, "string", 0));
+    cluster.scheduler.runFor(3 * MINUTE_MILLIS);
+    cluster.blobStore.addBuild(
+        new BuildDescription(
+            target.buildId(), 0, 1, 1_000, 2, "key", List.of("value"), target.partitionBytes()));
+
+    assertThatThrownBy(() -> rollBack(1L)).hasMessageContaining("names another build");
+  }
+
+  @Test
   void idOfAKnownBuildIsRefusedForAnotherBuild() {
     BuildDescription live = createBuild(1, 1, "string", 0);
     swapTo(live);

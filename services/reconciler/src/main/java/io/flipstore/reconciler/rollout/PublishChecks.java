@@ -104,7 +104,7 @@ final class PublishChecks {
   }
 
   /** The bucket's binding of an id is missing if the bucket has returned from an older backup. */
-  private static boolean hasOtherBuildWithId(Table table, BuildDescription build) {
+  static boolean hasOtherBuildWithId(Table table, BuildDescription build) {
     return Stream.concat(
             Stream.ofNullable(table.findStagedBuild()).map(StagedBuildRecord::build),
             table.getVersions().reversed().stream()

@@ -85,6 +85,10 @@ public final class Rollbacks {
             throw createRejection(
                 dataset, "its versions changed during the request; run the command again");
           }
+          if (PublishChecks.hasOtherBuildWithId(cluster.getTable(table), build)) {
+            throw createRejection(
+                dataset, "build id " + buildId + " now names another build in the bucket");
+          }
           missingBuilds.put(table, build);
         });
     if (!missingBuilds.isEmpty()) {

@@ -9,6 +9,7 @@
 **Fix.** Draining servers receive new builds while their zone has no other running server.
 
 A model testing this fix showed that the swap still failed if the other server died after the placement (`swaps2-4`). A zone that lacks live partitions, and has no server
-that can take them over, no longer holds back the first flip.
+that can take them over, no longer holds back the first flip once its other servers are lost, or the swap is late.
+Without that delay, five of 100,000 seeds flipped while such a server was returning (`FaultSimulationTest.drainingZoneBlocksTheFirstFlipWhileItsOtherServerMayReturn`).
 
 **Tests.** `zoneWithOnlyDrainedServersDoesNotFailTheSwap` and `SavedVersionScenarioTest.drainingServerGetsNewBuildsIfItsZoneHasNoOtherServer`.

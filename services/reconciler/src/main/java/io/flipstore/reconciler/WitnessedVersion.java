@@ -198,6 +198,10 @@ final class WitnessedVersion {
     if (isAbandoned) {
       flags.add(Flag.ABANDONED);
     }
+    if (outcome != SwapOutcome.LIVE && publishedAtMillis != null && !wasActivated()) {
+      // No witness shows that it was never delivered, so its successor must be announced.
+      flags.add(Flag.FULLY_STAGED);
+    }
     VersionRecord own =
         tables.stream()
             .filter(table -> table.name.equals(publication.table()))

@@ -106,6 +106,19 @@ class FaultSimulationTest {
   }
 
   @Test
+  void resumedSwapInheritsTheAnnouncementOfTheVersionThatARestoreEnded() {
+    assertThat(new FaultSimulation().apply(4_801_065)).isEmpty();
+  }
+
+  @Test
+  void drainingZoneBlocksTheFirstFlipWhileItsOtherServerMayReturn() {
+    assertThat(
+            LongStream.of(3_327_874, 3_336_586, 4_801_216, 11_212_242, 11_219_938)
+                .mapToObj(new FaultSimulation()))
+        .containsOnly(Optional.empty());
+  }
+
+  @Test
   void sameSeedGivesSameHistory() {
     for (long seed = 0; seed < 20; seed++) {
       assertThat(recordRoutings(seed)).hasSizeGreaterThan(10).isEqualTo(recordRoutings(seed));

@@ -150,10 +150,7 @@ class SavedVersionScenarioTest extends ScenarioFixture {
         .forEach(server -> getReconciler().drainServer(server.id));
     cluster.scheduler.runFor(MINUTE_MILLIS);
     undrained.forEach(SimulatedServer::killProcess);
-    long version = cluster.startSwap(TABLE, createSmallBuild());
-
-    waitUntilActive("c", version);
-    assertOutcome(version, SwapOutcome.LIVE);
+    assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.LIVE);
   }
 
   @Test

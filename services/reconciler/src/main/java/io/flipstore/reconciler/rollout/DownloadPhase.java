@@ -66,7 +66,7 @@ public final class DownloadPhase {
             || getEstablishedZones(version)
                 // Admission did not plan for a later zone, so it is no reason for a rollback.
                 .filter(zone -> !isLate || !version.hasJoinedSinceCommit(zone))
-                .noneMatch(zone -> isBlocking(zone, version)))) {
+                .noneMatch(zone -> isBlocking(zone, version, isLate)))) {
       Zone firstZone = coveredZones.getFirst();
       if (remainingMillis > cluster.timing.downloadMarginMillis
           && CacheWarmUp.delaysFlip(cluster, version, firstZone)) {
@@ -147,17 +147,20 @@ public final class DownloadPhase {
     return version.getTableVersions().stream().filter(next -> !liveBuilds.contains(next.buildId));
   }
 
-  private boolean isBlocking(Zone zone, DatasetVersion version) {
+  private boolean isBlocking(Zone zone, DatasetVersion version, boolean isLate) {
     List<Version> current = version.getDataset().getActiveVersions(zone);
     return Rollout.mayBeServing(
             cluster, current.isEmpty() ? version.getTableVersions() : current, zone)
         && !rollout.isCovered(version, zone)
-        && !isBeyondRepair(zone, current);
+        && !isBeyondRepair(zone, current, isLate);
   }
 
-  /** Returns whether the zone lacks partitions that none of its servers can take over. */
-  private boolean isBeyondRepair(Zone zone, List<Version> current) {
-    return zone.getServers().stream().noneMatch(Server::isEligible)
+  /**
+   * Returns whether the zone lacks partitions that none of its servers can take over. Until the
+   * swap is late, a failed server that is not lost may still return.
+   */
+  private boolean isBeyondRepair(Zone zone, List<Version> current, boolean isLate) {
+    return zone.getServers().stream().noneMatch(isLate ? Server::isEligible : Server::isExpected)
         && current.stream().anyMatch(active -> !new Coverage(cluster, active, zone).isComplete());
   }
 

@@ -1,0 +1,12 @@
+# A gateway went back a version after a restore resumed a swap
+
+**Found by** the simulation, in seed 4,801,065. It was not run on real processes.
+
+**How it showed.** Version 3 was fully downloaded, and servers without a lease on version 2 sent a gateway to it. After a restore, that gateway restarted without its floors and read version 2.
+
+**Cause.** A starting gateway waits for each announced version, and the routing announces every version of the kind `restore`. Since a resumed swap keeps its own kind, it was not announced,
+and the restore had lost the announcement of the version that it replaces.
+
+**Fix.** A restore marks each published version that never flipped as possibly delivered, so its successor inherits the announcement.
+
+**Tests.** `FaultSimulationTest.resumedSwapInheritsTheAnnouncementOfTheVersionThatARestoreEnded`.

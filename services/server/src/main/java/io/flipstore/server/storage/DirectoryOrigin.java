@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * The content of {@code origin.json}, which detects a file-level copy of a disk's directory. No
  * copy preserves the birth time of {@code identity.json}, and no rename or remount changes it.
  *
- * @param path the directory's path when the file was written
+ * @param path the directory's path at the server's last start on it
  * @param createdAtMillis the later of that birth time and the modification time, which the JDK
  *     reports in its place where the kernel or the file system has none
  */
@@ -30,19 +30,28 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis) {
     DirectoryOrigin stored = readOrigin(file);
     if (stored != null && stored.diskId == diskId) {
       if (birthMillis <= stored.createdAtMillis) {
+        if (!root.equals(stored.path)) {
+          writeOrigin(file, new DirectoryOrigin(diskId, root, stored.createdAtMillis));
+        }
         return;
       }
       String instruction =
-          "Directory %s was copied from %s at %s. Erase the original and any backup of it"
-              .formatted(root, stored.path, Instant.ofEpochMilli(birthMillis));
+          ("Directory %s was copied from %s at %s. That is the original's last known path,"
+                  + " possibly on a previous disk or host. Keep %s and the server's other disks."
+                  + " Erase the original and any backup of it")
+              .formatted(root, stored.path, Instant.ofEpochMilli(birthMillis), root);
       if (!directory.getMarkers().addMarker(null, instruction)) {
         // The next start must detect the copy again.
         return;
       }
     }
     long createdAtMillis = Math.max(birthMillis, attributes.lastModifiedTime().toMillis());
+    writeOrigin(file, new DirectoryOrigin(diskId, root, createdAtMillis));
+  }
+
+  private static void writeOrigin(Path file, DirectoryOrigin origin) {
     try {
-      AtomicFiles.write(file, Json.toBytes(new DirectoryOrigin(diskId, root, createdAtMillis)));
+      AtomicFiles.write(file, Json.toBytes(origin));
     } catch (IOException e) {
       // A server with a full disk must start, so that it can delete files.
       logFailure("write", file, e);

@@ -181,6 +181,7 @@ final class RetryPolicy {
   }
 
   private void checkSilence(KeyLookup lookup, long nowNanos) {
+    silence.pingHedgedServers(lookup, nowNanos);
     TableView table =
         silence.isUnanswered(lookup, nowNanos) ? router.findTableOrReroute(lookup, nowNanos) : null;
     if (table == null || !silence.probeReplicas(lookup, table, nowNanos)) {

@@ -23,9 +23,25 @@ final class SilenceRule {
     this.sender = sender;
   }
 
+  /**
+   * Pings the servers of a hedged {@code lookup} before they count as unresponsive. Hedges make
+   * every replica owe a reply, so stalled disks would leave new lookups without a replica. Clients
+   * with few lookups send none, since together they would lengthen a shared queue.
+   */
+  void pingHedgedServers(KeyLookup lookup, long nowNanos) {
+    if (lookup.inFlightCount < 2 || !sender.hasManyLookupsSinceAnswer()) {
+      return;
+    }
+    for (Attempt attempt = lookup.lastAttempt; attempt != null; attempt = attempt.previous) {
+      if (attempt.outcome == null) {
+        attempt.endpoint.pingBeforeUnresponsive(nowNanos);
+      }
+    }
+  }
+
   /** Returns whether every server that has {@code lookup} is unresponsive, or all servers are. */
   boolean isUnanswered(KeyLookup lookup, long nowNanos) {
-    if (nowNanos - lookup.firstSentNanos < pool.unresponsiveNanos / 4 * 5) {
+    if (getWaitNanos(lookup, nowNanos) < pool.unresponsiveNanos / 4 * 5) {
       return false;
     }
     for (Attempt attempt = lookup.lastAttempt; attempt != null; attempt = attempt.previous) {
@@ -62,7 +78,7 @@ final class SilenceRule {
                     && endpoint.getReplyWaitNanos(nowNanos) > pool.unresponsiveNanos / 2);
       }
     }
-    long waitNanos = nowNanos - lookup.firstSentNanos;
+    long waitNanos = getWaitNanos(lookup, nowNanos);
     return waitNanos > pool.unresponsiveNanos / 2 * 3
         && (isWorthPinging || sender.hasManyLookupsSinceAnswer() || !wasLastAnswerLate())
         && confirmSilence(lookup, nowNanos)
@@ -81,6 +97,16 @@ final class SilenceRule {
     }
     Objects.requireNonNull(first).pingBeforeUnresponsive(nowNanos);
     return first.getNanosSinceProbe(nowNanos) > pool.unresponsiveNanos / 6;
+  }
+
+  /**
+   * Returns the time since {@code lookup} was sent. Its wait in the client counts too, as far as
+   * its timeout would otherwise expire before this rule applies.
+   */
+  private long getWaitNanos(KeyLookup lookup, long nowNanos) {
+    long spareNanos = Math.max(0, lookup.request.timeoutNanos - 2 * pool.unresponsiveNanos);
+    return Math.max(
+        nowNanos - lookup.firstSentNanos, nowNanos - lookup.request.startNanos - spareNanos);
   }
 
   /** A queue then explains the silence of a client with few lookups, and pings would add to it. */

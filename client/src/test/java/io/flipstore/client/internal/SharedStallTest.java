@@ -1,0 +1,93 @@
+package io.flipstore.client.internal;
+
+import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.flipstore.client.LookupTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Lookups that start while the disks or processes of all servers are stalled. */
+class SharedStallTest {
+  private static final int SEED_COUNT = 6;
+
+  @ParameterizedTest
+  @CsvSource({"1,100", "1,500", "3,100", "3,500"})
+  void busyClientFailsNoLookupInADiskStall(int serversPerZone, int lookupsPerSecond) {
+    assertNoFailureInDiskStall(serversPerZone, lookupsPerSecond);
+  }
+
+  @Test
+  @ExpectedToFail("A client with few lookups pings no server before 675 ms")
+  void sparseClientFailsNoLookupInADiskStall() {
+    assertNoFailureInDiskStall(/* serversPerZone= */ 3, /* lookupsPerSecond= */ 50);
+  }
+
+  @Test
+  void failsFastInAPauseFiveSecondsAfterAnother() {
+    assertThat(countTimeoutsInSecondPause(/* gapMillis= */ 5000, /* lookupsPerSecond= */ 100))
+        .isZero();
+  }
+
+  @Test
+  @ExpectedToFail("A few lookups from the start of the second pause wait for their timeout")
+  void failsFastInAPause100MillisAfterAnother() {
+    assertThat(countTimeoutsInSecondPause(/* gapMillis= */ 100, /* lookupsPerSecond= */ 500))
+        .isZero();
+  }
+
+  private static void assertNoFailureInDiskStall(int serversPerZone, int lookupsPerSecond) {
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      QueueingModel model = createModel(serversPerZone, lookupsPerSecond, seed);
+      model.servers.forEach(
+          server -> server.diskBusyUntilNanos = model.nowNanos + 800 * MILLISECOND);
+      assertThat(model.runLoad(lookupsPerSecond, 1, 3).errorShare()).isZero();
+    }
+  }
+
+  private static long countTimeoutsInSecondPause(int gapMillis, int lookupsPerSecond) {
+    return LongStream.rangeClosed(1, SEED_COUNT)
+        .map(seed -> {
+          QueueingModel model = createModel(/* serversPerZone= */ 2, lookupsPerSecond, seed);
+          pauseServers(model, 2000);
+          runLookups(model, lookupsPerSecond, 2000 + gapMillis);
+          pauseServers(model, 4000);
+          List<CompletableFuture<?>> lookups = runLookups(model, lookupsPerSecond, 2000);
+          model.runUntil(model.nowNanos + 1100 * MILLISECOND);
+          assertThat(lookups).allMatch(CompletableFuture::isCompletedExceptionally);
+          return lookups.stream()
+              .map(lookup -> lookup.handle((unused, failure) -> failure.getCause()).join())
+              .filter(LookupTimeoutException.class::isInstance)
+              .count();
+        })
+        .sum();
+  }
+
+  private static QueueingModel createModel(int serversPerZone, int lookupsPerSecond, long seed) {
+    QueueingModel model = new QueueingModel(1, serversPerZone, 100_000, 1, seed);
+    model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
+    model.runLoad(lookupsPerSecond, 1, 4);
+    return model;
+  }
+
+  private static void pauseServers(QueueingModel model, int millis) {
+    model.servers.forEach(
+        server -> server.pausedUntilNanos = model.nowNanos + millis * MILLISECOND);
+  }
+
+  private static List<CompletableFuture<?>> runLookups(
+      QueueingModel model, int lookupsPerSecond, int millis) {
+    List<CompletableFuture<?>> lookups = new ArrayList<>();
+    for (int index = 0; index < millis * lookupsPerSecond / 1000; index++) {
+      lookups.add(model.clients.get(0).startRequest(1));
+      model.runUntil(model.nowNanos + 1000 * MILLISECOND / lookupsPerSecond);
+    }
+    return lookups;
+  }
+}

@@ -6,6 +6,6 @@
 
 **Cause.** A snapshot that was not stored within a second was reported as an unavailable leader, which the command retries.
 
-**Fix and cost.** Once the leader's probe has found the bucket unavailable, the error is final and names the bucket's problem. The same holds for every command that waits for a snapshot. For a few seconds after the bucket returns, such a command can still exit with 1. A bucket that answers reads but holds back writes counts as slow, so the command still retries for 30 s.
+**Fix and cost.** Once waits have timed out for six seconds and the leader's probe has found the bucket unavailable, the error is final and names the bucket's problem. The same holds for every command that waits for a snapshot. Without those six seconds, a probe from before the bucket's return failed a `drop` in `ServerOutageTest`. A bucket that answers reads but holds back writes counts as slow, so the command still retries for 30 s.
 
 **Tests.** `LateBucketRequestTest.confirmationDuringAKnownOutageIsNotRetried` and `RestoreCommandTest`.

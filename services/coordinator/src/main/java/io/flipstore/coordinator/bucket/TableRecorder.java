@@ -29,12 +29,20 @@ public final class TableRecorder {
   /** Below the request timeout of {@code CoordinatorClient}, which repeats the request. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The last probe of the bucket may predate its recovery, so a new wait does not rely on it. */
+  private static final Duration MIN_WAIT_FOR_PROBE = Duration.ofSeconds(6);
+
+  /** A longer gap between two timeouts ends a series of retries. */
+  private static final Duration MAX_TIMEOUT_GAP = Duration.ofSeconds(4);
+
   private final RepeatedErrorLog errorLog =
       new RepeatedErrorLog(LoggerFactory.getLogger(TableRecorder.class));
   private final Map<String, SnapshotWriter<TableRecord>> writersByTable = new ConcurrentHashMap<>();
   private final SnapshotWriter<FleetRecord> serverWriter;
   private final LeaderLoop loop;
   private final BucketWitness witness;
+  private long firstTimeoutNanos;
+  private long lastTimeoutNanos = System.nanoTime() - MAX_TIMEOUT_GAP.toNanos();
 
   public TableRecorder(LeaderLoop loop, BucketWitness witness) {
     this.loop = loop;
@@ -83,7 +91,9 @@ public final class TableRecorder {
       }
       if (System.nanoTime() - startNanos >= CONFIRMATION_TIMEOUT.toNanos()) {
         // A caller repeats an UNAVAILABLE request, which is of use only if the bucket is just slow.
+        boolean isProbeCurrent = recordTimeout().compareTo(MIN_WAIT_FOR_PROBE) >= 0;
         throw loop.callReconciler(reconciler -> Optional.ofNullable(reconciler.findBucketProblem()))
+            .filter(_ -> isProbeCurrent)
             .map(problem ->
                 new AdminException(
                     AdminException.Code.BLOB_STORE_ERROR,
@@ -92,6 +102,16 @@ public final class TableRecorder {
       }
       LockSupport.parkNanos(CONFIRMATION_POLL_INTERVAL.toNanos());
     }
+  }
+
+  /** Notes that a wait for a write has timed out, and returns for how long such waits have. */
+  private synchronized Duration recordTimeout() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastTimeoutNanos >= MAX_TIMEOUT_GAP.toNanos()) {
+      firstTimeoutNanos = nowNanos;
+    }
+    lastTimeoutNanos = nowNanos;
+    return Duration.ofNanos(nowNanos - firstTimeoutNanos);
   }
 
   private void startWrites() {

@@ -102,6 +102,11 @@ class LateBucketRequestTest {
         reconciler.setBucketProblem("no read succeeded");
       });
 
+      // The bucket may have returned since that probe.
+      assertThatThrownBy(() -> recorder.confirmTable(TABLE, "Not recorded"))
+          .extracting(error -> ((AdminException) error).getCode())
+          .isEqualTo(AdminException.Code.UNAVAILABLE);
+
       await()
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(() ->

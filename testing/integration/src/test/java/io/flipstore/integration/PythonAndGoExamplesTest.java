@@ -65,10 +65,15 @@ class PythonAndGoExamplesTest {
   @ParameterizedTest
   @CsvSource({"python, python3 -B identity_chain.py", "go, go run ./identitychain"})
   void chainedReadRestartsAfterFlip(String language, String command) throws Exception {
-    publishIdentity("17", Map.of("17", "cycling"));
+    publishIdentity(
+        buildTable("cookies", Map.of("abc", "17")),
+        buildTable("segments", Map.of("17", "cycling")));
     CommandResult absent = startExample(language, command, gatewayAddress, "other").waitForResult();
     assertThat(absent.assertSuccess().stdout()).endsWith("other = (absent)\n");
 
+    // The example's own timeout runs while its request is held, so the builds come first.
+    String cookies = buildTable("cookies", Map.of("abc", "18"));
+    String segments = buildTable("segments", Map.of("17", "other", "18", "running"));
     BlockingQueue<HttpExchange> requests = new LinkedBlockingQueue<>();
     HttpServer proxy =
         HttpServer.create(
@@ -78,7 +83,7 @@ class PythonAndGoExamplesTest {
         startExample(language, command, "127.0.0.1:" + proxy.getAddress().getPort(), "abc")) {
       assertThat(forwardNextRequest(requests)).isEqualTo(200);
       // The person id that the example has just read now belongs to another person.
-      long version = publishIdentity("18", Map.of("17", "other", "18", "running"));
+      long version = publishIdentity(cookies, segments);
       for (int expectedStatus : List.of(410, 200, 200)) {
         assertThat(forwardNextRequest(requests)).isEqualTo(expectedStatus);
       }
@@ -90,15 +95,15 @@ class PythonAndGoExamplesTest {
     }
   }
 
-  private static long publishIdentity(String personId, Map<String, String> segments)
+  private static long publishIdentity(String cookiesBuildId, String segmentsBuildId)
       throws Exception {
     return CLUSTER
         .runCommand(
             "dataset",
             "publish",
             "identity",
-            "cookies=" + buildTable("cookies", Map.of("abc", personId)),
-            "segments=" + buildTable("segments", segments),
+            "cookies=" + cookiesBuildId,
+            "segments=" + segmentsBuildId,
             "--force",
             "--wait",
             "--json")

@@ -26,7 +26,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -128,12 +127,10 @@ public final class CanarySampler implements AutoCloseable {
       SampleWindow window = previous.window;
       window.recordRound(
           traffic.getLookupCount() + getTraffic(pair.table, pair.baseline).getLookupCount());
-      int keyCount = window.getKeyCount(sharedKeyCount);
       List<byte[]> keys =
-          keyHashes.size() < MAX_KEY_COUNT
-              ? traffic.requestedKeys.takeSample(
-                  window.chooseSkippedCount(keyCount, ThreadLocalRandom.current()), keyCount)
-              : traffic.requestedKeys.takeSample(0);
+          traffic.requestedKeys.takeUniformSample(
+              keyHashes.size() < MAX_KEY_COUNT ? window.getKeyCount(sharedKeyCount) : 0);
+
       keys.removeIf(key -> keyHashes.contains(hasher.hashKey(key)));
       report =
           report.addCounts(

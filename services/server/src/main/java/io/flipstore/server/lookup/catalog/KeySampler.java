@@ -12,31 +12,32 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class KeySampler {
   private final AtomicInteger remainingCount = new AtomicInteger();
-  private volatile int requestedCount;
   private final Queue<byte[]> sampledKeys = new ConcurrentLinkedQueue<>();
+  private volatile KeyReservoir reservoir = new KeyReservoir(0);
 
   /** Returns the keys sampled since the last call, and samples the next {@code nextKeyCount}. */
   public List<byte[]> takeSample(int nextKeyCount) {
-    return takeSample(0, nextKeyCount);
-  }
-
-  /** Like {@link #takeSample(int)}, but the next sample starts after {@code skippedCount} keys. */
-  public List<byte[]> takeSample(int skippedCount, int nextKeyCount) {
     List<byte[]> keys = new ArrayList<>();
     for (byte[] key; (key = sampledKeys.poll()) != null; ) {
       keys.add(key);
     }
-    requestedCount = nextKeyCount;
-    remainingCount.set(skippedCount + nextKeyCount);
+    remainingCount.set(nextKeyCount);
     return keys;
   }
 
+  /**
+   * Like {@link #takeSample}, but each key until the next call has the same chance. One consumer
+   * only.
+   */
+  public List<byte[]> takeUniformSample(int nextKeyCount) {
+    KeyReservoir previous = reservoir;
+    reservoir = new KeyReservoir(nextKeyCount);
+    return previous.getKeys();
+  }
+
   void offerKey(byte[] key, int keyOffset, int keyLength) {
-    if (remainingCount.get() <= 0) {
-      return;
-    }
-    int count = remainingCount.getAndDecrement();
-    if (count > 0 && count <= requestedCount) {
+    reservoir.offerKey(key, keyOffset, keyLength);
+    if (remainingCount.get() > 0 && remainingCount.getAndDecrement() > 0) {
       sampledKeys.add(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength));
     }
   }

@@ -12,4 +12,6 @@ A model testing this fix showed that the swap still failed if the other server d
 that can take them over, no longer holds back the first flip once its other servers are lost, or the swap is late.
 Without that delay, five of 100,000 seeds flipped while such a server was returning (`FaultSimulationTest.drainingZoneBlocksTheFirstFlipWhileItsOtherServerMayReturn`).
 
-**Tests.** `zoneWithOnlyDrainedServersDoesNotFailTheSwap` and `SavedVersionScenarioTest.drainingServerGetsNewBuildsIfItsZoneHasNoOtherServer`.
+Such a zone does not block the next publish either (`swaps3-4`).
+
+**Tests.** `zoneWithOnlyDrainedServersDoesNotBlockTheNextPublish`, `zoneWithOnlyDrainedServersDoesNotFailTheSwap` and `SavedVersionScenarioTest.drainingServerGetsNewBuildsIfItsZoneHasNoOtherServer`.

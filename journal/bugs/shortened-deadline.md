@@ -17,6 +17,8 @@ It showed too that `deadline_at_millis` fell back to the short deadline during a
 A restore reads it from the bucket's list of servers. If every reachable server has restarted after a leader of 0.3.0, nothing tells the leader of the longer leases. It then counts each server that has not reported as a lease holder without a time limit,
 stores their ids for its successors (one flag for the cluster blocked flips indefinitely beside a dead server: `swaps2-5`), and flips no zone while those servers are a quorum. That keeps P2. The true deadline of such a server is recorded nowhere, so no leader can report it.
 
+`drop` names such a server too, until it reports or is decommissioned (`swaps3-3`).
+
 **Cost.** The events document has two new optional fields, which a 0.3.0 leader erases. After an upgrade in which every reachable server restarted,
 swaps wait while most servers of most zones have never reported, until those return or are decommissioned.
 

@@ -11,3 +11,5 @@
 | `StandaloneCluster` | It probed random ports and bound them later, so another test could take them | `PortReservation`, like the other clusters |
 
 The old `FailoverTest` case also passed with a fixed failover delay, because the retry budget alone keeps the hedges within four. The new one fails with that change.
+
+Under load, `PythonAndGoExamplesTest.chainedReadRestartsAfterFlip` held an example's request for two builds and a publish, beyond the example's own timeout of 30 s. It now builds first.

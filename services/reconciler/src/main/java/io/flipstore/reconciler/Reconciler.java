@@ -343,7 +343,12 @@ public final class Reconciler {
     return Stream.concat(
             cluster.fleet.getServers().stream()
                 .filter(server ->
-                    dropped.mayServeDroppedVersion(server, cluster.nowMillis, maxLeaseMillis))
+                    dropped.mayServeDroppedVersion(
+                        server,
+                        cluster.nowMillis,
+                        cluster.earlierLeases.hasUnknownLease(server)
+                            ? Long.MAX_VALUE
+                            : maxLeaseMillis))
                 .map(server -> server.id),
             cluster.removedServers.getDropPendingIds(dropped))
         .distinct()

@@ -34,6 +34,14 @@ class DiskAdmissionScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void refusalNamesTheFailedDiskBesideTheNoticeOfAHealthyOne() {
+    reportDisks(
+        new DiskReport("/data", DiskState.HEALTHY, 0, "Erase the original", 0, 0),
+        new DiskReport("/disk", DiskState.READ_ONLY, 600, "Disk /disk is read-only", 0, 0));
+    assertThat(publishPartitions(2, 100).reason()).contains("Disk /disk is read-only");
+  }
+
+  @Test
   void publishWaitsForDiskThatFailedRecentlyAndIsRefusedLater() {
     String problem = "Disk /disk is read-only";
     reportDisks(new DiskReport("/disk", DiskState.READ_ONLY, 600, problem, 0, 0));

@@ -207,6 +207,23 @@ class LeaseScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void dropNamesAServerWhoseLeaseHasAnUnknownDuration() {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    cluster.servers.stream().skip(1).forEach(SimulatedServer::killProcess);
+    cluster.servers.stream().skip(1).forEach(SimulatedServer::startProcess);
+    ClusterState state = cluster.committedState;
+    cluster.committedState = new ClusterState(state.servers(), state.tables(), state.placements());
+    cluster.leader.isStopped = true;
+    shortenDeadline();
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
+  }
+
+  @Test
   void shorterDeadlineAppliesAtOnceIfEveryServerHasReported() {
     swapTo(createSmallBuild());
     shortenDeadline();

@@ -142,6 +142,10 @@ class SavedVersionScenarioTest extends ScenarioFixture {
 
   @Test
   void zoneWithOnlyDrainedServersDoesNotFailTheSwap() {
+    assertOutcome(startSwapBesideDrainedServers(), SwapOutcome.LIVE);
+  }
+
+  private long startSwapBesideDrainedServers() {
     swapTo(createSmallBuild());
     List<SimulatedServer> servers = getServersOfZone("a");
     List<SimulatedServer> undrained = chooseServerOfEachGroup();
@@ -150,7 +154,16 @@ class SavedVersionScenarioTest extends ScenarioFixture {
         .forEach(server -> getReconciler().drainServer(server.id));
     cluster.scheduler.runFor(MINUTE_MILLIS);
     undrained.forEach(SimulatedServer::killProcess);
-    assertOutcome(cluster.startSwap(TABLE, createSmallBuild()), SwapOutcome.LIVE);
+    return cluster.startSwap(TABLE, createSmallBuild());
+  }
+
+  @Test
+  void zoneWithOnlyDrainedServersDoesNotBlockTheNextPublish() {
+    long version = startSwapBesideDrainedServers();
+    cluster.scheduler.runFor(5 * MINUTE_MILLIS);
+    assertThat(getTableStatus().activeVersions()).containsEntry("c", version);
+
+    assertThat(requestPublish(TABLE, createSmallBuild()).version()).isEqualTo(version + 1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.flipstore.reconciler.membership;
 
 import io.flipstore.adminapi.heartbeat.BuildReport;
 import io.flipstore.adminapi.heartbeat.DiskReport;
+import io.flipstore.adminapi.heartbeat.DiskState;
 import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.adminapi.heartbeat.ServerResources;
@@ -15,6 +16,7 @@ import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Availability;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -223,7 +225,11 @@ public final class Server {
   }
 
   public List<String> getDiskProblems() {
-    return getDisks().stream().map(DiskReport::problem).filter(Objects::nonNull).toList();
+    return getDisks().stream()
+        .sorted(Comparator.comparing(disk -> disk.state() == DiskState.HEALTHY))
+        .map(DiskReport::problem)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public long getMaxTransferBytesPerSecond() {

@@ -5,6 +5,7 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.Timing;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.Collections;
@@ -138,7 +139,10 @@ public final class Rollout {
             < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.rollbackMarginMillis;
   }
 
-  /** Such a swap must not block publishes until its deadline. */
+  /**
+   * Such a swap must not block publishes until its deadline. Zones whose servers are all lost or
+   * draining count too.
+   */
   static boolean waitsOnlyForUnreachableZones(Cluster cluster, DatasetVersion version) {
     List<Zone> laggingZones =
         cluster.fleet.getZones().stream()
@@ -148,7 +152,9 @@ public final class Rollout {
             .toList();
     return version.wasActivated()
         && (!laggingZones.isEmpty() || version.isAwaitingZoneMajority)
-        && laggingZones.stream().noneMatch(zone -> zone.isReachable)
+        && laggingZones.stream()
+            .noneMatch(
+                zone -> zone.isReachable && zone.getServers().stream().anyMatch(Server::isExpected))
         && !isObserving(cluster, version);
   }
 

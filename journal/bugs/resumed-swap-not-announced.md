@@ -10,3 +10,6 @@ and the restore had lost the announcement of the version that it replaces.
 **Fix.** A restore marks each published version that never flipped as possibly delivered, so its successor inherits the announcement.
 
 **Tests.** `FaultSimulationTest.resumedSwapInheritsTheAnnouncementOfTheVersionThatARestoreEnded`.
+
+**Later seeds.** Of 100,000 new seeds on c4ee37b1, one fails: 4,908,996. Two processes have one server id, and the simulated operator decommissions that id and stops the wrong one.
+The other is cut off and keeps running, which the guarantees exclude from P2. The simulation is unchanged, and that seed is outside CI.

@@ -4,12 +4,20 @@
 
 **How it showed.** In a test, cleanup's request to delete a manifest timed out, the build was published, and the request then arrived. The published build had no manifest.
 
-**Cause.** Cleanup wrote the manifest back once, which a later arrival undoes.
+**Cause.** A deletion could be abandoned, although its request could still arrive. Cleanup wrote the manifest back once, which a later arrival undoes.
 
-**Fix and cost.** The leader keeps the manifest of each abandoned deletion in memory. While the cluster needs that build, each cleanup pass (every 2 s) sends one `HEAD` request, and writes the manifest again if it is gone.
+**Fix.** The leader commits the start of a deletion (`ControlRecord.buildDeletions`) before the first request. Every leader then refuses to publish, stage or roll back to that build, and resumes the deletion until the build is gone.
 
-**Still open.** A new leader does not have that copy. `LateBucketRequestTest.newLeaderWritesTheManifestAgain` is expected to fail. Closing it needs a durable record of each deletion before its first request, which would refuse a rollback to an intact build whenever a deletion was interrupted.
+| Option | Verdict |
+|---|---|
+| Keep the manifest in memory, and write it again when it is missing | The first fix, now removed. A new leader has no copy, and the manifest is missing for up to 2 s. |
+| A marker in the bucket before the first request | By reasoning: a full store refuses it, so it could never free space, and the marker's own write can arrive late. |
+| A record in the replicated state | Chosen |
 
-**Test.** `LateBucketRequestTest.manifestIsWrittenAgainAfterALateDelete`.
+**Cost.** An expired build whose deletion was interrupted is no longer a rollback target, even if its files are intact. Each deleted build changes the events document twice. The deletion of an unpublished build now ends with the check for a lost bucket, as that of a published one did.
+
+**Still open.** A restore loses the record, as does a leader of a release up to 0.3.0, for which the write of the manifest after a lost leadership stays. The snapshot of the servers could hold it, but a deletion cannot wait for that write on a full store. `LateBucketRequestTest.restoreKeepsAStartedDeletion` is expected to fail.
+
+**Tests.** `LateBucketRequestTest.buildWhoseDeleteMayArriveCannotBePublished` and `newLeaderFinishesAnInterruptedDeletion`. They replace two tests that published such a build past the bucket's checks and required its manifest afterwards.
 
 A related lead was refuted: of two new clusters that race for `cluster.json`, only one claims the bucket, because the marker is created conditionally and read back (`onlyOneOfTwoNewClustersClaimsTheBucket`).

@@ -15,6 +15,7 @@ import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.rollout.Dataset;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.state.BuildDeletion;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.PlacementRecord;
@@ -22,9 +23,11 @@ import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.status.EventLog;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +67,7 @@ public final class Cluster {
   long requestedRevision;
 
   final AppliedRequests appliedRequests;
+  final Set<BuildDeletion> buildDeletions;
   boolean hasEndpointMarkers;
   private ClusterState state;
 
@@ -82,6 +86,7 @@ public final class Cluster {
     earlierLeases = new EarlierLeases(this, state.control());
     removedServers = new RemovedServers(this, state.control().removedServerIds());
     appliedRequests = new AppliedRequests(state.control().appliedRequestIds());
+    buildDeletions = new LinkedHashSet<>(state.control().buildDeletions());
     hasEndpointMarkers = state.control().hasEndpointMarkers();
     for (PlacementRecord record : state.placements()) {
       placements.put(record.buildId(), Placement.fromRecord(record, fleet));
@@ -230,7 +235,8 @@ public final class Cluster {
                 earlierLeases.getMaxLeaseMillis(),
                 hasEndpointMarkers,
                 earlierLeases.getUnknownLeaseServerIds(),
-                removedServers.getIds()));
+                removedServers.getIds(),
+                List.copyOf(buildDeletions)));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

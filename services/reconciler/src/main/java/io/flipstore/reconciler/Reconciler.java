@@ -41,6 +41,7 @@ import io.flipstore.reconciler.rollout.StagedBuilds;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
 import io.flipstore.reconciler.rollout.VersionLedger;
+import io.flipstore.reconciler.state.BuildDeletion;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.status.StatusReporter;
 import io.flipstore.reconciler.status.SwapProgress;
@@ -423,9 +424,25 @@ public final class Reconciler {
     return retention.getExpiredBuilds();
   }
 
+  /**
+   * Records the start of a build's deletion, and returns false instead if the cluster needs the
+   * build. A started deletion is final, because its requests may arrive at any time.
+   */
+  public boolean startBuildDeletion(String table, BuildId buildId) {
+    BuildDeletion deletion = new BuildDeletion(table, buildId);
+    if (cluster.buildDeletions.contains(deletion)) {
+      return !retention.isPlaced(table, buildId);
+    }
+    return !retention.getBuildsToKeep(table).contains(buildId)
+        && cluster.buildDeletions.add(deletion);
+  }
+
   /** Notes that builds are no longer in the bucket, so that no rollback targets them. */
   public void markBuildsDeleted(String table, Set<BuildId> builds) {
-    retention.markBuildsDeleted(cluster.getTable(table), builds);
+    builds.forEach(buildId -> cluster.buildDeletions.remove(new BuildDeletion(table, buildId)));
+    if (cluster.tables.containsKey(table)) {
+      retention.markBuildsDeleted(cluster.getTable(table), builds);
+    }
   }
 
   public ClusterStatus getStatus() {

@@ -14,15 +14,16 @@ import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.state.BuildDeletion;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,15 +32,11 @@ import org.slf4j.LoggerFactory;
  * Deletes builds from the bucket during one term, unless the cluster needs them. Thread-safe.
  *
  * <p>A build is claimed on the leader's thread, where the reconciler says that nothing needs it and
- * where later publishes see the claim.
+ * where later publishes see the claim. The claim is committed before the first DELETE request, and
+ * stays in the state until the build is gone.
  */
 public final class BuildDeleter {
   private static final Logger LOG = LoggerFactory.getLogger(BuildDeleter.class);
-
-  private record BuildKey(String table, BuildId buildId) {}
-
-  /** The manifests of abandoned deletions. A copy of the DELETE request may still arrive. */
-  private final Map<BuildKey, byte[]> uncertainManifests = new ConcurrentHashMap<>();
 
   private final DeletionClaims claims = new DeletionClaims();
   private final LeaderLoop loop;
@@ -56,31 +53,30 @@ public final class BuildDeleter {
     return claims;
   }
 
+  /** Also finishes the deletions that were interrupted, in this term or an earlier one. */
   void deleteExpiredBuilds(Predicate<String> isTableSelected) throws IOException {
-    List<BucketStep> steps = new ArrayList<>();
-    uncertainManifests.keySet().stream()
-        .filter(build -> isTableSelected.test(build.table()))
-        .forEach(build -> steps.add(() -> repairManifest(build)));
+    Map<BuildDeletion, BucketStep> steps = new LinkedHashMap<>();
     loop.callReconciler(Reconciler::getExpiredBuilds)
-        .forEach((table, buildIds) -> {
-          if (isTableSelected.test(table)) {
-            buildIds.forEach(buildId -> steps.add(() -> deleteExpiredBuild(table, buildId)));
-          }
-        });
-    BucketStep.runAllSteps(steps);
+        .forEach((table, buildIds) ->
+            buildIds.forEach(buildId ->
+                steps.put(
+                    new BuildDeletion(table, buildId), () -> deleteExpiredBuild(table, buildId))));
+    for (BuildDeletion deletion : getStartedDeletions()) {
+      steps.putIfAbsent(deletion, () -> resumeDeletion(deletion));
+    }
+    steps.keySet().removeIf(deletion -> !isTableSelected.test(deletion.table()));
+    BucketStep.runAllSteps(List.copyOf(steps.values()));
   }
 
-  /** Writes the manifest again if a late DELETE has removed it, and the cluster needs the build. */
-  private synchronized void repairManifest(BuildKey build) throws IOException {
-    byte[] manifest = uncertainManifests.get(build);
-    String key = BucketLayout.getManifestKey(build.table(), build.buildId());
-    if (manifest != null
-        && loop.callReconciler(reconciler -> reconciler.getBuildsToKeep(build.table()))
-            .contains(build.buildId())
-        && store.head(key).isEmpty()) {
-      store.put(key, manifest);
-      LOG.warn("Wrote {} again, which a delayed request had deleted", key);
+  /** Does nothing if another thread has finished the deletion, since the id may be in use again. */
+  private synchronized void resumeDeletion(BuildDeletion deletion) throws IOException {
+    if (getStartedDeletions().contains(deletion)) {
+      deleteBuild(deletion.table(), deletion.buildId());
     }
+  }
+
+  private List<BuildDeletion> getStartedDeletions() {
+    return loop.getCommittedState().control().buildDeletions();
   }
 
   private void deleteExpiredBuild(String table, BuildId buildId) throws IOException {
@@ -90,10 +86,7 @@ public final class BuildDeleter {
     if (manifest.isPresent() && !repository.isBound(buildId)) {
       repository.bindBuildId(manifest.get());
     }
-    if (deleteBuild(table, buildId)) {
-      BucketLossDetector.checkRecords(store, loop.getCommittedState());
-      loop.runCommand(reconciler -> reconciler.markBuildsDeleted(table, Set.of(buildId)));
-    }
+    deleteBuild(table, buildId);
   }
 
   /** Is synchronized so that no other thread turns objects into noncurrent versions meanwhile. */
@@ -153,8 +146,9 @@ public final class BuildDeleter {
   }
 
   private boolean deleteClaimedBuild(String table, BuildId buildId) throws IOException {
-    // A later leader knows nothing of the claim, and refuses the build only once its manifest is
-    // gone. So the files are deleted only if this term is proved to have outlasted the manifest.
+    // A restored leader, or one of a release up to 0.3.0, knows nothing of the claim, and refuses
+    // the build only once its manifest is gone. So the files are deleted only if this term is
+    // proved to have outlasted the manifest.
     String manifestKey = BucketLayout.getManifestKey(table, buildId);
     Optional<byte[]> manifest = readManifestBytes(manifestKey);
     boolean isConfirmed = false;
@@ -163,13 +157,13 @@ public final class BuildDeleter {
       isConfirmed = claimBuild(table, buildId);
     } finally {
       if (!isConfirmed && manifest.isPresent()) {
-        uncertainManifests.put(new BuildKey(table, buildId), manifest.get());
         store.put(manifestKey, manifest.get());
       }
     }
     if (isConfirmed) {
-      uncertainManifests.remove(new BuildKey(table, buildId));
       repository.deleteBuild(table, buildId);
+      BucketLossDetector.checkRecords(store, loop.getCommittedState());
+      loop.runCommand(reconciler -> reconciler.markBuildsDeleted(table, Set.of(buildId)));
       LOG.info("Deleted build {} of table {} from the bucket", buildId, table);
     }
     return isConfirmed;
@@ -185,7 +179,7 @@ public final class BuildDeleter {
 
   private boolean claimBuild(String table, BuildId buildId) {
     return loop.callReconciler(reconciler -> {
-      boolean isUnused = !reconciler.getBuildsToKeep(table).contains(buildId);
+      boolean isUnused = reconciler.startBuildDeletion(table, buildId);
       if (isUnused) {
         claims.addClaim(buildId);
       }

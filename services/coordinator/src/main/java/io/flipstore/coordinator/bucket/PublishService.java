@@ -14,6 +14,7 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.UnwrittenRecord;
+import io.flipstore.reconciler.state.BuildDeletion;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
@@ -208,10 +209,23 @@ public final class PublishService {
   private CheckedBuilds checkBuilds(CheckKey key) throws IOException {
     long claimSequence = claims.getSequence();
     try {
+      checkNoDeletionStarted(key.builds());
       return new CheckedBuilds(claimSequence, checker.checkBuilds(key.builds()));
     } finally {
       // Also after a failed check, because the loss may be why the build is missing.
       BucketLossDetector.checkRecords(store, loop.getCommittedState());
+    }
+  }
+
+  /** Rejects a build that looks complete, but that a delayed request may still delete. */
+  private void checkNoDeletionStarted(Map<String, BuildId> builds) {
+    for (BuildDeletion deletion : loop.getCommittedState().control().buildDeletions()) {
+      if (deletion.buildId().equals(builds.get(deletion.table()))) {
+        throw new AdminException(
+            AdminException.Code.REJECTED,
+            "Build %s of table '%s' is being deleted, because it has expired or was purged; build the table again"
+                .formatted(deletion.buildId(), deletion.table()));
+      }
     }
   }
 

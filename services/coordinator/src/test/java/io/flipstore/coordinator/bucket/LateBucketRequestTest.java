@@ -5,69 +5,120 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.adminapi.admin.AdminException;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.admin.StageRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.state.BuildDeletion;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
+import io.flipstore.reconciler.state.FleetRecord;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests to the bucket that arrive late, or after those of another cluster. */
 class LateBucketRequestTest {
   private static final String TABLE = "table";
 
+  /** Fails the first DELETE of a manifest, which can still arrive later. */
+  private static final class DelayingBlobStore extends InMemoryBlobStore {
+    private boolean hasDelayedDelete;
+
+    @Override
+    public void delete(String key) throws IOException {
+      if (key.endsWith(BucketLayout.MANIFEST_FILE_NAME) && !hasDelayedDelete) {
+        hasDelayedDelete = true;
+        throw new IOException("Request timed out");
+      }
+      super.delete(key);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void buildWhoseDeleteMayArriveCannotBePublished(boolean hasNewLeader) throws IOException {
+    InMemoryBlobStore store = new DelayingBlobStore();
+    try (RunningLoop firstTerm = new RunningLoop()) {
+      BuildId buildId = interruptDeletion(firstTerm.loop, store);
+
+      try (RunningLoop secondTerm = startNextTerm(firstTerm)) {
+        LeaderLoop loop = hasNewLeader ? secondTerm.loop : firstTerm.loop;
+        PublishService service = new PublishService(loop, store, new BuildDeleter(loop, store));
+        DatasetPublishRequest request = PublishRequest.create(TABLE, buildId).toDatasetRequest();
+        List<Callable<PublishResult>> commands =
+            List.of(
+                () -> service.publishBuilds(request),
+                () -> service.stageBuild(new StageRequest(TABLE, buildId, false)));
+
+        for (Callable<PublishResult> command : commands) {
+          PublishResult result =
+              await()
+                  .atMost(Duration.ofMinutes(1))
+                  .until(command, polled -> !polled.reason().contains("checked"));
+          assertThat(result.state()).isEqualTo(PublishResult.State.REJECTED);
+          assertThat(result.reason()).contains("is being deleted");
+        }
+      }
+    }
+  }
+
   @Test
-  void manifestIsWrittenAgainAfterALateDelete() throws IOException {
-    assertManifestSurvivesLateDelete(/* hasNewLeader= */ false);
+  void newLeaderFinishesAnInterruptedDeletion() throws IOException {
+    InMemoryBlobStore store = new DelayingBlobStore();
+    try (RunningLoop firstTerm = new RunningLoop()) {
+      interruptDeletion(firstTerm.loop, store);
+
+      try (RunningLoop secondTerm = startNextTerm(firstTerm)) {
+        new BuildDeleter(secondTerm.loop, store).deleteExpiredBuilds(_ -> true);
+
+        assertThat(new BuildRepository(store).listBuilds(TABLE)).isEmpty();
+        assertThat(secondTerm.loop.getCommittedState().control().buildDeletions()).isEmpty();
+      }
+    }
   }
 
   @Test
   @ExpectedToFail(
-      value = "Only the leader that sent the DELETE has a copy of the manifest",
+      value = "Only the coordinators' state of this release records a started deletion",
       withExceptions = AssertionError.class)
-  void newLeaderWritesTheManifestAgain() throws IOException {
-    assertManifestSurvivesLateDelete(/* hasNewLeader= */ true);
+  void restoreKeepsAStartedDeletion() throws IOException {
+    InMemoryBlobStore store = new DelayingBlobStore();
+    try (RunningLoop firstTerm = new RunningLoop()) {
+      BuildId buildId = interruptDeletion(firstTerm.loop, store);
+      ControlRecord control =
+          FleetRecord.fromState(firstTerm.loop.getCommittedState()).toControlRecord();
+
+      assertThat(control.buildDeletions()).contains(new BuildDeletion(TABLE, buildId));
+    }
   }
 
-  private static void assertManifestSurvivesLateDelete(boolean hasNewLeader) throws IOException {
-    List<String> delayedKeys = new ArrayList<>();
-    InMemoryBlobStore store =
-        new InMemoryBlobStore() {
-          @Override
-          public void delete(String key) throws IOException {
-            if (key.endsWith(BucketLayout.MANIFEST_FILE_NAME) && delayedKeys.isEmpty()) {
-              delayedKeys.add(key);
-              throw new IOException("Request timed out");
-            }
-            super.delete(key);
-          }
-        };
+  private static BuildId interruptDeletion(LeaderLoop loop, InMemoryBlobStore store)
+      throws IOException {
     BuildId buildId = BucketLossTest.createVersion(store, 1).publication().build().buildId();
-    BuildDescription build = new BuildChecker(store).checkBuild(TABLE, buildId);
-    BuildRepository repository = new BuildRepository(store);
-    try (RunningLoop term = new RunningLoop()) {
-      BuildDeleter deleter = new BuildDeleter(term.loop, store);
-      assertThatThrownBy(() -> deleter.deleteBuilds(TABLE, repository.listBuilds(TABLE), _ -> true))
-          .hasMessageContaining("timed out");
-      term.loop.runCommand(reconciler ->
-          reconciler.publishBuilds(
-              PublishRequest.create(TABLE, buildId).toDatasetRequest(), Map.of(TABLE, build)));
-      store.delete(delayedKeys.getFirst());
+    List<StoredBuild> builds = new BuildRepository(store).listBuilds(TABLE);
+    assertThatThrownBy(() -> new BuildDeleter(loop, store).deleteBuilds(TABLE, builds, _ -> true))
+        .hasMessageContaining("timed out");
+    return buildId;
+  }
 
-      (hasNewLeader ? new BuildDeleter(term.loop, store) : deleter).deleteExpiredBuilds(_ -> true);
-    }
-
-    assertThat(repository.readManifest(TABLE, buildId)).isPresent();
+  private static RunningLoop startNextTerm(RunningLoop previous) {
+    RunningLoop term = new RunningLoop(previous.loop.getCommittedState());
+    term.loop.checkRecordedVersions(List.of());
+    return term;
   }
 
   @Test

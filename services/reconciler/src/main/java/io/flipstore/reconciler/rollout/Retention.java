@@ -66,7 +66,7 @@ public final class Retention {
     return builds;
   }
 
-  private boolean isPlaced(String tableName, BuildId buildId) {
+  public boolean isPlaced(String tableName, BuildId buildId) {
     Placement placement = cluster.placements.get(buildId);
     return placement != null && placement.table.equals(tableName);
   }

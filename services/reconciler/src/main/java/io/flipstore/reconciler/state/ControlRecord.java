@@ -12,18 +12,21 @@ import java.util.List;
  * @param hasEndpointMarkers whether every endpoint of the bucket has received its marker
  * @param unknownLeaseServerIds the servers that may hold a lease of any duration
  * @param removedServerIds the decommissioned servers that may still be running with a lease
+ * @param buildDeletions the builds that a delayed request may still delete from the bucket
  */
 public record ControlRecord(
     List<String> appliedRequestIds,
     long maxLeaseMillis,
     boolean hasEndpointMarkers,
     List<String> unknownLeaseServerIds,
-    List<String> removedServerIds) {
+    List<String> removedServerIds,
+    List<BuildDeletion> buildDeletions) {
   public static final ControlRecord EMPTY =
-      new ControlRecord(List.of(), 0, false, List.of(), List.of());
+      new ControlRecord(List.of(), 0, false, List.of(), List.of(), List.of());
 
   public ControlRecord {
     unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
+    buildDeletions = requireNonNullElse(buildDeletions, List.of());
   }
 }

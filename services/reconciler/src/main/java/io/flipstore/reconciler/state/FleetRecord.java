@@ -34,6 +34,6 @@ public record FleetRecord(
   /** Has no request ids: the effect of a request is in another object, which may be older. */
   public ControlRecord toControlRecord() {
     return new ControlRecord(
-        List.of(), maxLeaseMillis, false, unknownLeaseServerIds, removedServerIds);
+        List.of(), maxLeaseMillis, false, unknownLeaseServerIds, removedServerIds, List.of());
   }
 }

@@ -13,7 +13,7 @@ import java.io.Serializable;
 import java.io.StringReader;
 import java.nio.charset.Charset;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.apache.spark.api.python.PythonUtils;
 import org.apache.spark.sql.catalyst.csv.CSVOptions;
 
@@ -23,6 +23,9 @@ import org.apache.spark.sql.catalyst.csv.CSVOptions;
  *
  * <p>That parser accepts the end of a file inside quotes. So the check appends a delimiter and a
  * sentinel to the text: the delimiter becomes part of the last field only if a quote is open.
+ *
+ * <p>The opening quote of a later row can also close the field, and then appears as an unescaped
+ * quote. So a row of several lines must have none, whatever the option unescapedQuoteHandling is.
  */
 final class CsvQuoteCheck implements Serializable {
   private static final long serialVersionUID = 1L;
@@ -46,7 +49,7 @@ final class CsvQuoteCheck implements Serializable {
     settings.setMaxColumns(settings.getMaxColumns() + 1);
     settings.setLineSeparatorDetectionEnabled(!options.containsKey("lineSep"));
     if (!options.containsKey("unescapedQuoteHandling")) {
-      // By default, the opening quote of a later row would close the field.
+      // By default, Spark would store the quotes of a malformed field.
       settings.setUnescapedQuoteHandling(UnescapedQuoteHandling.RAISE_ERROR);
     }
     String suffix = settings.getFormat().getDelimiterString() + SENTINEL;
@@ -54,15 +57,36 @@ final class CsvQuoteCheck implements Serializable {
     long lastValidLine = 0;
     try (SuffixedReader text = new SuffixedReader(TextChecks.openReader(file, encoding), suffix)) {
       parser.beginParsing(text);
+      CsvRowCheck rowCheck =
+          new CsvRowCheck(settings, new String(parser.getContext().lineSeparator()));
       for (String[] row = parser.parseNext(); row != null; row = parser.parseNext()) {
         String lastField = row[row.length - 1];
         if (lastField != null && lastField.endsWith(suffix)) {
           throw createError(file, lastValidLine, "");
         }
-        if (!isMultiLine
-            && Stream.of(row).anyMatch(field -> field != null && field.indexOf('\n') >= 0)) {
-          throw createError(
-              file, lastValidLine, " on its line; for quoted line breaks, omit multiLine=false");
+        String rowText = Objects.toString(parser.getContext().currentParsedContent(), "");
+        if (rowCheck.hasLineBreak(rowText)) {
+          if (!isMultiLine) {
+            throw createError(
+                file, lastValidLine, " on its line; for quoted line breaks, omit multiLine=false");
+          }
+          if (rowCheck.hasUnescapedQuote(rowText)) {
+            throw createError(
+                file,
+                lastValidLine,
+                ", or a row has both a quoted line break and an unescaped quote; close or escape that quote");
+          }
+        }
+        // The parser takes the first line ending of a file for that of all lines.
+        if (isMultiLine
+            && settings.isLineSeparatorDetectionEnabled()
+            && parser.getContext().lineSeparator().length == 1
+            && rowText.endsWith("\r\n")
+            && lastField != null
+            && lastField.endsWith("\r")) {
+          throw new InputException(
+              describePosition(file, lastValidLine)
+                  + ", the line ending changes from LF to CR LF, and Spark would store the CR; use one line ending in the whole file");
         }
         lastValidLine = parser.getContext().currentLine();
         text.rowLength = 0;
@@ -86,10 +110,12 @@ final class CsvQuoteCheck implements Serializable {
 
   private static InputException createError(StreamedFile file, long lastValidLine, String detail) {
     return new InputException(
-        file.name()
-            + (lastValidLine == 0 ? ": in the first row" : ": after line " + lastValidLine)
-            + ", a quote is not closed"
-            + detail);
+        describePosition(file, lastValidLine) + ", a quote is not closed" + detail);
+  }
+
+  private static String describePosition(StreamedFile file, long lastValidLine) {
+    return file.name()
+        + (lastValidLine == 0 ? ": in the first row" : ": after line " + lastValidLine);
   }
 
   private static final class RowLengthException extends RuntimeException {

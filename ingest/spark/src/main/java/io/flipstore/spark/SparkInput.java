@@ -117,10 +117,7 @@ final class SparkInput {
     }
     TextOptions text = new TextOptions(format.equals("csv"), options);
     if (!(format.equals("csv") || format.equals("json")) || !text.hasSupportedSyntax()) {
-      Map<String, String> readerOptions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-      readerOptions.putAll(requireNonNull(FILE_FORMAT_OPTIONS.get(format)));
-      readerOptions.putAll(options);
-      SparkFileChecks.checkText(session, listing, format, readerOptions);
+      SparkFileChecks.checkText(session, listing, format, createReaderOptions());
       return selectRows(keyColumn, valueColumns);
     }
     StreamedInput input =
@@ -158,7 +155,8 @@ final class SparkInput {
     if (!sharedColumns.isEmpty()) {
       return loadRowsWithSharedColumns(sharedColumns);
     }
-    DataFrameReader reader = createReader(options);
+    DataFrameReader reader =
+        createReader(createReaderOptions(), listing.getRelativePaths().keySet());
     Dataset<Row> rows = loadFiles(reader);
     limitBatchSize(rows.columns().length);
     StructType schema = correctDirectoryTypes(rows.schema());
@@ -213,7 +211,9 @@ final class SparkInput {
 
   /** Loads the files without the columns of their directories. */
   private Dataset<Row> loadFileColumns() throws InputException {
-    return loadFiles(createReader(options).option("recursiveFileLookup", true));
+    return loadFiles(
+        createReader(createReaderOptions(), listing.getRelativePaths().keySet())
+            .option("recursiveFileLookup", true));
   }
 
   /** Spark's partition discovery would replace the files' values of {@code sharedColumns}. */
@@ -322,17 +322,24 @@ final class SparkInput {
     AvroSummary.checkRowCount(summaries, rows::count);
   }
 
-  private DataFrameReader createReader(Map<String, String> userOptions) {
+  private Map<String, String> createReaderOptions() {
+    Map<String, String> readerOptions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    // A cluster's defaults must not drop files.
+    readerOptions.put("ignoreCorruptFiles", "false");
+    readerOptions.put("ignoreMissingFiles", "false");
+    readerOptions.putAll(requireNonNull(FILE_FORMAT_OPTIONS.get(format)));
+    readerOptions.putAll(options);
+    return readerOptions;
+  }
+
+  private DataFrameReader createReader(Map<String, String> readerOptions, Set<HadoopFile> files)
+      throws InputException {
     // With pruning, Spark does not count the fields of a row.
     session.conf().set("spark.sql.csv.parser.columnPruning.enabled", false);
-    // A cluster's defaults must not drop files.
-    return session
-        .read()
-        .format(format)
-        .option("ignoreCorruptFiles", false)
-        .option("ignoreMissingFiles", false)
-        .options(requireNonNull(FILE_FORMAT_OPTIONS.get(format)))
-        .options(userOptions);
+    DataFrameReader reader = session.read().format(format).options(readerOptions);
+    return MultiLineSchema.inferSchema(session, format, readerOptions, files)
+        .map(reader::schema)
+        .orElse(reader);
   }
 
   /** Spark's readers allocate the same number of rows for every column, however many there are. */
@@ -346,20 +353,21 @@ final class SparkInput {
   }
 
   /** Returns the columns of one file, without those of its directories. */
-  private StructType readSchema(HadoopFile file) {
-    Map<String, String> fileOptions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    fileOptions.putAll(options);
+  private StructType readSchema(HadoopFile file) throws InputException {
+    Map<String, String> fileOptions = createReaderOptions();
     fileOptions.remove("basePath");
-    return createReader(fileOptions).load(SparkListing.escapeGlob(file)).schema();
+    return createReader(fileOptions, Set.of(file)).load(SparkListing.escapeGlob(file)).schema();
   }
 
-  private List<String> readPositionalNames() {
-    return listing.getRelativePaths().keySet().stream()
-        .filter(file -> file.sizeBytes() > 0)
-        .map(file -> List.of(readSchema(file).fieldNames()))
-        .filter(names -> !names.isEmpty())
-        .findFirst()
-        .orElse(List.of());
+  private List<String> readPositionalNames() throws InputException {
+    for (HadoopFile file : listing.getRelativePaths().keySet()) {
+      List<String> names =
+          file.sizeBytes() > 0 ? List.of(readSchema(file).fieldNames()) : List.of();
+      if (!names.isEmpty()) {
+        return names;
+      }
+    }
+    return List.of();
   }
 
   private Dataset<Row> loadFiles(DataFrameReader reader) throws InputException {

@@ -18,9 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV options and directory names that Spark's readers interpret differently from Flipstore's. */
 class SparkDialectTest {
@@ -37,6 +37,8 @@ class SparkDialectTest {
         Arguments.of("quote='", "key,value\na,'1\nb,2\n"),
         Arguments.of("sep=||", "key||value\na||\"1\nb||2\n"),
         Arguments.of("comment=# escape=\\", "key,value\na,\"1\\\"\nb,2\n"),
+        Arguments.of("comment=# escape=\\", "key,value\na,\"1\nb,\"\"\n"),
+        Arguments.of("lineSep=; unescapedQuoteHandling=SKIP_VALUE", "key,value;a,\"1;b,\"2\";"),
         Arguments.of("lineSep=;", "key,value;a,\"1;b,2;"),
         Arguments.of("ignoreLeadingWhiteSpace=true", "key,value\na, \"1\nb,2\n"),
         Arguments.of("unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", "key,value\na,\"1\nb,2\n"),
@@ -51,12 +53,50 @@ class SparkDialectTest {
         .hasMessageContainingAll("a.csv", "after line 1", "a quote is not closed");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"STOP_AT_CLOSING_QUOTE", "STOP_AT_DELIMITER", "BACK_TO_DELIMITER", "SKIP_VALUE"})
+  void refusesUnclosedQuoteBeforeQuotedFieldWithUnescapedQuoteHandling(String handling) {
+    for (String rows : List.of("a,\"1\nb,\"2\"\n", "a,\"1\nb,\"2\"", "a,\"1\nb,\"2\nc,\"3\"\n")) {
+      assertThatThrownBy(() -> readCsv("unescapedQuoteHandling=" + handling, "key,value\n" + rows))
+          .hasMessageContainingAll("a.csv", "after line 1", "a quote is not closed");
+    }
+  }
+
   @Test
-  @ExpectedToFail("The text is also one multi-line field with an unescaped quote, which is allowed")
-  void refusesUnclosedQuoteBeforeQuotedFieldWithUnescapedQuoteHandling() {
-    assertThatThrownBy(() ->
-            readCsv("unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", "key,value\na,\"1\nb,\"2\"\n"))
-        .hasMessageContaining("a quote is not closed");
+  void readsUnescapedQuoteAndQuotedLineBreakInDifferentRows() throws IOException {
+    String text = "key,value\r\n\r\na,\"5\" disk\"\r\nb,\"1\r\n\"\"2\"\"\"\r\n#\r\nc,\"x\"y\"";
+
+    assertThat(readCsv("comment=# unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", text))
+        .containsExactlyInAnyOrder("a=5\" disk", "b=1\n\"2\"", "c=x\"y");
+  }
+
+  @Test
+  void refusesCarriageReturnOfMixedLineEndings() throws IOException {
+    String text = "key,value\na,1\r\nb,2\n";
+
+    assertThatThrownBy(() -> readCsv("comment=#", text))
+        .hasMessageContainingAll("a.csv", "after line 1", "line ending");
+    assertThat(readCsv("comment=#", "key,value\na,\"1\"\r\nb,\"2\r\"\n"))
+        .containsExactlyInAnyOrder("a=1", "b=2\r");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          csv  | comment=#       | key    | key,value\\na,1\\n
+          csv  | header=false    | _c0    | a,1\\n
+          json | multiLine=true  | key    | {"key":"a",\\n"value":1}
+          """)
+  void readsFileWithGlobCharactersInItsPath(
+      String format, String option, String keyColumn, String text) throws IOException {
+    Path input = Files.createDirectory(directory.resolve("{x}"));
+    Files.writeString(input.resolve("venue_[0]." + format), text.translateEscapes());
+
+    assertThat(readRecords(SESSION, format, parseOptions(option), directory.toString(), keyColumn))
+        .containsExactly("a=1");
   }
 
   @Test

@@ -4,19 +4,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /**
  * A process whose output is captured. It is killed by {@link #close} or when the test JVM exits.
  */
 public final class RunningCommand implements AutoCloseable {
   private static final long TIMEOUT_MINUTES = 5;
-  private static final long CHILD_POLL_SECONDS = 5;
 
   private final List<String> command;
   private final Process process;
@@ -36,26 +33,11 @@ public final class RunningCommand implements AutoCloseable {
     return process;
   }
 
-  /** Each child process of a script renews the timeout, which at most doubles it. */
   public CommandResult waitForResult() throws IOException, InterruptedException {
     try {
-      Set<ProcessHandle> children = Set.of();
-      long startNanos = System.nanoTime();
-      long lastRenewalNanos = startNanos + TimeUnit.MINUTES.toNanos(TIMEOUT_MINUTES);
-      while (!process.waitFor(CHILD_POLL_SECONDS, TimeUnit.SECONDS)) {
-        Set<ProcessHandle> current = process.children().collect(Collectors.toSet());
-        if (!children.containsAll(current) && System.nanoTime() - lastRenewalNanos < 0) {
-          startNanos = System.nanoTime();
-        }
-        children = current;
-        if (System.nanoTime() - startNanos > TimeUnit.MINUTES.toNanos(TIMEOUT_MINUTES)) {
-          List<String> descendants =
-              process.descendants().map(child -> child.info().commandLine().orElse("?")).toList();
-          close();
-          throw new AssertionError(
-              "Timeout of %s\nrunning: %s\nstderr: %s"
-                  .formatted(command, descendants, stderr.get()));
-        }
+      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
+        close();
+        throw new AssertionError("Timeout of " + command + "\nstderr: " + stderr.get());
       }
       return new CommandResult(command, process.exitValue(), stdout.get(), stderr.get());
     } catch (ExecutionException e) {

@@ -10,8 +10,8 @@ A lack of space or of servers' access to the bucket looks the same, and a bucket
 **Fix.** That rule is removed, because it was worse than the wait. A restored table without a live version waits for its files, `status` names what fails, and a publish or a rollback supersedes it.
 Falling back to the previous build was ruled out: the bucket may lack the newer one's flip, so deleted keys could return.
 
-**Changed test.** After its faults, the simulation now repairs the corrupt file of such a build, and still requires that every swap ends. A review judged this weaker, because it no longer reports
-such a build as pending; that wait is now the intended behaviour. The rollback checker also learned that a restore falls back to the last fully live version, past served ones whose swaps
-never ended, and that the deadline runs from the version which a zone still serves. The review judged those two exemptions wider too. Seeds 300,394 and 3,209,035 need them.
+**Changed test.** After its faults, the simulation publishes over such a corrupt build, requires that this publish goes live, and still requires that every swap ends. An earlier form repaired the file,
+which a review judged weaker. The rollback checker learned that the deadline runs from the version which a zone still serves,
+and that a version which was rolled back before a restore is no rollback target after it (seed 3,202,190).
 
-**Tests.** `RestoreScenarioTest.interruptedSwapWaitsForServersThatCanDownloadIt`, `publishSupersedesARestoredBuildThatIsCorrupt` and `FaultSimulationTest.restoredCorruptBuildGoesLiveAfterItsRepair`.
+**Tests.** `RestoreScenarioTest.interruptedSwapWaitsForServersThatCanDownloadIt`, `publishSupersedesARestoredBuildThatIsCorrupt` and `FaultSimulationTest.publishSupersedesARestoredCorruptBuild`.

@@ -1,18 +1,25 @@
 package io.flipstore.simulation;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TableStatus;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.SwapSettings;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
@@ -20,6 +27,9 @@ import java.util.function.Predicate;
 public final class FaultSimulation implements LongFunction<Optional<String>> {
   private static final Duration DEADLINE = Duration.ofSeconds(60);
   private static final long FAULT_PERIOD_MILLIS = 150_000;
+
+  /** Seeds from this one on restore from a bucket that has only the records of release 0.3.0. */
+  static final long FIRST_RELEASED_BUCKET_SEED = 100_000_000;
 
   /** Seeds from this one on use a dataset of three tables, and lower ones only lone tables. */
   static final long FIRST_DATASET_SEED = 10_000_000;
@@ -44,7 +54,8 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
       boolean hasCommands = seed >= FIRST_COMMAND_SEED && seed < FIRST_SPLIT_SEED;
       runScenario(
           cluster,
-          seed >= FIRST_DATASET_SEED || (hasCommands && seed % 4 < 2),
+          (seed >= FIRST_DATASET_SEED && (seed < FIRST_RELEASED_BUCKET_SEED || seed % 4 < 2))
+              || (hasCommands && seed % 4 < 2),
           seed >= FIRST_PATCH_SEED,
           seed >= FIRST_SPLIT_SEED && seed < FIRST_PATCH_SEED,
           hasCommands);
@@ -72,7 +83,9 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
             Duration.ofSeconds(4),
             defaults.settleTime(),
             defaults.drainTime());
-    return new SimulatedCluster(seed, settings, 500);
+    SimulatedCluster cluster = new SimulatedCluster(seed, settings, 500);
+    cluster.blobStore.hasOnlyReleasedRecords = seed >= FIRST_RELEASED_BUCKET_SEED;
+    return cluster;
   }
 
   static void runScenario(
@@ -150,8 +163,8 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
             cluster.servers.stream()
                 .noneMatch(server -> server.zone.equals(zone) && server.acceptingLeader != null))
         .forEach(cluster::addServer);
-    repairRestoredBuilds(cluster);
     cluster.blobStore.matchingBuilds.clear(); // From here on, each table is published alone.
+    supersedeCorruptRestores(cluster, operator);
     for (String table : tables) {
       waitForRecovery(
           cluster,
@@ -172,16 +185,45 @@ public final class FaultSimulation implements LongFunction<Optional<String>> {
     checkLookupsSucceed(cluster, clients);
   }
 
-  /** A restored table without a live version waits for its files, so the operator repairs them. */
-  private static void repairRestoredBuilds(SimulatedCluster cluster) {
-    cluster.committedState.tables().stream()
-        .filter(table -> table.activeVersions().isEmpty())
+  /**
+   * A restored table without a live version waits for its files, so the operator replaces a corrupt
+   * build.
+   */
+  private static void supersedeCorruptRestores(SimulatedCluster cluster, RandomOperator operator) {
+    for (TableRecord table : cluster.committedState.tables()) {
+      if (isRestoringCorruptBuild(cluster, table.name())) {
+        NavigableMap<String, BuildId> builds = new TreeMap<>();
+        cluster
+            .committedState
+            .getDatasetTables(table.name())
+            .forEach(member -> builds.put(member, operator.createBuild().buildId()));
+        PublishResult result =
+            cluster.publishBuilds(
+                new DatasetPublishRequest(
+                    requireNonNullElse(table.dataset(), table.name()),
+                    builds,
+                    false,
+                    cluster.createIdempotencyKey(),
+                    null));
+        if (result.state() != PublishResult.State.PUBLISHED
+            || cluster.waitForOutcome(table.name(), result.version()).outcome()
+                != SwapOutcome.LIVE) {
+          throw Invariant.LIVENESS.createViolation(
+              "a publish did not replace a corrupt restored build: " + result);
+        }
+      }
+    }
+  }
+
+  private static boolean isRestoringCorruptBuild(SimulatedCluster cluster, String name) {
+    return cluster.committedState.tables().stream()
+        .filter(table -> table.name().equals(name) && table.activeVersions().isEmpty())
         .flatMap(table -> table.versions().stream())
         .filter(version -> version.outcome() == SwapOutcome.PENDING)
         .map(VersionRecord::publication)
-        .filter(publication -> publication.kind() == VersionKind.RESTORE)
-        .forEach(
-            publication -> cluster.blobStore.corruptBuilds.remove(publication.build().buildId()));
+        .anyMatch(publication ->
+            publication.kind() == VersionKind.RESTORE
+                && cluster.blobStore.corruptBuilds.contains(publication.build().buildId()));
   }
 
   private static void waitForRecovery(

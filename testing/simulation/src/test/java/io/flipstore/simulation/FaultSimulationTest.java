@@ -37,6 +37,16 @@ class FaultSimulationTest {
     assertNoViolation(FaultSimulation.FIRST_COMMAND_SEED, 1_000);
   }
 
+  @Test
+  void keepsEveryInvariantWithTheBucketOfAnEarlierRelease() {
+    assertNoViolation(FaultSimulation.FIRST_RELEASED_BUCKET_SEED, 500);
+  }
+
+  @Test
+  void decommissionStopsEveryProcessOfTheServer() {
+    assertThat(new FaultSimulation().apply(4_908_996)).isEmpty();
+  }
+
   private static void assertNoViolation(long firstSeed, long seedCount) {
 
     List<String> violations =
@@ -84,7 +94,7 @@ class FaultSimulationTest {
   }
 
   @Test
-  void restoredCorruptBuildGoesLiveAfterItsRepair() {
+  void publishSupersedesARestoredCorruptBuild() {
     assertThat(
             LongStream.of(3_052_648, 3_058_888, 3_120_783, 4_501_562)
                 .mapToObj(new FaultSimulation()))

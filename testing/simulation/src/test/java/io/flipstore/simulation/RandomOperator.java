@@ -127,7 +127,10 @@ final class RandomOperator {
                   && cluster.getReconciler().getServerStatus(server.id).health()
                       == ServerHealth.DRAINED) {
                 cluster.getReconciler().decommissionServer(server.id);
-                server.killProcess();
+                // The guarantees require that no process with this id keeps running.
+                cluster.servers.stream()
+                    .filter(process -> process.id.equals(server.id) && process.isUp)
+                    .forEach(SimulatedServer::killProcess);
               } else {
                 cluster.getReconciler().undrainServer(server.id);
               }

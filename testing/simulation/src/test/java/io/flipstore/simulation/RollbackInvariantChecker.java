@@ -30,7 +30,9 @@ final class RollbackInvariantChecker {
   private Map<String, TableRecord> previousTables = Map.of();
   private long restoreCount;
 
-  /** The versions that had not become fully live before a restore. */
+  /**
+   * The versions that were pending or rolled back before a restore, which may lose that outcome.
+   */
   private final Set<String> interruptedVersions = new HashSet<>();
 
   private record CanaryResult(SimulatedServer server, long version) {}
@@ -46,7 +48,9 @@ final class RollbackInvariantChecker {
     if (restoreCount != cluster.restoreCount) {
       previousTables.values().stream()
           .flatMap(table -> table.versions().stream())
-          .filter(version -> version.outcome() != SwapOutcome.LIVE)
+          .filter(version ->
+              version.outcome() == SwapOutcome.PENDING
+                  || version.outcome() == SwapOutcome.ROLLED_BACK)
           .forEach(version -> interruptedVersions.add(getName(version)));
     }
     for (TableRecord table : cluster.committedState.tables()) {

@@ -64,6 +64,7 @@ class EndpointLossTest {
     clearSecondEndpoint();
 
     assertThatThrownBy(() -> BucketLossDetector.checkRecords(store, state))
+        .isInstanceOf(IOException.class)
         .hasMessageContaining("accept-bucket-loss table 2'");
   }
 
@@ -86,6 +87,7 @@ class EndpointLossTest {
     clearSecondEndpoint();
 
     assertThatThrownBy(() -> BucketLossDetector.checkRecords(store, state))
+        .isInstanceOf(IOException.class)
         .hasMessageContaining("Endpoint 2 of 2");
   }
 
@@ -151,6 +153,7 @@ class EndpointLossTest {
     clearSecondEndpoint();
 
     assertThatThrownBy(() -> BucketLossDetector.checkRecords(store, state))
+        .isInstanceOf(IOException.class)
         .hasMessageContaining("Endpoint 2 of 2");
   }
 

@@ -3,6 +3,7 @@ package io.flipstore.integration.support;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * A process whose output is captured. It is killed by {@link #close} or when the test JVM exits.
  */
 public final class RunningCommand implements AutoCloseable {
-  private static final long TIMEOUT_MINUTES = 5;
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
 
   private final List<String> command;
   private final Process process;
@@ -34,8 +35,12 @@ public final class RunningCommand implements AutoCloseable {
   }
 
   public CommandResult waitForResult() throws IOException, InterruptedException {
+    return waitForResult(DEFAULT_TIMEOUT);
+  }
+
+  public CommandResult waitForResult(Duration timeout) throws IOException, InterruptedException {
     try {
-      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
+      if (!process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
         close();
         throw new AssertionError("Timeout of " + command + "\nstderr: " + stderr.get());
       }

@@ -6,6 +6,6 @@
 
 **Cause.** An unreleased fix had put the ids of applied requests into the snapshot of the servers. A restore could so keep an id and lose its effect.
 
-**Fix and cost.** That fix is undone: a restore forgets all request ids. A command whose reply was lost can again take effect a second time if it is retried across a restore. Keeping both properties needs each id in the same object as its effect, and a dataset's command has several.
+**Fix and cost.** That fix was undone, and each id is now [in the same object as its effect](restore-loses-alias-keys-and-request-ids.md).
 
 **Test.** `RestoredFactsScenarioTest.requestWhoseEffectIsLostCanBeAppliedAgain`.

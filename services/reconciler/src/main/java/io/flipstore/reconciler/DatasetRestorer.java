@@ -269,7 +269,8 @@ final class DatasetRestorer {
         failuresByTable.containsKey(table.name)
             ? failuresByTable.get(table.name)
             : table.witness.settings().failedPublish(),
-        List.of());
+        List.of(),
+        history == null ? List.of() : history.value().appliedRequestIds());
   }
 
   private void warnOfMissingManifests(WitnessedTable table, Set<BuildId> purgedBuilds) {

@@ -214,14 +214,24 @@ public final class Reconciler {
     return routing.getRouting();
   }
 
-  /** Returns whether the request has taken effect, under this leader or an earlier one. */
-  public boolean isApplied(String requestId) {
-    return cluster.appliedRequests.isApplied(requestId);
+  /**
+   * Returns whether the request has taken effect, under this leader or an earlier one.
+   *
+   * @param table the table that the request changes, or null if it changes a server
+   */
+  public boolean isApplied(@Nullable String table, String requestId) {
+    return table == null
+        ? cluster.appliedRequests.isApplied(requestId)
+        : cluster.tables.containsKey(table) && cluster.getTable(table).isApplied(requestId);
   }
 
-  /** Notes that the request has taken effect. */
-  public void markApplied(String requestId) {
-    cluster.appliedRequests.addRequest(requestId);
+  /** Notes that the request has taken effect. {@code table} is that of {@link #isApplied}. */
+  public void markApplied(@Nullable String table, String requestId) {
+    if (table == null) {
+      cluster.appliedRequests.addRequest(requestId);
+    } else {
+      cluster.getTable(table).markApplied(requestId);
+    }
   }
 
   /** Requests a publish. Repeat the request until it is published or rejected. */

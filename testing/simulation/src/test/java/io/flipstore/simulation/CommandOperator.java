@@ -45,11 +45,12 @@ final class CommandOperator {
         this::rollBackWithPublishKey,
         this::changeSoakTime,
         () ->
-            new SimulatedCommand(cluster, reconciler -> reconciler.unstageBuild(table, null))
+            new SimulatedCommand(cluster, table, reconciler -> reconciler.unstageBuild(table, null))
                 .sendAttempt(),
         () -> {
           if (droppedTable != null && cluster.getNowMillis() < endMillis - 20_000) {
-            new SimulatedCommand(cluster, reconciler -> reconciler.dropTable(droppedTable))
+            new SimulatedCommand(
+                    cluster, droppedTable, reconciler -> reconciler.dropTable(droppedTable))
                 .sendAttempt();
           }
         });

@@ -12,6 +12,8 @@ import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Snapshot;
+import io.flipstore.reconciler.state.FleetRecord;
+import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,29 +143,52 @@ class RestoredFactsScenarioTest extends ScenarioFixture {
     swapToSmallBuild();
     Snapshot<TableRecord> unfrozenTable = cluster.blobStore.tableSnapshots.get(TABLE);
     getReconciler().setFrozen(TABLE, true);
-    getReconciler().markApplied("freeze-request");
+    getReconciler().markApplied(TABLE, "freeze-request");
     cluster.scheduler.runFor(2_000);
     cluster.blobStore.tableSnapshots.put(TABLE, unfrozenTable);
 
     cluster.restoreFromWitnesses();
 
     assertThat(getReconciler().getTableStatus(TABLE).isFrozen()).isFalse();
-    assertThat(getReconciler().isApplied("freeze-request")).isFalse();
+    assertThat(getReconciler().isApplied(TABLE, "freeze-request")).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The bucket does not record request ids",
-      withExceptions = AssertionError.class)
   void appliedRequestIsNotAppliedAgain() {
     swapToSmallBuild();
     getReconciler().setFrozen(TABLE, false);
-    getReconciler().markApplied("unfreeze-request");
+    getReconciler().markApplied(TABLE, "unfreeze-request");
+    getReconciler().setFrozen(TABLE, true);
     cluster.scheduler.runFor(2_000);
+
+    for (int restore = 0; restore < 2; restore++) {
+      cluster.restoreFromWitnesses();
+      cluster.scheduler.runFor(MINUTE_MILLIS);
+    }
+
+    assertThat(getReconciler().isApplied(TABLE, "unfreeze-request")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idOfAServerCommandIsRestoredOnlyWithItsEffect(boolean isRecorded) {
+    swapToSmallBuild();
+    String serverId = cluster.servers.getFirst().id;
+    Snapshot<FleetRecord> undrainedFleet = cluster.blobStore.serverSnapshot;
+    getReconciler().drainServer(serverId);
+    getReconciler().markApplied(null, "drain-request");
+    getReconciler().setFrozen(TABLE, true);
+    cluster.scheduler.runFor(2_000);
+    if (!isRecorded) {
+      cluster.blobStore.serverSnapshot = undrainedFleet;
+    }
 
     cluster.restoreFromWitnesses();
 
-    assertThat(getReconciler().isApplied("unfreeze-request")).isTrue();
+    assertThat(getReconciler().isApplied(null, "drain-request")).isEqualTo(isRecorded);
+    assertThat(getReconciler().getState().servers())
+        .filteredOn(server -> server.membership() != ServerRecord.Membership.MEMBER)
+        .hasSize(isRecorded ? 1 : 0);
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The bucket: builds and publish records. */
@@ -146,17 +147,25 @@ final class SimulatedBlobStore {
   void writeSnapshots(ClusterState state, long revision) {
     for (TableRecord table : state.tables()) {
       tableSnapshots.merge(
-          table.name(), new Snapshot<>(revision, table), SimulatedBlobStore::selectSnapshot);
+          table.name(),
+          new Snapshot<>(revision, table),
+          (stored, current) -> selectSnapshot(stored, current, TableRecord::withoutRequestIds));
     }
     if (!hasOnlyReleasedRecords) {
       Snapshot<FleetRecord> servers = new Snapshot<>(revision, FleetRecord.fromState(state));
-      serverSnapshot = serverSnapshot == null ? servers : selectSnapshot(serverSnapshot, servers);
+      serverSnapshot =
+          serverSnapshot == null
+              ? servers
+              : selectSnapshot(serverSnapshot, servers, FleetRecord::withoutRequestIds);
     }
   }
 
   /** A leader writes a snapshot only after a change. */
-  private static <T> Snapshot<T> selectSnapshot(Snapshot<T> stored, Snapshot<T> current) {
-    return stored.value().equals(current.value()) ? stored : current;
+  private static <T> Snapshot<T> selectSnapshot(
+      Snapshot<T> stored, Snapshot<T> current, UnaryOperator<T> requestIdRemover) {
+    return requestIdRemover.apply(stored.value()).equals(requestIdRemover.apply(current.value()))
+        ? stored
+        : current;
   }
 
   List<TableWitness> readWitnesses(Routing routing) {

@@ -11,17 +11,19 @@ final class SimulatedCommand {
   private static final long RETRY_TIMEOUT_MILLIS = 15_000;
 
   private final SimulatedCluster cluster;
+  private final String table;
   private final Consumer<Reconciler> change;
   private final String requestId;
   private final long startMillis;
   private int attemptNumber;
   private boolean hasReturned;
 
-  /** The number of restores before this command was committed. A restore forgets request ids. */
+  /** The number of restores before this command was committed. A restore may lose its snapshot. */
   private long committedRestoreCount = -1;
 
-  SimulatedCommand(SimulatedCluster cluster, Consumer<Reconciler> change) {
+  SimulatedCommand(SimulatedCluster cluster, String table, Consumer<Reconciler> change) {
     this.cluster = cluster;
+    this.table = table;
     this.change = change;
     requestId = cluster.createIdempotencyKey();
     startMillis = cluster.getNowMillis();
@@ -51,18 +53,18 @@ final class SimulatedCommand {
     if (!leader.isRunning() || !redeemTicket(leader, ticket)) {
       return;
     }
-    if (!leader.reconciler.isApplied(requestId)) {
+    if (!leader.reconciler.isApplied(table, requestId)) {
       if (hasReturned || committedRestoreCount == cluster.restoreCount) {
         throw Invariant.NO_LATE_EFFECT.createViolation(
             "request " + requestId + " was applied late or twice");
       }
       RandomOperator.runIgnoringRefusal(() -> {
         change.accept(leader.reconciler);
-        leader.reconciler.markApplied(requestId);
+        leader.reconciler.markApplied(table, requestId);
       });
     }
     boolean isResponseLost = cluster.random.nextInt(3) == 0;
-    boolean isApplied = leader.reconciler.isApplied(requestId);
+    boolean isApplied = leader.reconciler.isApplied(table, requestId);
     cluster.scheduler.scheduleOnce(
         cluster.roundMillis + 1,
         () -> {

@@ -223,7 +223,8 @@ final class AdminRoutes {
             leader
                 .requireTerm()
                 .loop()
-                .callReconciler(CurrentRequest.applyOnce(command, _ -> true, repetition)),
+                .callReconciler(
+                    CurrentRequest.applyOnce(change.findTable(), command, _ -> true, repetition)),
         _ -> true);
   }
 

@@ -11,6 +11,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.coordinator.leader.CurrentRequest;
 import io.flipstore.protocol.Limits;
 import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import java.util.LinkedHashSet;
@@ -93,14 +94,27 @@ final class PublishRoutes {
     if (result.state() == PublishResult.State.PUBLISHED) {
       // No publish record has the key of a publish that found its build in an existing version.
       for (TableRecord table : leader.requireTerm().loop().getCommittedState().tables()) {
-        if (request.builds().containsKey(table.name())
-            && table.versions().stream()
-                .anyMatch(version -> version.aliasKeys().contains(request.idempotencyKey()))) {
-          leader.confirmTable(table.name(), "has taken the idempotency key");
+        if (request.builds().containsKey(table.name())) {
+          table.versions().stream()
+              .filter(version -> version.aliasKeys().contains(request.idempotencyKey()))
+              .forEach(version -> confirmAliasKey(table, version, request.idempotencyKey()));
         }
       }
     }
     return result;
+  }
+
+  /** Counts the confirmation as an applied request, so that a retry needs no bucket. */
+  private void confirmAliasKey(TableRecord table, VersionRecord version, String key) {
+    String confirmationId =
+        "alias-%d-%d".formatted(version.publication().version(), version.aliasKeys().indexOf(key));
+    if (!table.appliedRequestIds().contains(confirmationId)) {
+      leader.confirmTable(table.name(), "has taken the idempotency key");
+      leader
+          .requireTerm()
+          .loop()
+          .runCommand(reconciler -> reconciler.markApplied(table.name(), confirmationId));
+    }
   }
 
   private PublishResult stageBuild(Exchange exchange) throws Exception {
@@ -132,6 +146,7 @@ final class PublishRoutes {
                     .loop()
                     .callReconciler(
                         CurrentRequest.applyOnce(
+                            table,
                             reconciler -> {
                               reconciler.unstageBuild(table, request.buildId());
                               return Map.of();

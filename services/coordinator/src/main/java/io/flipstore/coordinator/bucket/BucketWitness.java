@@ -199,7 +199,8 @@ public final class BucketWitness {
             servers.stream().filter(server -> !omitted.contains(server)).toList(),
             fleet.maxLeaseMillis(),
             fleet.unknownLeaseServerIds(),
-            fleet.removedServerIds()));
+            fleet.removedServerIds(),
+            fleet.appliedRequestIds()));
   }
 
   /**

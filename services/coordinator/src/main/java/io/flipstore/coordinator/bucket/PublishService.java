@@ -109,6 +109,7 @@ public final class PublishService {
             key,
             builds ->
                 CurrentRequest.applyOnce(
+                    request.table(),
                     reconciler ->
                         decideStaging(
                             reconciler, request, requireNonNull(builds.get(request.table()))),

@@ -5,6 +5,7 @@ import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class SnapshotWriter<T> {
   }
 
   private final WriteAction<T> action;
+  private final UnaryOperator<T> requestIdRemover;
   private final RepeatedErrorLog errorLog;
 
   /** Null while unknown: a write that has failed may still arrive. */
@@ -30,7 +32,13 @@ final class SnapshotWriter<T> {
   private @Nullable String failure;
   private long failureNanos;
 
-  SnapshotWriter(WriteAction<T> action, RepeatedErrorLog errorLog) {
+  /**
+   * Values that are equal after {@code requestIdRemover} need only one write. The id of a command
+   * without an effect matters only after a later change, whose snapshot has it.
+   */
+  SnapshotWriter(
+      WriteAction<T> action, UnaryOperator<T> requestIdRemover, RepeatedErrorLog errorLog) {
+    this.requestIdRemover = requestIdRemover;
     this.action = action;
     this.errorLog = errorLog;
   }
@@ -42,7 +50,7 @@ final class SnapshotWriter<T> {
         || (failure != null && System.nanoTime() - failureNanos < RETRY_DELAY.toNanos())) {
       return;
     }
-    if (value.equals(recordedValue)) {
+    if (requestIdRemover.apply(value).equals(recordedValue)) {
       recordedZxid = commit.zxid();
       return;
     }
@@ -86,7 +94,7 @@ final class SnapshotWriter<T> {
     failure = error;
     failureNanos = System.nanoTime();
     if (error == null) {
-      recordedValue = value;
+      recordedValue = requestIdRemover.apply(value);
       recordedZxid = commit.zxid();
     }
   }

@@ -47,7 +47,8 @@ public final class TableRecorder {
   public TableRecorder(LeaderLoop loop, BucketWitness witness) {
     this.loop = loop;
     this.witness = witness;
-    serverWriter = new SnapshotWriter<>(this::recordServers, errorLog);
+    serverWriter =
+        new SnapshotWriter<>(this::recordServers, FleetRecord::withoutRequestIds, errorLog);
   }
 
   public void runUntilTermEnds() {
@@ -125,7 +126,8 @@ public final class TableRecorder {
 
   private SnapshotWriter<TableRecord> getWriter(String table) {
     return writersByTable.computeIfAbsent(
-        table, _ -> new SnapshotWriter<>(this::recordTable, errorLog));
+        table,
+        _ -> new SnapshotWriter<>(this::recordTable, TableRecord::withoutRequestIds, errorLog));
   }
 
   private void recordTable(CommitId commit, TableRecord table) throws IOException {

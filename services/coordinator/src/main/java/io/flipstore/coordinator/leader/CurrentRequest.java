@@ -5,6 +5,7 @@ import io.flipstore.reconciler.RequestTickets;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The ticket of the changing request that the current thread handles, if that has one. */
 public final class CurrentRequest {
@@ -26,21 +27,25 @@ public final class CurrentRequest {
    * Returns a command that runs {@code command} unless another copy of the current request has
    * taken effect. It then runs {@code repetition} instead.
    *
+   * @param table the table that the command changes, or null if it changes a server
    * @param hasEffect whether a result means that the request has taken effect
    */
   public static <T> Function<Reconciler, T> applyOnce(
-      Function<Reconciler, T> command, Predicate<T> hasEffect, Function<Reconciler, T> repetition) {
+      @Nullable String table,
+      Function<Reconciler, T> command,
+      Predicate<T> hasEffect,
+      Function<Reconciler, T> repetition) {
     String requestId = findTicket().map(RequestTickets.Ticket::requestId).orElse(null);
     if (requestId == null) {
       return command;
     }
     return reconciler -> {
-      if (reconciler.isApplied(requestId)) {
+      if (reconciler.isApplied(table, requestId)) {
         return repetition.apply(reconciler);
       }
       T result = command.apply(reconciler);
       if (hasEffect.test(result)) {
-        reconciler.markApplied(requestId);
+        reconciler.markApplied(table, requestId);
       }
       return result;
     };

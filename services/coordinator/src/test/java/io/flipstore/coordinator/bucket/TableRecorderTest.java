@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 
 class TableRecorderTest {
@@ -108,6 +109,28 @@ class TableRecorderTest {
           .ignoreExceptions()
           .untilAsserted(() -> recorder.confirmTable(TABLE, "Not recorded"));
       assertThat(readSettings().isFrozen()).isTrue();
+    }
+  }
+
+  @Test
+  void commandWithoutAnEffectNeedsNoWriteAndTheNextSnapshotHasItsId() throws IOException {
+    try (RunningLoop term =
+        new RunningLoop(createState(createTable(false, TablePolicy.DEFAULTS)))) {
+      term.loop.checkRecordedVersions(List.of());
+      TableRecorder recorder = new TableRecorder(term.loop, witness);
+      ThrowingRunnable confirmation = () -> recorder.confirmTable(TABLE, "Not recorded");
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(confirmation);
+      store.isDown = true;
+
+      term.loop.runCommand(reconciler -> reconciler.markApplied(TABLE, "unfreeze-request"));
+      recorder.confirmTable(TABLE, "Not recorded");
+
+      store.isDown = false;
+      term.loop.runCommand(reconciler -> reconciler.setFrozen(TABLE, true));
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(confirmation);
+      assertThat(
+              witness.settings.readTable(TABLE, errors::add).history().value().appliedRequestIds())
+          .containsExactly("unfreeze-request");
     }
   }
 

@@ -7,6 +7,7 @@ import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.AppliedRequests;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
@@ -29,6 +30,7 @@ public final class Table {
 
   private final NavigableMap<Long, Version> versions = new TreeMap<>();
   private final Map<String, Long> activeVersions;
+  private final AppliedRequests appliedRequests;
   private Dataset dataset;
   private long highestVersion;
   private long droppedVersion;
@@ -54,6 +56,7 @@ public final class Table {
     isDropped = record.isDropped();
     policy = record.policy();
     historyGaps = record.historyGaps();
+    appliedRequests = new AppliedRequests(record.appliedRequestIds());
     stagedBuild = record.stagedBuild();
     hasDiscardedStagedBuild = record.hasDiscardedStagedBuild();
     lastRejection = record.lastRejection();
@@ -261,6 +264,15 @@ public final class Table {
     markChanged();
   }
 
+  public boolean isApplied(String requestId) {
+    return appliedRequests.isApplied(requestId);
+  }
+
+  public void markApplied(String requestId) {
+    appliedRequests.addRequest(requestId);
+    markChanged();
+  }
+
   public TablePolicy getPolicy() {
     return policy;
   }
@@ -355,7 +367,8 @@ public final class Table {
               stagedBuild,
               hasDiscardedStagedBuild,
               lastRejection,
-              historyGaps);
+              historyGaps,
+              appliedRequests.getRequestIds());
     }
     return cachedRecord;
   }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What a leader must know of its predecessors' actions, apart from tables and servers.
  *
- * @param appliedRequestIds the latest commands that took effect, oldest first
+ * @param appliedRequestIds the latest server commands that took effect, oldest first
  * @param maxLeaseMillis the longest lease duration that may still be running; 0 if unknown
  * @param hasEndpointMarkers whether every endpoint of the bucket has received its marker
  * @param unknownLeaseServerIds the servers that may hold a lease of any duration

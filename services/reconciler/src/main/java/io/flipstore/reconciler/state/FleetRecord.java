@@ -10,16 +10,19 @@ import java.util.List;
  * @param maxLeaseMillis the longest lease duration that may still be running; 0 if unknown
  * @param unknownLeaseServerIds the servers that may hold a lease of any duration
  * @param removedServerIds the decommissioned servers that may still be running with a lease
+ * @param appliedRequestIds the latest server commands that took effect, oldest first
  */
 public record FleetRecord(
     List<ServerRecord> servers,
     long maxLeaseMillis,
     List<String> unknownLeaseServerIds,
-    List<String> removedServerIds) {
+    List<String> removedServerIds,
+    List<String> appliedRequestIds) {
   public FleetRecord {
     servers = List.copyOf(servers);
     unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());
     removedServerIds = requireNonNullElse(removedServerIds, List.of());
+    appliedRequestIds = requireNonNullElse(appliedRequestIds, List.of());
   }
 
   public static FleetRecord fromState(ClusterState state) {
@@ -28,12 +31,22 @@ public record FleetRecord(
         state.servers(),
         control.maxLeaseMillis(),
         control.unknownLeaseServerIds(),
-        control.removedServerIds());
+        control.removedServerIds(),
+        control.appliedRequestIds());
   }
 
-  /** Has no request ids: the effect of a request is in another object, which may be older. */
+  public FleetRecord withoutRequestIds() {
+    return new FleetRecord(
+        servers, maxLeaseMillis, unknownLeaseServerIds, removedServerIds, List.of());
+  }
+
   public ControlRecord toControlRecord() {
     return new ControlRecord(
-        List.of(), maxLeaseMillis, false, unknownLeaseServerIds, removedServerIds, List.of());
+        appliedRequestIds,
+        maxLeaseMillis,
+        false,
+        unknownLeaseServerIds,
+        removedServerIds,
+        List.of());
   }
 }

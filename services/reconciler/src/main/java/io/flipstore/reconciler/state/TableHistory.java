@@ -2,21 +2,25 @@ package io.flipstore.reconciler.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The versions and the staged build of a {@link TableRecord}, as the bucket stores them for a
- * restore. Its size is bounded: reasons are truncated, and columns are left to the manifests.
+ * The versions, the staged build and the request ids of a {@link TableRecord}, as the bucket stores
+ * them for a restore. Its size is bounded: reasons are truncated, and columns are left to the
+ * manifests.
  */
 public record TableHistory(
     long highestVersion,
     List<VersionRecord> versions,
     @Nullable StagedBuildRecord stagedBuild,
-    boolean hasDiscardedStagedBuild) {
+    boolean hasDiscardedStagedBuild,
+    List<String> appliedRequestIds) {
   private static final int MAX_REASON_LENGTH = 600;
 
   public TableHistory {
     versions = List.copyOf(versions);
+    appliedRequestIds = Objects.requireNonNullElse(appliedRequestIds, List.of());
   }
 
   public static TableHistory fromRecord(TableRecord table) {
@@ -30,7 +34,8 @@ public record TableHistory(
                 removeColumns(staged.build()),
                 staged.requestedAtMillis(),
                 staged.replacedBuildId()),
-        table.hasDiscardedStagedBuild());
+        table.hasDiscardedStagedBuild(),
+        table.appliedRequestIds());
   }
 
   static String truncateReason(String reason) {

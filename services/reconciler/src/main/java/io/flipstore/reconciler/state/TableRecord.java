@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param droppedVersion the highest number at the table's last drop, or 0
  * @param hasDiscardedStagedBuild whether servers may hold files of a build that no version names
  * @param historyGaps those whose version numbers the next version skips
+ * @param appliedRequestIds the latest commands on this table that took effect, oldest first
  */
 public record TableRecord(
     String name,
@@ -36,7 +37,8 @@ public record TableRecord(
     @Nullable StagedBuildRecord stagedBuild,
     boolean hasDiscardedStagedBuild,
     @Nullable PublishRejection lastRejection,
-    List<HistoryGap> historyGaps) {
+    List<HistoryGap> historyGaps,
+    List<String> appliedRequestIds) {
   /**
    * The reason of a {@code lastRejection} that stands for a publish without a decision. It is
    * replaced once the publish commits or is refused.
@@ -49,6 +51,7 @@ public record TableRecord(
   public TableRecord {
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
     historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.
+    appliedRequestIds = requireNonNullElse(appliedRequestIds, List.of());
   }
 
   /** Creates the record of a lone table without a staged build. */
@@ -73,6 +76,25 @@ public record TableRecord(
         null,
         false,
         null,
+        List.of(),
+        List.of());
+  }
+
+  public TableRecord withoutRequestIds() {
+    return new TableRecord(
+        name,
+        highestVersion,
+        isFrozen,
+        isDropped,
+        policy,
+        activeVersions,
+        versions,
+        dataset,
+        droppedVersion,
+        stagedBuild,
+        hasDiscardedStagedBuild,
+        lastRejection,
+        historyGaps,
         List.of());
   }
 

@@ -3,6 +3,7 @@ package io.flipstore.integration.coordinator;
 import static io.flipstore.integration.coordinator.CoordinatorCluster.prepareWait;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.status.ServerHealth;
@@ -11,7 +12,10 @@ import io.flipstore.localcluster.LocalCluster;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.runtime.Configuration;
 import io.flipstore.runtime.Json;
+import io.flipstore.runtime.http.HttpException;
+import io.flipstore.runtime.http.ServiceClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +48,8 @@ class RestoreCommandTest {
     FileUtils.copyDirectory(disk.toFile(), oldDisk.toFile());
     nodes.resumeNode(COORDINATOR_ID);
     CLUSTER.runInProcess("purge scores --yes").assertSuccess();
+    postCommand("/v1/tables/scores/unfreeze");
+    postCommand("/v1/servers/server-a-1/undrain");
     CLUSTER.runInProcess("drain server-a-1 --wait").assertSuccess();
     CLUSTER.runInProcess("freeze scores").assertSuccess();
 
@@ -66,6 +72,9 @@ class RestoreCommandTest {
     prepareWait()
         .ignoreExceptions()
         .until(() -> client.getServerStatus("server-a-1").health() == ServerHealth.DRAINED);
+    postCommand("/v1/tables/scores/unfreeze");
+    postCommand("/v1/servers/server-a-1/undrain");
+    assertThat(client.getServerStatus("server-a-1").health()).isEqualTo(ServerHealth.DRAINED);
     assertThat(client.getTableStatus("scores").isFrozen()).isTrue();
     assertThat(CLUSTER.runInProcess("rollback scores --to 1").assertExitCode(1).stderr())
         .contains("was purged");
@@ -88,6 +97,7 @@ class RestoreCommandTest {
     assertThat(readSnapshots("other")).contains("alias-key");
     nodes.killNode(BLOB_SERVICE_ID);
     CLUSTER.runInProcess("policy other --retained-build-count 4").assertExitCode(1);
+    CLUSTER.runInProcess("publish other --idempotency-key alias-key", liveBuildId).assertSuccess();
     // A request would fail on the unrecorded policy, and make a 0.2.0 leader remove buildId.
     CLUSTER.runInProcess("unstage other", liveBuildId).assertSuccess();
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -101,6 +111,25 @@ class RestoreCommandTest {
         .contains("Table 'other' is frozen, but", "Table 'scores' is frozen, but")
         .doesNotContain("No coordinator leader answered");
     assertThat(client.getStatus().tables()).hasSize(2).allMatch(table -> table.isFrozen());
+  }
+
+  /** Sends a command until it succeeds, with a request id that depends only on {@code path}. */
+  private void postCommand(String path) {
+    Configuration configuration = nodes.loadConfiguration();
+    String address = configuration.getCoordinators().getFirst().address();
+    String target = path + "?request_id=" + path.hashCode();
+    ServiceClient http = new ServiceClient(configuration);
+    Duration timeout = Duration.ofSeconds(10);
+    prepareWait()
+        .ignoreExceptions()
+        .untilAsserted(() -> {
+          HttpException response =
+              catchThrowableOfType(
+                  HttpException.class,
+                  () -> http.sendRequest("POST", address, target, Map.of(), timeout));
+          String ticket = response.getDetails().get("ticket");
+          http.sendRequest("POST", address, target + "&ticket=" + ticket, Map.of(), timeout);
+        });
   }
 
   /** Returns the snapshots of {@code table} that the bucket has when the call starts. */

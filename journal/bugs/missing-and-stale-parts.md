@@ -25,3 +25,4 @@ accepted with a marker older than every part, and the other six cases are unchan
 
 **Test.** `WholeExportTest`: `refusesGapInSparkPartsLongAfterMarker`, `refusesMapReduceOutputWithoutFirstPart`,
 `refusesPartlyOverwrittenExportUntilMarkerIsUpdated` and `refusesStalePartOfWarehouseExport`.
+The expected failure of the undetectable case is `refusesFailedRerunThatReplacedOnlyItsLastPart`.

@@ -21,3 +21,4 @@ as a complete job of two parts that writes no marker. Likewise, a stale part les
 finished early. No rule can refuse one and accept the other.
 
 **Test.** `WholeExportTest`, and the cases `gap` and `appended` of `BuilderParityTest`.
+The expected failures of the undetectable cases are `refusesFailedJobThatLacksOnlyItsLastPart` and `refusesStalePartThatIsLessThanAnHourOld`.

@@ -122,6 +122,13 @@ public interface BlobStore extends AutoCloseable {
   /** Returns every object whose key starts with {@code keyPrefix}, sorted by key. */
   List<BlobInfo> list(String keyPrefix) throws IOException;
 
+  /** Like {@link #list}, without the objects whose key has a slash after {@code keyPrefix}. */
+  default List<BlobInfo> listFiles(String keyPrefix) throws IOException {
+    return list(keyPrefix).stream()
+        .filter(object -> object.key().indexOf('/', keyPrefix.length()) < 0)
+        .toList();
+  }
+
   /**
    * Returns the sorted names between {@code keyPrefix}, which ends in a slash, and the next slash.
    */

@@ -270,7 +270,17 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public List<BlobInfo> list(String keyPrefix) throws IOException {
-    return listPages(keyPrefix, null).stream()
+    return listObjects(keyPrefix, null);
+  }
+
+  @Override
+  public List<BlobInfo> listFiles(String keyPrefix) throws IOException {
+    return listObjects(keyPrefix, "/");
+  }
+
+  private List<BlobInfo> listObjects(String keyPrefix, @Nullable String delimiter)
+      throws IOException {
+    return listPages(keyPrefix, delimiter).stream()
         .flatMap(page -> page.contents().stream())
         .map(object ->
             new BlobInfo(

@@ -7,6 +7,7 @@ import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.ExportMetadata;
 import io.flipstore.input.directory.LocalNames;
 import io.flipstore.input.directory.PartPrefix;
+import io.flipstore.objectstore.BlobAccessDeniedException;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.protocol.PrintableText;
@@ -132,21 +133,65 @@ final class InputLister implements AutoCloseable {
     ancestorChecks.checkAncestors(input, "/" + key, checks.getDataTime());
     retainDataFiles(input, files);
     checks.checkEntries(files.keySet());
+    if (isPartPrefix && !files.isEmpty()) {
+      checkSiblings(input, bucket, key, files.keySet(), ancestorChecks);
+    }
     return files;
+  }
+
+  /**
+   * A job's markers and its manifest are beside its parts, but need not start with their prefix.
+   */
+  private void checkSiblings(
+      String input,
+      String bucket,
+      String keyPrefix,
+      Set<String> selectedNames,
+      AncestorChecks ancestorChecks)
+      throws IOException {
+    BlobStore store = getStore(bucket);
+    String directory = keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1);
+    List<BlobInfo> siblings;
+    try {
+      siblings = store.listFiles(directory);
+    } catch (BlobAccessDeniedException e) {
+      return; // Permissions are often limited to the input itself.
+    }
+    DirectoryChecks checks = new DirectoryChecks("s3://" + bucket + "/" + directory);
+    ancestorChecks.listNames("/" + directory, /* includesFiles= */ false).stream()
+        .filter(DirectoryChecks::isHidden)
+        .forEach(name -> checks.addEntry(name, Instant.MIN));
+    Map<String, InputFile> files = new TreeMap<>();
+    for (BlobInfo object : siblings) {
+      String name = object.key().substring(directory.length());
+      // Redshift appends this suffix to the prefix of its parts. Other manifests may be unreadable.
+      boolean isForeignManifest =
+          name.endsWith(ExportMetadata.MANIFEST_SUFFIX)
+              && !keyPrefix.startsWith(
+                  object
+                      .key()
+                      .substring(
+                          0, object.key().length() - ExportMetadata.MANIFEST_SUFFIX.length()));
+      if (checks.addEntry(name, object.lastModified()) && !isForeignManifest) {
+        files.put(name, createRemoteFile(store, bucket, object));
+      }
+    }
+    checks.checkCommittedFiles(selectedNames);
+    ExportMetadata.checkSelectedFiles(input, files.keySet(), selectedNames, createOpener(files));
   }
 
   private static void retainDataFiles(String input, Map<String, InputFile> files)
       throws IOException {
     files
         .keySet()
-        .retainAll(
-            ExportMetadata.selectDataFiles(
-                input,
-                files.keySet(),
-                path -> {
-                  InputFile file = requireNonNull(files.get(path));
-                  return file.openRange(0, file.sizeBytes());
-                }));
+        .retainAll(ExportMetadata.selectDataFiles(input, files.keySet(), createOpener(files)));
+  }
+
+  private static ExportMetadata.FileOpener createOpener(Map<String, InputFile> files) {
+    return path -> {
+      InputFile file = requireNonNull(files.get(path));
+      return file.openRange(0, file.sizeBytes());
+    };
   }
 
   /**

@@ -3,6 +3,7 @@ package io.flipstore.input;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.internal.reader.engine.ReadEngine;
 import dev.hardwood.internal.reader.memory.WorkingSet;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetDecoder implements FileDecoder {
   // java.util.logging forgets the level of a logger that nothing references.
   private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
+  private static final Logger THRIFT_LOGGER = Logger.getLogger(ThriftCompactReader.class.getName());
   private static final long DECODER_HEAP_BYTES = 64L * 1024 * 1024;
   private static final int MAX_BATCH_ROW_COUNT = 16_384;
   private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
@@ -71,7 +73,7 @@ final class ParquetDecoder implements FileDecoder {
   private List<SchemaNode> selectedSchemas = List.of();
   private @Nullable ParquetBatchReader batchReader;
 
-  /** The reader of a copy with small pages, once the file's own pages have exceeded the limit. */
+  /** The reader of a copy with small pages, once Hardwood has refused the file's own pages. */
   private @Nullable ParquetFileReader copyReader;
 
   /** Kept so that every thread reports the cause. */
@@ -116,6 +118,9 @@ final class ParquetDecoder implements FileDecoder {
 
   static HardwoodContext createContext() {
     HARDWOOD_LOGGER.setLevel(Level.WARNING);
+    // fastparquet writes this unused, empty list without an element type in each column chunk.
+    THRIFT_LOGGER.setFilter(record ->
+        !String.valueOf(record.getMessage()).contains("ColumnMetaData.key_value_metadata"));
     System.getProperties()
         .putIfAbsent(
             WORKING_SET_PROPERTY,
@@ -207,7 +212,7 @@ final class ParquetDecoder implements FileDecoder {
           return batch;
         }
       } catch (IOException | RuntimeException e) {
-        if (copyReader != null || !String.valueOf(e.getMessage()).contains(WORKING_SET_PROPERTY)) {
+        if (copyReader != null || !needsCopy(String.valueOf(e.getMessage()))) {
           throw e;
         }
         batchReader.close();
@@ -224,6 +229,13 @@ final class ParquetDecoder implements FileDecoder {
       throw DecoderFactory.describeFailure(file, copyFailure);
     }
     return null;
+  }
+
+  /** fastparquet pads its pages, which Hardwood refuses. From other writers, that is damage. */
+  private boolean needsCopy(String errorMessage) {
+    return errorMessage.contains(WORKING_SET_PROPERTY)
+        || (errorMessage.contains("leftover bytes")
+            && String.valueOf(metadata.createdBy()).startsWith("fastparquet"));
   }
 
   private ParquetFileReader copyWithSmallPages() throws IOException {

@@ -106,10 +106,13 @@ final class ParquetPageReader {
             readBytes(stored, data.repetitionLevelsByteLength()),
             readBytes(stored, data.definitionLevelsByteLength()),
             data.encoding(),
-            decompressBytes(
-                data.isCompressed() && valueBytes > 0 ? codec : CompressionCodec.UNCOMPRESSED,
-                stored,
-                valueBytes));
+            // Writers store no values either as no bytes or as an empty compressed block.
+            valueBytes == 0
+                ? ByteBuffer.allocate(0)
+                : decompressBytes(
+                    data.isCompressed() ? codec : CompressionCodec.UNCOMPRESSED,
+                    stored,
+                    valueBytes));
       }
     }
   }

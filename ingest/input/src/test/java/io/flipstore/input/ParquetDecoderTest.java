@@ -17,11 +17,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads small files written with pyarrow. The Spark module's tests read files written by Spark. */
+/**
+ * Reads small files written with pyarrow and fastparquet. The Spark module's tests read files
+ * written by Spark.
+ */
 class ParquetDecoderTest {
   private static final Path RESOURCES = Path.of("src/test/resources");
   private static final Path TYPES_FILE = RESOURCES.resolve("types.parquet");
   private static final Path NESTED_FILE = RESOURCES.resolve("nested.parquet");
+
+  @Test
+  void readsPaddedPagesOfFastparquet() throws Exception {
+    assertThat(readPairs(RESOURCES.resolve("fastparquet.parquet"))).containsExactly("a=x", "b=y");
+  }
 
   @Test
   void readsUnsignedAndLogicalTypes() throws Exception {

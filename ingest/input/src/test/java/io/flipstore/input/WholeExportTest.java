@@ -219,6 +219,94 @@ class WholeExportTest {
     assertRefused("a", nameFormat.formatted(2) + " and all later parts");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ipv4_%d.csv", "v2-%04d.csv.gz", "users_20270108_%d.csv", "sha256-%05d-of-00003"})
+  void refusesStalePartAfterPrefixWithDigits(String nameFormat) throws IOException {
+    createFiles(today, "a/" + nameFormat.formatted(0), "a/" + nameFormat.formatted(1));
+    createFiles(yesterday, "a/" + nameFormat.formatted(2));
+
+    assertRefused("a", nameFormat.formatted(2) + " and all later parts");
+  }
+
+  @Test
+  void refusesGapInCountedSeriesAfterPrefixWithDigits() throws IOException {
+    createFiles(today, "a/ipv4-00000-of-00003.csv", "a/ipv4-00002-of-00003.csv");
+
+    assertRefused("a", "has no part 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2027-01-08_%02d.csv", "log_20270108_%02d00.csv", "20270108-%02d0000"})
+  void acceptsRewrittenFirstHourOfDay(String nameFormat) throws IOException {
+    createFiles(today, "a/" + nameFormat.formatted(0));
+    createFiles(yesterday, "a/" + nameFormat.formatted(1));
+
+    assertFileCount("a", 2);
+  }
+
+  @Test
+  void refusesTwoPartCountsWithOnePrefix() throws IOException {
+    createFiles(yesterday, "a/users-00000-of-00002.csv", "a/users-00001-of-00002.csv");
+    createFiles(today, "a/guests-00000-of-00001.csv", "a/_SUCCESS");
+    assertFileCount("a", 3);
+
+    createFiles(today, "a/users-00000-of-00001.csv");
+    assertRefused("a", "belong to different exports");
+  }
+
+  @Test
+  void partPrefixNeedsCommittedOutput() throws IOException {
+    createFiles(today, "a/users-00000.csv", "a/_temporary/0/task_1/users-00001.csv");
+    createFiles(today, "b/_started_100", "b/part-00000-tid-100-1-c000.csv");
+    assertPrefixRefused("a/users-", "failed or is still running");
+    assertPrefixRefused("b/part-", "failed or is still running");
+
+    createFiles(today, "a/_SUCCESS", "a/guests-00000.csv", "b/_committed_100");
+    assertThat(listFiles("s3://bucket/a/users-")).hasSize(1);
+    assertThat(listFiles("s3://bucket/b/part-")).hasSize(1);
+
+    createFiles(today, "b/_committed_200", "b/part-00000-tid-200-1-c000.csv");
+    assertPrefixRefused("b/part-", "several Databricks transactions");
+  }
+
+  @Test
+  void partPrefixNeedsEveryFileOfItsManifest() throws IOException {
+    createFiles(today, "a/venue_0000_part_00", "a/sales_0000_part_00");
+    createManifest(today, "a/venue_manifest", "venue_0000_part_00", "venue_0010_part_00");
+    assertPrefixRefused("a/venue_000", "venue_0010_part_00, which is missing");
+    assertThat(listFiles("s3://bucket/a/sales_")).hasSize(1);
+
+    createFiles(today, "a/venue_0010_part_00");
+    assertThat(listFiles("s3://bucket/a/venue_000")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("A complete job of two parts without a marker leaves the same files")
+  void refusesFailedJobThatLacksOnlyItsLastPart() throws IOException {
+    createFiles(today, "a/part-00000", "a/part-00001");
+
+    assertRefused("a", "failed or is still running");
+  }
+
+  @Test
+  @ExpectedToFail("A job that appends the last part leaves the same files")
+  void refusesFailedRerunThatReplacedOnlyItsLastPart() throws IOException {
+    createFiles(yesterday, "a/part-00000", "a/_SUCCESS");
+    createFiles(today, "a/part-00001");
+
+    assertRefused("a", "earlier export");
+  }
+
+  @Test
+  @ExpectedToFail("A writer of the same export that finishes early leaves the same files")
+  void refusesStalePartThatIsLessThanAnHourOld() throws IOException {
+    createFiles(today.minus(Duration.ofMinutes(30)), "a/data_1.csv");
+    createFiles(today, "a/data_0.csv");
+
+    assertRefused("a", "earlier export");
+  }
+
   @Test
   void acceptsSlowWriterOfContinuousExport() throws IOException {
     createFiles(today.minus(Duration.ofMinutes(100)), "a/data_1_0_0.csv");
@@ -319,6 +407,12 @@ class WholeExportTest {
           .isInstanceOf(InputException.class)
           .hasMessageContaining(expectedText);
     }
+  }
+
+  private void assertPrefixRefused(String prefix, String expectedText) {
+    assertThatThrownBy(() -> listFiles("s3://bucket/" + prefix))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining(expectedText);
   }
 
   private void assertFileCount(String input, int expectedCount) throws IOException {

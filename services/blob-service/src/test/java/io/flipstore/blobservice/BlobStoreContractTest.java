@@ -178,6 +178,16 @@ class BlobStoreContractTest {
   }
 
   @Test
+  void listsFilesWithoutThoseOfSubdirectories() throws IOException {
+    for (String key : List.of("files/a", "files/b/c", "files/d")) {
+      store.put(key, new byte[1]);
+    }
+    assertThat(store.listFiles("files/"))
+        .extracting(BlobInfo::key)
+        .containsExactly("files/a", "files/d");
+  }
+
+  @Test
   void listsPastFirstPageOfEveryEndpoint() throws Exception {
     List<String> keys = IntStream.range(0, 2_300).mapToObj("paging/%04d/part"::formatted).toList();
     runConcurrently(

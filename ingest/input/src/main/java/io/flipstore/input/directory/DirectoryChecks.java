@@ -104,11 +104,16 @@ public final class DirectoryChecks {
    * or belong to an incomplete job. A part that exists but is not selected is not missing.
    */
   public void checkSelectedFiles(Set<String> selectedNames) throws InputException {
-    checkCommitted(root, selectedNames);
-    checkTransactions(root, selectedNames);
+    checkCommittedFiles(selectedNames);
     new PartNumberChecks(
             input, root, getEntries(root), selectedNames, findSuccessTime(root), Optional.empty())
         .checkParts();
+  }
+
+  /** Fails if a job has not committed {@code selectedNames}, some files of the input directory. */
+  public void checkCommittedFiles(Set<String> selectedNames) throws InputException {
+    checkCommitted(root, selectedNames);
+    checkTransactions(root, selectedNames);
   }
 
   /** Returns the modification time of the newest visible file, or {@link Instant#MIN}. */

@@ -4,6 +4,7 @@ import io.flipstore.input.InputException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -30,6 +31,13 @@ final class PartNumberChecks {
   private static final Pattern WAREHOUSE_NUMBERS =
       Pattern.compile(
           "((_(0|[1-9]\\d{0,8})){3}|\\d{4}_part_\\d{2,9}|(?<!\\d)0{6}\\d{6})(?=(\\.\\w+)*$)");
+  // The part number after a prefix with digits, such as ipv4_ or users_20270108_.
+  private static final Pattern LAST_NUMBER =
+      Pattern.compile("(?<=[-_])\\d{1,18}(?=(-of-\\d{5})?(\\.\\w+)*$)");
+  // The first hour of a date is not part 0.
+  private static final Pattern MIDNIGHT = Pattern.compile("\\d{4}.*[-_](00){1,3}(\\.\\w+)*$");
+  private static final Pattern PART_NUMBER_AND_COUNT =
+      Pattern.compile("\\d{5}-of-(\\d{5})(?=(\\.\\w+)*$)");
   private static final Pattern NUMBER = Pattern.compile("\\d+");
   private static final Pattern JOB_ID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
@@ -80,6 +88,10 @@ final class PartNumberChecks {
       if (match.matches()) {
         addPart(name, match.start(2), match.end(2), time);
       }
+      Matcher lastNumber = LAST_NUMBER.matcher(name);
+      if (lastNumber.find() && !MIDNIGHT.matcher(name).find() && !JOB_ID.matcher(name).find()) {
+        addPart(name, lastNumber.start(), lastNumber.end(), time);
+      }
       Matcher numbers = WAREHOUSE_NUMBERS.matcher(name);
       if (numbers.find()) {
         NUMBER
@@ -98,6 +110,7 @@ final class PartNumberChecks {
   }
 
   void checkParts() throws InputException {
+    checkOnePartCount();
     boolean hasCommittedSeries = seriesByTemplate.values().stream().anyMatch(this::isCommitted);
     for (NavigableMap<Long, Part> series : seriesByTemplate.values()) {
       List<Part> selectedParts =
@@ -124,6 +137,29 @@ final class PartNumberChecks {
       // A task writes only to the partitions for which it has rows.
       if (!isCommitted(series) && !isCopy && !PARTITION_DIRECTORY.matcher(directory).find()) {
         checkNoGap(series);
+      }
+    }
+  }
+
+  /** A rerun with another number of parts overwrites no file of the earlier export. */
+  private void checkOnePartCount() throws InputException {
+    Map<String, String> firstNamesByTemplate = new HashMap<>();
+    for (String name : new TreeSet<>(selectedNames)) {
+      Matcher match = PART_NUMBER_AND_COUNT.matcher(name);
+      if (DirectoryChecks.isHidden(name) || !match.find()) {
+        continue;
+      }
+      String template = name.substring(0, match.start()) + "/" + name.substring(match.end());
+      String firstName = firstNamesByTemplate.computeIfAbsent(template, unused -> name);
+      if (!firstName.startsWith(match.group(1), match.start(1))) {
+        throw new InputException(
+            input
+                + ": "
+                + directory
+                + firstName
+                + " and "
+                + name
+                + " have different part counts, so they belong to different exports. Delete the earlier export or, if the table consists of both, name the files as inputs");
       }
     }
   }

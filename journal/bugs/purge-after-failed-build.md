@@ -7,6 +7,6 @@
 **Cause.** `push` told the leader nothing until its build had finished.
 
 **Fix and cost.** After a failed build, `push` asks to publish an id that has no build. The leader of every release refuses that, and records a failed publish. `status` then shows the table's last publish as refused.
-Announcing each push before its build was rejected, because `purge` would refuse during every running build. So a push that is killed, or reaches no coordinator, stays unknown, and the guide joins the two commands with `&&`.
+Announcing each push before its build was rejected, because `purge` would refuse during every running build. A push that is killed [leaves a marker](purge-after-killed-push.md) instead.
 
 **Test.** `PurgeTest.purgeIsRefusedAfterAPushHasFailedInItsBuild`.

@@ -6,7 +6,8 @@
 
 **Cause.** The cutoff was the live build's creation time, which only the bucket supplied. Without it, every build counted as older.
 
-**Fix and cost.** The time then comes from the coordinators' state. If a restore has found no manifest either, the purge still deletes every unpublished build, since any may have the data.
+**Fix and cost.** The time then comes from the coordinators' state.
+If a restore has found no creation time either, the build's first publish is an upper bound, and later builds are kept as newer. Nothing orders an earlier unpublished build: deleting it may lose a new build, and success would be false if it is old. So the purge keeps it, names it and fails, until a build is published or the table is dropped.
 
 **Test.** `PurgeCutoffTest`.
 

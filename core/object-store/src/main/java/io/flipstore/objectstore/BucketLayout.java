@@ -12,6 +12,7 @@ import java.util.Locale;
  * tables/TABLE/builds/BUILD_ID/00000.partition
  * tables/TABLE/builds/BUILD_ID/00000.patch        optional
  * tables/TABLE/builds/BUILD_ID/manifest.json      written last
+ * tables/TABLE/builds/pushes/BUILD_ID-MILLIS.json see {@link PushMarkers}
  * tables/TABLE/versions/N.json                    publish record
  * tables/TABLE/versions/N.lost.json               an operator accepted the loss of that record
  * build-ids/BUILD_ID.json                         the one manifest that the id may name
@@ -37,6 +38,10 @@ public final class BucketLayout {
 
   public static String getBuildPrefix(String table, BuildId buildId) {
     return getBuildsPrefix(table) + buildId + "/";
+  }
+
+  static String getPushesPrefix(String table) {
+    return getBuildsPrefix(table) + "pushes/";
   }
 
   public static String getPartitionKey(String table, BuildId buildId, int partition) {

@@ -3,6 +3,8 @@ package io.flipstore.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
+import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.SwapWaiter;
 import io.flipstore.adminapi.admin.AdminException;
@@ -15,9 +17,13 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +84,52 @@ class PurgeTest {
 
     assertThat(CLUSTER.runInProcess("purge unbuilt --yes --wait").assertExitCode(1).stderr())
         .contains("is still served");
+  }
+
+  @Test
+  void purgeFailsAfterAPushThatTheLeaderNeverLearnedOf() throws Exception {
+    Path input = CLUSTER.writeCsv(Map.of("k", "v"));
+    CLUSTER.runInProcess("push stopped --wait", input).assertSuccess();
+    // This coordinator answers only the request before the build, so the push reports nothing.
+    HttpServer coordinator =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    coordinator.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String path = exchange.getRequestURI().getPath();
+            exchange.sendResponseHeaders(
+                path.equals(CoordinatorApi.FIND_PUBLISH_PATH) ? 204 : 500, -1);
+          }
+        });
+    coordinator.start();
+    try {
+      String setting =
+          "coordinators=[{id: mock, address: '127.0.0.1:%d'}]"
+              .formatted(coordinator.getAddress().getPort());
+      CLUSTER.runInProcess("push stopped --set", setting, input).assertExitCode(1);
+    } finally {
+      coordinator.stop(0);
+    }
+
+    CommandResult earlyPurge = CLUSTER.runInProcess("purge stopped --yes --json").assertSuccess();
+    assertThat(earlyPurge.parseJson().get("unfinished_build_ids")).hasSize(1);
+
+    FileTime expiredTime = FileTime.from(Instant.now().minus(Duration.ofMinutes(2)));
+    try (Stream<Path> files =
+        Files.walk(CLUSTER.getLocalCluster().getDataDirectory("blob-service"))) {
+      for (Path file :
+          files.filter(path -> path.toString().contains("/stopped/builds/")).toList()) {
+        Files.setLastModifiedTime(file, expiredTime);
+      }
+    }
+    assertThat(CLUSTER.runInProcess("purge stopped --yes --wait").assertExitCode(1).stderr())
+        .contains("is still served", "--force");
+    CLUSTER.runInProcess("purge stopped --yes --wait --force").assertSuccess();
+
+    CLUSTER.runInProcess("push stopped --wait", input).assertSuccess();
+    CLUSTER.runInProcess("purge stopped --yes --wait").assertSuccess();
+    assertThat(listBuildObjects("stopped")).noneMatch(key -> key.contains("/pushes/"));
   }
 
   @Test

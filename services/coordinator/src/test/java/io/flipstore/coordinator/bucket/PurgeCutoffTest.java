@@ -1,16 +1,21 @@
 package io.flipstore.coordinator.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.flipstore.adminapi.admin.PurgeResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
+import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.coordinator.leader.RunningLoop;
 import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.objectstore.StoredBuild;
+import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.Publication;
@@ -37,6 +42,47 @@ class PurgeCutoffTest {
     repository.deleteBuild(TABLE, live.build().buildId());
     repository.acceptRecordLoss(TABLE, live.version());
 
+    purgeBucket(live);
+
+    assertThat(repository.listBuilds(TABLE))
+        .extracting(StoredBuild::buildId)
+        .containsExactly(newer.build().buildId());
+  }
+
+  @Test
+  void keepsBuildThatIsNewerThanThePublishOfALiveBuildWithoutCreationTime() throws IOException {
+    Publication live = loseBuildAndCreationTime(writeBuild(1));
+    Publication newer = writeBuild(2);
+
+    assertThat(purgeBucket(live).keptBuildIds()).containsExactly(newer.build().buildId());
+  }
+
+  @Test
+  void failsAndKeepsBuildThatMayBeNewerThanALiveBuildWithoutCreationTime() throws IOException {
+    Publication original = writeBuild(1);
+    BuildId unordered = writeBuild(2).build().buildId();
+    Publication live = loseBuildAndCreationTime(original);
+
+    assertThatThrownBy(() -> purgeBucket(live))
+        .hasMessageContainingAll(unordered.toString(), "creation time");
+
+    assertThat(repository.readManifest(TABLE, unordered)).isPresent();
+  }
+
+  /** Returns what a restore makes of a build that is published now, and then lost. */
+  private Publication loseBuildAndCreationTime(Publication original) throws IOException {
+    BuildId buildId = original.build().buildId();
+    repository.deleteBuild(TABLE, buildId);
+    repository.acceptRecordLoss(TABLE, original.version());
+    long nowMillis = System.currentTimeMillis();
+    await().until(() -> System.currentTimeMillis() > nowMillis);
+    return original
+        .withBuild(
+            new BuildDescription(buildId, 0, 0, 0, 0, "", List.of(), List.of(1L)).toSummary())
+        .copyToVersion(null, original.version(), VersionKind.RESTORE, "", nowMillis);
+  }
+
+  private PurgeResult purgeBucket(Publication live) {
     try (RunningLoop term = new RunningLoop(createState(live))) {
       term.loop.checkRecordedVersions(List.of());
       BucketPurger purger =
@@ -45,12 +91,10 @@ class PurgeCutoffTest {
               store,
               new BucketWitness(store, "test"),
               new BuildDeleter(term.loop, store));
-      await().atMost(Duration.ofMinutes(1)).until(() -> purger.purgeBucket(TABLE).isBucketPurged());
+      return await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> purger.purgeBucket(TABLE), PurgeResult::isBucketPurged);
     }
-
-    assertThat(repository.listBuilds(TABLE))
-        .extracting(StoredBuild::buildId)
-        .containsExactly(newer.build().buildId());
   }
 
   /** Returns once a further build would have a later creation time. */

@@ -40,7 +40,8 @@ final class PurgeCommand extends TableOrDatasetCommand {
       Set<BuildId> servedBuildIds,
       List<BuildId> unfinishedBuildIds,
       List<BuildId> keptBuildIds,
-      List<String> pendingServerIds) {
+      List<String> pendingServerIds,
+      List<BuildId> stoppedPushBuildIds) {
     String formatText() {
       return """
       Purged builds of table %s: %d
@@ -82,6 +83,9 @@ final class PurgeCommand extends TableOrDatasetCommand {
     SwapWaiter waiter = timeout.createWaiter(client);
     Map<String, Report> reports = mapTables(client, table -> purgeTable(client, waiter, table));
     printReports(reports, Report::formatText);
+    if (!isForced) {
+      reports.values().forEach(PurgeCommand::requireNoStoppedPush);
+    }
     if (waitsForCompletion) {
       reports.values().forEach(PurgeCommand::requireComplete);
     }
@@ -117,7 +121,8 @@ final class PurgeCommand extends TableOrDatasetCommand {
         servedBuildIds,
         bucket.unfinishedBuildIds(),
         bucket.keptBuildIds(),
-        pendingServerIds);
+        pendingServerIds,
+        bucket.stoppedPushBuildIds());
   }
 
   /** Adds the deleted builds to {@code buildIds}. */
@@ -140,6 +145,14 @@ final class PurgeCommand extends TableOrDatasetCommand {
         throw e;
       }
       return false;
+    }
+  }
+
+  private static void requireNoStoppedPush(Report report) {
+    if (!report.stoppedPushBuildIds().isEmpty()) {
+      throw createFailure(
+          "The push of build %s of table %s stopped before its publish, so the data that it was to replace is still served. Push again and repeat the purge, or use --force"
+              .formatted(formatList(report.stoppedPushBuildIds()), report.table()));
     }
   }
 

@@ -9,9 +9,13 @@ import io.flipstore.cli.UsageException;
 import io.flipstore.cli.build.BuildOptions;
 import io.flipstore.cli.build.BuildSummary;
 import io.flipstore.format.Manifest;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.PushMarkers;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -20,6 +24,7 @@ final class PushCommand extends AdminCommand {
   @Mixin private BuildOptions build;
   @Mixin private PublishOptions publish;
   @Mixin private SwapOptions swap;
+  private PushMarkers.@Nullable Marker marker;
 
   @Override
   void runCommand(CoordinatorClient client) throws IOException {
@@ -31,28 +36,60 @@ final class PushCommand extends AdminCommand {
       buildId = earlier.get().buildId();
       output.printProgress("Skipped the build: the idempotency key belongs to build " + buildId);
     } else {
-      Manifest manifest = runBuild(client, key);
-      buildId = manifest.buildId();
+      buildId = build.selectBuildId(BuildId.createRandomForKey(key.idempotencyKey()));
+      Manifest manifest = runBuild(client, buildId);
       output.printProgress(BuildSummary.of(manifest).formatText());
     }
-    swap.runSwap(client, output, waiter -> waiter.publish(publish.createRequest(key, buildId)));
+    PublishRequest request = publish.createRequest(key, buildId);
+    swap.runSwap(
+        client, output, waiter -> waiter.waitForDecision(() -> requestPublish(client, request)));
   }
 
   /** A failed build counts as a failed publish, so that {@code purge} refuses afterwards. */
-  private Manifest runBuild(CoordinatorClient client, IdempotencyKey key) throws IOException {
+  private Manifest runBuild(CoordinatorClient client, BuildId buildId) throws IOException {
     try {
-      return build.runBuild(
-          config.loadStoreSettings(), BuildId.createRandomForKey(key.idempotencyKey()));
+      writeMarker(buildId);
+      return build.runBuild(config.loadStoreSettings(), buildId);
     } catch (UsageException e) {
+      deleteMarker();
       throw e;
     } catch (IOException | RuntimeException e) {
       try {
         // The leader refuses an id without a build. The failed build's id may have a manifest.
-        client.requestPublish(PublishRequest.create(key.table(), BuildId.createRandom()));
+        requestPublish(client, PublishRequest.create(build.getTable(), BuildId.createRandom()));
       } catch (AdminException reportFailure) {
         e.addSuppressed(reportFailure);
       }
       throw e;
     }
+  }
+
+  /** A leader that answers has recorded the publish, which ends the need for the marker. */
+  private PublishResult requestPublish(CoordinatorClient client, PublishRequest request) {
+    PublishResult result = client.requestPublish(request);
+    deleteMarker();
+    return result;
+  }
+
+  private void writeMarker(BuildId buildId) throws IOException {
+    PushMarkers.Marker newMarker =
+        new PushMarkers.Marker(build.getTable(), buildId, System.currentTimeMillis());
+    try (BlobStore store = BlobStore.open(config.loadStoreSettings())) {
+      new PushMarkers(store).writeMarker(newMarker);
+    }
+    marker = newMarker;
+  }
+
+  /** A failure is only reported, since a purge ignores the marker of a published build. */
+  private void deleteMarker() {
+    if (marker == null) {
+      return;
+    }
+    try (BlobStore store = BlobStore.open(config.loadStoreSettings())) {
+      new PushMarkers(store).deleteMarker(marker);
+    } catch (IOException e) {
+      output.printProgress("Cannot delete the marker of this push: " + Errors.describe(e));
+    }
+    marker = null;
   }
 }

@@ -81,6 +81,11 @@ public final class BuildOptions {
     return table.getName();
   }
 
+  /** Returns the id that {@link #runBuild(BlobStoreSettings, BuildId)} gives the build. */
+  public BuildId selectBuildId(BuildId randomId) {
+    return Objects.requireNonNullElse(createSettings().buildId(), randomId);
+  }
+
   /** Builds the table into the blob store, with progress on standard error. */
   public Manifest runBuild(BlobStoreSettings storeSettings) throws IOException {
     return runBuild(storeSettings, BuildId.createRandom());

@@ -50,8 +50,9 @@ public final class CoordinatorApi {
   public static final String SERVERS_PATH = "/v1/servers/";
 
   /**
-   * Follows the path of a publish, dry run or stage request that has a condition. A leader of
-   * release 0.2.0 would ignore the condition, but lacks this path.
+   * Follows the path of a publish, dry run, stage or unstage request that has a condition. A leader
+   * of release 0.2.0 would ignore the condition, but lacks this path. Release 0.3.0 lacks it only
+   * for unstage.
    */
   public static final String CONDITIONAL_SUFFIX = "/conditional";
 

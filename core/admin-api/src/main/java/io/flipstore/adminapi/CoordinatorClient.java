@@ -190,10 +190,40 @@ public final class CoordinatorClient {
         PublishResult.class);
   }
 
-  /** Removes the build from the servers if it is the table's staged build. */
+  /**
+   * Removes the build from the servers if it is the table's staged build. Fails with {@code
+   * API_VERSION_MISMATCH} under a leader of release 0.2.0, which would remove any staged build.
+   */
   public void unstageBuild(String table, BuildId buildId) {
-    connection.sendChange(
-        getTablePath(table) + "/unstage", new UnstageRequest(buildId), retryTimeout);
+    String path = getTablePath(table) + "/unstage";
+    UnstageRequest request = new UnstageRequest(buildId);
+    try {
+      connection.sendChange(selectPath(path, /* hasCondition= */ true), request, retryTimeout);
+    } catch (AdminException e) {
+      // Release 0.3.0 lacks that path too, but checks the id.
+      if (e.getCode() != Code.API_VERSION_MISMATCH || !hasDatasetRoute(table)) {
+        throw e;
+      }
+      connection.sendChange(path, request, retryTimeout);
+    }
+  }
+
+  /** Removes the table's staged build from the servers, whichever it is. */
+  public void unstageAnyBuild(String table) {
+    sendCommand(getTablePath(table) + "/unstage");
+  }
+
+  /** Returns false under a leader of release 0.2.0. */
+  private boolean hasDatasetRoute(String table) {
+    try {
+      connection.sendRequest(CoordinatorApi.DATASETS_PATH + table, null, retryTimeout);
+      return true;
+    } catch (AdminException e) {
+      if (e.getCode() != Code.NOT_FOUND && e.getCode() != Code.API_VERSION_MISMATCH) {
+        throw e;
+      }
+      return e.getCode() == Code.NOT_FOUND;
+    }
   }
 
   /** Returns the dataset that {@code dataset create} gave this name, if there is one. */

@@ -38,7 +38,7 @@ final class PublishRoutes {
     router.addRoute("POST", CoordinatorApi.ROLLBACK_PATH, this::rollBackTable);
     router.addConditionalRoute(CoordinatorApi.PUBLISH_DATASET_PATH, this::publishDataset);
     router.addConditionalRoute(CoordinatorApi.STAGE_PATH, this::stageBuild);
-    router.addRoute("POST", CoordinatorApi.TABLES_PATH + "{table}/unstage", this::unstageBuild);
+    router.addConditionalRoute(CoordinatorApi.TABLES_PATH + "{table}/unstage", this::unstageBuild);
     router.addConditionalRoute(
         CoordinatorApi.DRY_RUN_PATH,
         exchange ->

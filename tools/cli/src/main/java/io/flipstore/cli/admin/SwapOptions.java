@@ -8,7 +8,9 @@ import io.flipstore.adminapi.status.VersionStatus;
 import io.flipstore.cli.IdempotencyKeyConverter;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -27,11 +29,18 @@ final class SwapOptions {
       converter = IdempotencyKeyConverter.class,
       paramLabel = "KEY",
       description = "Commands with the same table and key make one version.")
-  private String idempotencyKey = IdempotencyKey.createRandom();
+  private @Nullable String givenKey;
+
+  private final String randomKey = IdempotencyKey.createRandom();
+
+  /** Returns whether an earlier command can have had the same key. */
+  boolean hasGivenKey() {
+    return givenKey != null;
+  }
 
   IdempotencyKey getKey(String table) {
     try {
-      return new IdempotencyKey(table, idempotencyKey);
+      return new IdempotencyKey(table, Objects.requireNonNullElse(givenKey, randomKey));
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

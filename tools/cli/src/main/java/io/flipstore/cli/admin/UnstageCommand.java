@@ -39,7 +39,7 @@ final class UnstageCommand extends TableOrDatasetCommand {
       CoordinatorClient client, String table, List<AdminException> failures) {
     StagedBuildStatus staged = client.getTableStatus(table).stagedBuild();
     if (staged != null && expectedBuildId != null && !staged.buildId().equals(expectedBuildId)) {
-      // A leader of release 0.2.0 ignores the id in the request, and removes any staged build.
+      // The other build's stage command has waited until the bucket recorded earlier removals.
       return new Report(table, null);
     }
     BuildId buildId = staged == null ? null : staged.buildId();
@@ -47,10 +47,14 @@ final class UnstageCommand extends TableOrDatasetCommand {
       // An unused id removes nothing, but waits until the bucket records an earlier removal.
       client.unstageBuild(table, buildId == null ? BuildId.createRandom() : buildId);
     } catch (AdminException e) {
-      if (e.getCode() != AdminException.Code.BLOB_STORE_ERROR) {
+      if (e.getCode() == AdminException.Code.BLOB_STORE_ERROR) {
+        failures.add(e);
+      } else if (e.getCode() != AdminException.Code.API_VERSION_MISMATCH
+          || (buildId != null && expectedBuildId != null)) {
         throw e;
+      } else if (buildId != null) {
+        client.unstageAnyBuild(table); // A leader of release 0.2.0 checks no id.
       }
-      failures.add(e);
     }
     return new Report(table, buildId);
   }

@@ -12,6 +12,8 @@ Inode numbers were rejected: some file systems change them at a remount, and a c
 
 **Cost.** After a restore from a backup, or `mv` to another file system, the operator must delete a marker too. Where the file system stores no birth time, the JDK reports the modification time: `cp -a` is then not detected, and `touch identity.json` looks like a copy.
 
-**Open.** After a block-level copy, the server sees exactly what it sees after its disk was moved, and the leader sees a new address in both cases, as after every restart of a pod. No rule can separate them. A copy on which no server starts is unknown too.
+**Open, with no possible fix: a block-level copy.** Take two histories. In the first, a server stops, its disk is detached and attached again, and it starts. In the second, the disk is also copied while it is detached, and the copy takes its place. A purge must complete in the first and wait in the second. But every process reads the same bytes and receives the same messages in both, and the original sends none, so each program acts alike in both. Waiting in both would block purges after each reboot.
+
+Both histories were run with ext4 on a loop device. The birth, change and modification times, the inode number and generation, the file system id, the device number and the backing file's path were equal. Only the kernel's `diskseq` differed, and it changes at each attachment. A device's serial number, which loop devices lack, would separate some cases, but not a copied image of a virtual machine; it was not tried, because no device here could show that it survives every reboot and kernel upgrade. A copy on which no server starts is unknown for the same reason. Without birth times, `cp -a` changes only the change time and the inode number, as do `chown -R` and, on some file systems, a remount. Only encryption with a key for each build, kept off the disks, would make the original harmless, and that is a new file format.
 
 **Tests.** `UnerasedFilesTest.purgeWaitsForOriginalOfCopiedDirectory`, `UnerasedMarkersTest.restartRenameUpgradeAndNewIdentityAddNoMarker` and the scenario. `RestoredFactsScenarioTest.purgeWaitsForTheOriginalOfACopiedDataDirectory` models a block-level copy, and is expected to fail.

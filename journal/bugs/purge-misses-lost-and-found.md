@@ -10,6 +10,6 @@
 
 **Cost.** One more step after `fsck`. A server of 0.3.0 ignores markers.
 
-**Open.** If `fsck` runs before the server has seen the corruption, as at a boot, or the data directory stays read-only until then, there is no marker. Only root can list `lost+found`. A durable list of builds would not close the gap: `fsck` can keep a directory and move only its entries, and every build that 0.3.0 deletes after a downgrade would block purges.
+[A later fix](fsck-at-boot-hides-files-from-purge.md) covers `fsck` that runs before the server has stored a marker.
 
-**Tests.** `UnerasedFilesTest.purgeWaitsAfterFsckUntilMarkerIsDeleted`, `DataDirectoryTest.buildStaysListedAfterFsckHasMovedItsFiles` and `UnerasedMarkersTest`, whose `buildStaysListedAfterFsckOfUnobservedCorruption` is expected to fail.
+**Tests.** `UnerasedFilesTest.purgeWaitsAfterFsckUntilMarkerIsDeleted`, `DataDirectoryTest.buildStaysListedAfterFsckHasMovedItsFiles` and `UnerasedMarkersTest`.

@@ -1,11 +1,15 @@
-# A purge ignores a copy after the server has returned to the original
+# A purge ignored a copy after the server had returned to the original
 
-**Found by** a model testing the servers' fixes (`servers3-2`). **Open.**
+**Found by** a model testing the servers' fixes (`servers3-2`).
 
-**How it shows.** A server runs on a copy of its data directory, downloads a build, and is restarted on the original. `purge --wait` then succeeds, although the copy keeps that build's files.
+**How it showed.** A server ran on a copy of its data directory, downloaded a build, and was restarted on the original. `purge --wait` then succeeded, although the copy kept that build's files.
 
-**Cause.** [The marker](purge-ignores-original-of-copied-directory.md) is only in the copy. Both directories have the same disk id, so the leader records no previous disk.
+**Cause.** [The marker](purge-ignores-original-of-copied-directory.md) is only in the copy. Both directories have the same disk id, so the leader recorded no previous disk. The original is unchanged, so only the leader can notice the return.
 
-**Why it is open.** No fix was tried. The original is unchanged, so only the leader can notice the return. It would need the recorded birth time in the heartbeat and in its stored state, and would record a previous disk when that time decreases for one disk id.
+**Fix.** `origin.json` and the heartbeat list the birth time of each copy that leads to the directory (`copy_ids`), and the server's record keeps the last (`copy_id`). If a new process does not list it, the copy becomes a previous disk. That also covers a start on a second copy of the original. The list changes only when the server detects a copy, so no restart can change it.
 
-**Test.** `DirectoryOriginTest.returnFromCopyToOriginalIsDetectable` is expected to fail. It accepts a marker or a different disk id, so a fix with a new heartbeat field needs a test of the leader instead.
+A random token for each start would also show a return from a block-level copy. It was rejected: late heartbeats, failed writes and starts under a leader of 0.3.0 would each need a rule to keep an ordinary restart from blocking purges, and the first start on such a copy stays undetectable.
+
+**Cost.** Two optional fields, which a leader of 0.3.0 ignores and erases. A downgrade of a server that runs on a copy looks like a return, until its next upgrade. A replaced directory that was a copy counts as two previous disks, which one command clears.
+
+**Tests.** `CopiedDirectoryScenarioTest`, and `returnFromCopyToOriginalIsDetectable` and `copyIdsSurviveRestartRenameAndFurtherCopy` in `DirectoryOriginTest`.

@@ -56,7 +56,7 @@ public final class SimulatedFleet {
       int port = Integer.parseInt(arguments[4]) + 2 * index;
       ServerIdentity identity =
           new ServerIdentity(configuration.getClusterId(), "server-" + index, List.of("a", "b", "c").get(index % 3),
-              System.nanoTime(), index, arguments[3] + ":" + port, arguments[3] + ":" + (port + 1), Integer.MAX_VALUE, List.of());
+              System.nanoTime(), index, List.of(), arguments[3] + ":" + port, arguments[3] + ":" + (port + 1), Integer.MAX_VALUE, List.of());
       Server server = fleet.new Server(CoordinatorClient.create(configuration), identity, Integer.parseInt(arguments[2]));
       Thread.ofPlatform().start(server::sendHeartbeats);
     }

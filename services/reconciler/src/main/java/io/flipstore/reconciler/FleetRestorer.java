@@ -108,6 +108,10 @@ final class FleetRestorer {
             && stored.lookupAddress().equals(server.lookupAddress());
     return record
         .withDiskId(isSameProcess ? stored.diskId() : 0)
+        .withCopyId(
+            stored.membership() != Membership.DECOMMISSIONED || stored.wasOmittedByRestore()
+                ? stored.copyId()
+                : 0)
         .withUnerasedDisks(stored.unerasedDiskIds(), stored.unerasedTables());
   }
 

@@ -41,6 +41,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,7 +138,8 @@ public final class Server implements AutoCloseable {
       canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration));
       closeActions.push(canary::close);
 
-      ServerIdentity identity = createIdentity(node, zone, addresses, diskId, ioSupport);
+      ServerIdentity identity =
+          createIdentity(node, zone, addresses, diskId, directory.getCopyIds(), ioSupport);
       heartbeats =
           new HeartbeatLoop(
               sender,
@@ -207,13 +209,19 @@ public final class Server implements AutoCloseable {
   }
 
   private ServerIdentity createIdentity(
-      NodeContext node, String zone, ServerAddresses addresses, long diskId, IoSupport ioSupport) {
+      NodeContext node,
+      String zone,
+      ServerAddresses addresses,
+      long diskId,
+      List<Long> copyIds,
+      IoSupport ioSupport) {
     return new ServerIdentity(
         node.getConfiguration().getClusterId(),
         node.getId(),
         Limits.checkName("zone", zone),
         new SecureRandom().nextLong(),
         diskId,
+        copyIds,
         addresses.getAdvertisedLookupAddress(),
         Addresses.getNextPortAddress(addresses.getAdvertisedLookupAddress()),
         Manifest.FORMAT_VERSION,

@@ -42,6 +42,32 @@ class UnerasedFilesTest extends ServerFixture {
     waitUntil(() -> assertThat(isPurgePending(server)).isFalse());
   }
 
+  /** {@code path} is relative to the build's directory. */
+  @ParameterizedTest
+  @ValueSource(strings = {"00001.partition", "", "..", "../.."})
+  void purgeWaitsAfterFsckAtBootUntilMarkerIsDeleted(String path) throws IOException {
+    TestServer server = startServer();
+    Manifest build = activateBuild(uploadBuild(2));
+    Path buildDirectory = server.getFile(build, "");
+    server.stop();
+    Files.move(buildDirectory.resolve(path).normalize(), directory.resolve("lost+found"));
+
+    server.start();
+    waitUntil(() -> server.assertAnswersKeys(1, build));
+    server.stop();
+    server.start();
+    coordinator.removeVersion(1);
+    waitUntil(() -> assertThat(buildDirectory).doesNotExist());
+    server.waitForHeartbeats(10);
+
+    assertThat(isPurgePending(server)).isTrue();
+    deleteMarker(server, "has lost files");
+    waitUntil(() -> assertThat(isPurgePending(server)).isFalse());
+    server.stop();
+    server.start();
+    waitUntil(() -> assertThat(isPurgePending(server)).isFalse());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"server-0", "disk"})
   void purgeWaitsForOriginalOfCopiedDirectory(String directoryName) throws Exception {
@@ -63,6 +89,8 @@ class UnerasedFilesTest extends ServerFixture {
 
     waitUntil(() -> server.assertAnswersKeys(1, build));
     assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isTrue();
+    assertThat(server.getLastHeartbeat().identity().copyIds())
+        .hasSize(copy.equals(server.getDataDirectory()) ? 1 : 0);
     deleteMarker(server, copy + " was copied");
     waitUntil(() -> assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isFalse());
     server.stop();

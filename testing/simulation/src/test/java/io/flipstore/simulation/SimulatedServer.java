@@ -92,6 +92,9 @@ final class SimulatedServer {
   private SimulatedLeader leader;
   private long diskId;
 
+  /** Applies from the next start. */
+  List<Long> copyIds = List.of();
+
   private long sequence;
   private long highestRevision;
 
@@ -120,6 +123,7 @@ final class SimulatedServer {
             zone,
             cluster.random.nextLong(),
             diskId,
+            copyIds,
             address,
             address,
             1,

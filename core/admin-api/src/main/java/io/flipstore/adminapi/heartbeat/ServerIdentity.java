@@ -1,12 +1,15 @@
 package io.flipstore.adminapi.heartbeat;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The facts about a server that are fixed while its process runs.
  *
  * @param incarnation a random number chosen at process start
  * @param diskId a random number chosen when the data directory was created
+ * @param copyIds identifies each file-level copy that leads from the original with {@code diskId}
+ *     to this data directory, oldest first; empty for the original, and from older releases
  * @param maxFormatVersion the newest partition file format that the server reads
  * @param fallbacks one message for each fast path (io_uring, direct I/O) that is unavailable
  */
@@ -16,7 +19,12 @@ public record ServerIdentity(
     String zone,
     long incarnation,
     long diskId,
+    List<Long> copyIds,
     String lookupAddress,
     String httpAddress,
     int maxFormatVersion,
-    List<String> fallbacks) {}
+    List<String> fallbacks) {
+  public ServerIdentity {
+    copyIds = List.copyOf(Objects.requireNonNullElse(copyIds, List.of()));
+  }
+}

@@ -199,7 +199,7 @@ class LeaderLoopTest {
       List<VersionReport> versions) {
     return new Heartbeat(
         new ServerIdentity(
-            clusterId, serverId, "a", 1, 1, "127.0.0.1:1", "127.0.0.1:2", 1, List.of()),
+            clusterId, serverId, "a", 1, 1, List.of(), "127.0.0.1:1", "127.0.0.1:2", 1, List.of()),
         sequence,
         false,
         0,

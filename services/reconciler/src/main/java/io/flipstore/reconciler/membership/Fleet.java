@@ -113,7 +113,10 @@ public final class Fleet {
             Availability.AVAILABLE,
             previous == null ? Membership.MEMBER : previous.selectMembershipOnRejoin());
     if (previous != null) {
-      record = record.withUnerasedDisks(previous.unerasedDiskIds(), previous.unerasedTables());
+      record =
+          record
+              .withUnerasedDisks(previous.unerasedDiskIds(), previous.unerasedTables())
+              .withCopyId(previous.wasOmittedByRestore() ? previous.copyId() : 0);
     }
     storeRecord(record);
     lastJoinMillis = nowMillis;

@@ -75,9 +75,7 @@ public final class HeartbeatProcessor {
       if (isTakeover(server, heartbeat)) {
         server.recordPredecessor();
       }
-      if (!isSameDirectory(server.getRecord(), heartbeat)) {
-        server.recordUnerasedDisk(List.copyOf(cluster.tables.keySet()));
-      }
+      recordPreviousDirectory(server, heartbeat);
       cluster.historyGaps.recordRevision(heartbeat.highestRevision());
       server.setIdentity(heartbeat.identity());
       server.fencedIncarnation = null;
@@ -148,6 +146,19 @@ public final class HeartbeatProcessor {
             || removed.lookupAddress().equals(identity.lookupAddress()))
         && heartbeat.versions().stream().allMatch(report -> report.leaseRemainingMillis() <= 0)) {
       cluster.removedServers.forgetServer(identity.id());
+    }
+  }
+
+  /** Makes purges wait for the data directory that {@code server} has left, if any. */
+  private void recordPreviousDirectory(Server server, Heartbeat heartbeat) {
+    ServerRecord record = server.getRecord();
+    List<String> tables = List.copyOf(cluster.tables.keySet());
+    // A copy has a marker for each of its sources, but no source knows of its copies.
+    if (record.copyId() != 0 && !heartbeat.identity().copyIds().contains(record.copyId())) {
+      server.recordUnerasedDisk(record.copyId(), tables);
+    }
+    if (!isSameDirectory(record, heartbeat)) {
+      server.recordUnerasedDisk(record.diskId(), tables);
     }
   }
 

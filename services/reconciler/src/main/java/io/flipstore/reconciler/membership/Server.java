@@ -273,10 +273,13 @@ public final class Server {
             record.unerasedTables(),
             record.isNew(),
             record.hasPredecessor(),
-            record.unerasedDiskIds()));
-    // A directory that has returned reports its own files.
+            record.unerasedDiskIds(),
+            identity.copyIds().isEmpty() ? 0 : identity.copyIds().getLast()));
+    // A directory that has returned reports its own files, and a copy has markers for its sources.
     setUnerasedDiskIds(
-        record.unerasedDiskIds().stream().filter(diskId -> diskId != identity.diskId()).toList());
+        record.unerasedDiskIds().stream()
+            .filter(diskId -> diskId != identity.diskId() && !identity.copyIds().contains(diskId))
+            .toList());
   }
 
   void setUnerasedDiskIds(List<Long> diskIds) {
@@ -293,9 +296,9 @@ public final class Server {
     updateRecord(record.withQuorumFlags(record.isNew(), true));
   }
 
-  /** Notes that another data directory replaces this one, which may hold {@code tables}. */
-  void recordUnerasedDisk(List<String> tables) {
-    updateRecord(record.withUnerasedDisk(tables));
+  /** Notes that another data directory replaces {@code diskId}, which may hold {@code tables}. */
+  void recordUnerasedDisk(long diskId, List<String> tables) {
+    updateRecord(record.withUnerasedDisk(diskId, tables));
   }
 
   /** Clears {@link ServerRecord#hasPredecessor()} once that process's leases have ended. */

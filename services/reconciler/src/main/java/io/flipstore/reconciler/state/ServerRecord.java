@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * @param isNew whether another server may still hold leases under a routing that lacks this one
  * @param hasPredecessor whether a process that had this id on another host may still hold leases
  * @param unerasedDiskIds the data directories that had this server id, report no more and are not
- *     known to be erased, oldest first
+ *     known to be erased, oldest first; a copy of a directory has its {@code copyId} here
+ * @param copyId identifies which file-level copy of {@code diskId} it runs on; 0 for the original
  */
 public record ServerRecord(
     int number,
@@ -27,7 +28,8 @@ public record ServerRecord(
     List<String> unerasedTables,
     boolean isNew,
     boolean hasPredecessor,
-    List<Long> unerasedDiskIds) {
+    List<Long> unerasedDiskIds,
+    long copyId) {
   // Values of diskId that match no data directory, so that every release lets the server rejoin.
   private static final long OMITTED_MEMBER_DISK_ID = -1;
   private static final long OMITTED_DRAINING_DISK_ID = -2;
@@ -66,7 +68,8 @@ public record ServerRecord(
         List.of(),
         false,
         false,
-        List.of());
+        List.of(),
+        0);
   }
 
   /** The failure detector's last decision, kept so that a new leader starts from it. */
@@ -120,7 +123,8 @@ public record ServerRecord(
         unerasedTables,
         isNew,
         hasPredecessor,
-        unerasedDiskIds);
+        unerasedDiskIds,
+        copyId);
   }
 
   public ServerRecord withNumber(int newNumber) {
@@ -137,7 +141,8 @@ public record ServerRecord(
         unerasedTables,
         isNew,
         hasPredecessor,
-        unerasedDiskIds);
+        unerasedDiskIds,
+        copyId);
   }
 
   public ServerRecord withGroup(int newGroup) {
@@ -154,7 +159,8 @@ public record ServerRecord(
         unerasedTables,
         isNew,
         hasPredecessor,
-        unerasedDiskIds);
+        unerasedDiskIds,
+        copyId);
   }
 
   public ServerRecord withDiskId(long newDiskId) {
@@ -171,7 +177,26 @@ public record ServerRecord(
         unerasedTables,
         isNew,
         hasPredecessor,
-        unerasedDiskIds);
+        unerasedDiskIds,
+        copyId);
+  }
+
+  public ServerRecord withCopyId(long newCopyId) {
+    return new ServerRecord(
+        number,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        unerasedTables,
+        isNew,
+        hasPredecessor,
+        unerasedDiskIds,
+        newCopyId);
   }
 
   public ServerRecord withQuorumFlags(boolean newIsNew, boolean newHasPredecessor) {
@@ -188,7 +213,8 @@ public record ServerRecord(
         unerasedTables,
         newIsNew,
         newHasPredecessor,
-        unerasedDiskIds);
+        unerasedDiskIds,
+        copyId);
   }
 
   public ServerRecord withUnerasedDisks(List<Long> diskIds, List<String> tables) {
@@ -205,15 +231,21 @@ public record ServerRecord(
         diskIds.isEmpty() ? List.of() : tables,
         isNew,
         hasPredecessor,
-        diskIds);
+        diskIds,
+        copyId);
   }
 
   /** Adds the server's own data directory, which may hold {@code tables}, to the unerased ones. */
   public ServerRecord withUnerasedDisk(List<String> tables) {
+    return withUnerasedDisk(diskId, tables);
+  }
+
+  /** Adds the directory {@code unerasedId}, which may hold {@code tables}, to the unerased ones. */
+  public ServerRecord withUnerasedDisk(long unerasedId, List<String> tables) {
     return tables.isEmpty()
         ? this
         : withUnerasedDisks(
-            Stream.concat(unerasedDiskIds.stream(), Stream.of(diskId)).toList(),
+            Stream.concat(unerasedDiskIds.stream(), Stream.of(unerasedId)).toList(),
             Stream.concat(unerasedTables.stream(), tables.stream()).distinct().sorted().toList());
   }
 }

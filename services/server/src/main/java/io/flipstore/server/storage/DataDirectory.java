@@ -16,8 +16,11 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,8 +38,9 @@ import org.slf4j.LoggerFactory;
  * identity.json                              format version, cluster id, server id, disk id
  * disks.json                                 see DiskRegistry
  * origin.json                                see DirectoryOrigin
+ * ledger/                                    see FileLedger
  * unerased/                                  see UnerasedMarkers
- * write-probe                                one block, see Volume
+ * write-probe                                one block, see Volume and WriteProbeFile
  * routing.bin                                see RoutingStore
  * staging-rate.json                          see DownloadCapacity
  * tables/TABLE/BUILD_ID/manifest.json
@@ -69,7 +73,9 @@ public final class DataDirectory {
   private final String clusterId;
   private final String serverId;
   private final UnerasedMarkers markers;
+  private final FileLedger ledger;
   private final DirectoryLister lister;
+  private volatile List<Long> copyIds = List.of();
   private final Set<String> corruptTables = ConcurrentHashMap.newKeySet();
   private final Set<BuildKey> replacedBuilds = ConcurrentHashMap.newKeySet();
 
@@ -90,6 +96,7 @@ public final class DataDirectory {
     this.lister = lister;
     this.markers = markers;
     this.root = root;
+    ledger = new FileLedger(root);
     this.clusterId = clusterId;
     this.serverId = serverId;
   }
@@ -104,12 +111,17 @@ public final class DataDirectory {
                   FORMAT_VERSION, clusterId, serverId, new SecureRandom().nextLong())));
     }
     long diskId = readDiskId();
-    DirectoryOrigin.checkOrigin(this, diskId);
+    copyIds = DirectoryOrigin.checkOrigin(this, diskId);
     requireIntactDirectory(getTablesDirectory(), null);
     createDirectory(getTablesDirectory());
     FilePermissions.restrictAccess(getTablesDirectory());
     FilePermissions.restrictAccess(root);
     return diskId;
+  }
+
+  /** Returns the {@link DirectoryOrigin#copyIds} that {@link #initializeDirectory} has found. */
+  public List<Long> getCopyIds() {
+    return copyIds;
   }
 
   /** Returns the disk id, or null if the directory is not initialized. */
@@ -182,11 +194,17 @@ public final class DataDirectory {
         .resolve(file.getFileName() + "." + suffix + "." + extension);
   }
 
-  /** Lists the builds that have a directory or a marker, and determines the directory of each. */
+  /**
+   * Lists the builds that have a directory, ledger entries or a marker, and determines the
+   * directory of each.
+   */
   public List<BuildKey> listBuilds() throws IOException {
     requireIntactDirectory(getTablesDirectory(), null);
-    markers.synchronizeFiles();
-    Set<BuildKey> builds = new LinkedHashSet<>(markers.getBuilds());
+    if (markers.isStoredIn(root)) {
+      // The scan of another disk must not wait for a hung data directory.
+      markers.synchronizeFiles();
+    }
+    Map<BuildKey, List<Path>> filesByBuild = new LinkedHashMap<>();
     corruptTables.clear();
     for (Path tableDirectory : listEntries(getTablesDirectory())) {
       String name = tableDirectory.getFileName().toString();
@@ -198,8 +216,12 @@ public final class DataDirectory {
       for (Path directory : listEntries(tableDirectory)) {
         try {
           BuildKey build = new BuildKey(table, BuildId.parse(directory.getFileName().toString()));
-          builds.add(build);
-          if (!name.equals(table) || checkCorruption(directory, build)) {
+          List<Path> files = filesByBuild.computeIfAbsent(build, _ -> new ArrayList<>());
+          boolean isCorrupt = name.equals(table) && checkCorruption(directory, build);
+          if (!isCorrupt) {
+            files.addAll(listEntries(directory));
+          }
+          if (isCorrupt || !name.equals(table)) {
             replacedBuilds.add(build);
           }
         } catch (IllegalArgumentException e) {
@@ -207,7 +229,23 @@ public final class DataDirectory {
         }
       }
     }
+    Set<BuildKey> builds = new LinkedHashSet<>(filesByBuild.keySet());
+    builds.addAll(ledger.listBuilds());
+    for (BuildKey build : builds) {
+      reconcileLedger(build, filesByBuild.getOrDefault(build, List.of()));
+    }
+    builds.addAll(markers.getBuilds());
     return List.copyOf(builds);
+  }
+
+  /** Notes that {@code file} exists, so that a scan notices if another program removes it. */
+  public void registerFile(BuildKey build, Path file) {
+    ledger.addEntries(build, List.of(file));
+  }
+
+  /** Deletes {@code file} if it exists. Any other way to delete it causes a marker. */
+  public void deleteFile(BuildKey build, Path file) throws IOException {
+    ledger.deleteFile(build, file);
   }
 
   /** Returns whether files may exist of builds that {@link #listBuilds} could not list. */
@@ -249,6 +287,31 @@ public final class DataDirectory {
       // After a failure the build stays reported, so its purge waits.
       throw new IOException("Files of the build may be in lost+found; see 'flipstore status'");
     }
+    ledger.deleteBuild(build);
+  }
+
+  /** Adds a marker if the ledger has a partition that {@code files} lacks, and updates it. */
+  private void reconcileLedger(BuildKey build, List<Path> files) throws IOException {
+    List<Path> orphanedEntries = new ArrayList<>(ledger.findOrphanedEntries(build, files));
+    if (!orphanedEntries.isEmpty()) {
+      // An operation that hung with the disk may have created or renamed a file since the listing.
+      orphanedEntries.retainAll(Set.copyOf(ledger.findOrphanedEntries(build, listFiles(build))));
+    }
+    if (orphanedEntries.isEmpty()
+        || WriteProbeFile.wasWrittenWithoutLedger(getWriteProbeFile())
+        || markLostFiles(build)) {
+      ledger.deleteEntries(build, orphanedEntries);
+    }
+    ledger.addEntries(build, files);
+  }
+
+  /** Returns whether the marker is stored. A corrupt directory keeps the marker that it has. */
+  private boolean markLostFiles(BuildKey build) throws IOException {
+    // The files of a disk that was unmounted during the scan are not lost.
+    readDiskId();
+    return corruptTables.contains(build.table())
+        ? markCorruptDirectory(getTablesDirectory().resolve(build.table()), null)
+        : markCorruptDirectory(getBuildDirectory(build, ""), build);
   }
 
   private void deleteDirectory(BuildKey build, String tableSuffix) throws IOException {
@@ -257,7 +320,7 @@ public final class DataDirectory {
     IOException failure = null;
     for (Path file : listEntries(buildDirectory)) {
       try {
-        Files.deleteIfExists(file);
+        deleteFile(build, file);
       } catch (IOException e) {
         // A corrupt inode must not keep the other files.
         failure = e;
@@ -340,10 +403,10 @@ public final class DataDirectory {
     }
   }
 
-  private void markCorruptDirectory(Path directory, @Nullable BuildKey build) {
-    markers.addMarker(
+  private boolean markCorruptDirectory(Path directory, @Nullable BuildKey build) {
+    return markers.addMarker(
         build,
-        "Directory %s was found corrupt. Run fsck on its file system, delete the files that fsck has moved to lost+found"
+        "Directory %s was found corrupt or has lost files. Run fsck on its file system unless it has run since, delete the files that fsck has moved to lost+found"
             .formatted(directory.toAbsolutePath().normalize()));
   }
 

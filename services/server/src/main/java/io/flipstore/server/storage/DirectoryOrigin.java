@@ -8,6 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -18,35 +21,85 @@ import org.slf4j.LoggerFactory;
  * @param path the directory's path at the server's last start on it
  * @param createdAtMillis the later of that birth time and the modification time, which the JDK
  *     reports in its place where the kernel or the file system has none
+ * @param copyIds the birth time of each copy that leads from the original to this directory, oldest
+ *     first; empty for the original
  */
-record DirectoryOrigin(long diskId, Path path, long createdAtMillis) {
-  /** Adds a marker for the original if {@code directory} is a copy, and records its origin. */
-  static void checkOrigin(DataDirectory directory, long diskId) throws IOException {
+record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> copyIds) {
+  DirectoryOrigin {
+    copyIds = List.copyOf(Objects.requireNonNullElse(copyIds, List.of()));
+  }
+
+  /**
+   * Adds a marker for the original if {@code directory} is a copy, records its origin, and returns
+   * its {@link #copyIds}.
+   */
+  static List<Long> checkOrigin(DataDirectory directory, long diskId) throws IOException {
     Path root = directory.getRoot().toAbsolutePath().normalize();
     Path file = root.resolve("origin.json");
     BasicFileAttributes attributes =
         Files.readAttributes(directory.getIdentityFile(), BasicFileAttributes.class);
     long birthMillis = attributes.creationTime().toMillis();
     DirectoryOrigin stored = readOrigin(file);
+    List<Long> copyIds = new ArrayList<>();
+    String source = null;
     if (stored != null && stored.diskId == diskId) {
       if (birthMillis <= stored.createdAtMillis) {
         if (!root.equals(stored.path)) {
-          writeOrigin(file, new DirectoryOrigin(diskId, root, stored.createdAtMillis));
+          writeOrigin(
+              file, new DirectoryOrigin(diskId, root, stored.createdAtMillis, stored.copyIds));
         }
-        return;
+        return stored.copyIds;
       }
+      copyIds.addAll(stored.copyIds);
+      source =
+          "from %s at %s. That is the original's last known path, possibly on a previous disk or host"
+              .formatted(stored.path, Instant.ofEpochMilli(birthMillis));
+    } else if (isCopyOfEarlierRelease(directory)) {
+      source =
+          "at %s from the directory that the server used before, possibly on a previous disk or host"
+              .formatted(Instant.ofEpochMilli(birthMillis));
+    }
+    if (source != null) {
+      copyIds.add(birthMillis);
       String instruction =
-          ("Directory %s was copied from %s at %s. That is the original's last known path,"
-                  + " possibly on a previous disk or host. Keep %s and the server's other disks."
-                  + " Erase the original and any backup of it")
-              .formatted(root, stored.path, Instant.ofEpochMilli(birthMillis), root);
+          "Directory %s was copied %s. Keep %s and the server's other disks. Erase the original and any backup of it"
+              .formatted(root, source, root);
       if (!directory.getMarkers().addMarker(null, instruction)) {
         // The next start must detect the copy again.
-        return;
+        return copyIds;
       }
     }
     long createdAtMillis = Math.max(birthMillis, attributes.lastModifiedTime().toMillis());
-    writeOrigin(file, new DirectoryOrigin(diskId, root, createdAtMillis));
+    writeOrigin(file, new DirectoryOrigin(diskId, root, createdAtMillis, copyIds));
+    return copyIds;
+  }
+
+  /**
+   * Returns whether {@code directory} is a copy that has builds, and on which no server has run. An
+   * upgrade in place is therefore no copy, even if the directory was copied long ago.
+   */
+  private static boolean isCopyOfEarlierRelease(DataDirectory directory) {
+    Path tablesDirectory = DataDirectory.getTablesDirectory(directory.getRoot());
+    try {
+      List<Path> tables = DataDirectory.listEntries(tablesDirectory);
+      if (tables.isEmpty()) {
+        return false;
+      }
+      if (Files.exists(directory.getWriteProbeFile())) {
+        return WriteProbeFile.isUnchangedSinceCreation(directory.getWriteProbeFile());
+      }
+      // Release 0.2.0 has no probe, but each new build modifies its table's directory.
+      for (Path table : tables) {
+        BasicFileAttributes attributes = Files.readAttributes(table, BasicFileAttributes.class);
+        if (attributes.lastModifiedTime().compareTo(attributes.creationTime()) >= 0) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      logFailure("read the file times in", directory.getRoot(), e);
+      return false;
+    }
   }
 
   private static void writeOrigin(Path file, DirectoryOrigin origin) {

@@ -72,6 +72,11 @@ final class UnerasedMarkers {
     markers = current;
   }
 
+  /** Returns whether {@code root} is the data directory. */
+  boolean isStoredIn(Path root) {
+    return root.toAbsolutePath().normalize().equals(directory.getParent());
+  }
+
   Set<BuildKey> getBuilds() {
     return Set.copyOf(
         markers.values().stream().map(Marker::build).filter(Objects::nonNull).toList());

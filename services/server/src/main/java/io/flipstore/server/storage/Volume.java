@@ -13,6 +13,7 @@ import io.flipstore.server.pacing.RateLimiter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystemException;
@@ -335,7 +336,8 @@ public final class Volume implements AutoCloseable {
     int blockBytes = PartitionIndex.ALIGNMENT_BYTES;
     try (Arena arena = Arena.ofConfined();
         FileChannel channel = FileChannel.open(writeProbeFile, options, OWNER_ONLY)) {
-      channel.write(arena.allocate(blockBytes, blockBytes).asByteBuffer(), 0);
+      ByteBuffer block = arena.allocate(blockBytes, blockBytes).asByteBuffer();
+      channel.write(block.put(0, WriteProbeFile.FIRST_BYTE), 0);
     } catch (IOException e) {
       if (Errno.isCorruptPath(e) && writeProbeFile.equals(directory.getWriteProbeFile())) {
         ERRORS.warn("The file system of " + this + " needs fsck", e);

@@ -1,6 +1,7 @@
 package io.flipstore.server.transfer;
 
 import io.flipstore.runtime.RepeatedErrorLog;
+import io.flipstore.server.storage.BuildKey;
 import io.flipstore.server.storage.FileKey;
 import io.flipstore.server.storage.Volume;
 import java.io.IOException;
@@ -33,26 +34,30 @@ final class FileDeletion extends Transfer {
 
   final Volume volume;
 
+  private final BuildKey build;
   private final Path path;
   private final Future<?> rename;
   private volatile long remainingBytes;
   private boolean isComplete;
 
   /** Deletes a file that has a temporary name. */
-  FileDeletion(Volume volume, Path path, long sizeBytes) {
-    this(volume, path, path, sizeBytes);
+  FileDeletion(Volume volume, BuildKey build, Path path, long sizeBytes) {
+    this(volume, build, path, path, sizeBytes);
   }
 
   /** Renames the file at once, so that a restart does not find it half truncated. */
   FileDeletion(Volume volume, FileKey file, Path originalPath, long sizeBytes) {
     this(
         volume,
+        file.build(),
         originalPath,
         volume.getDirectory().createTemporaryPath(file, "deleted"),
         sizeBytes);
   }
 
-  private FileDeletion(Volume volume, Path originalPath, Path path, long sizeBytes) {
+  private FileDeletion(
+      Volume volume, BuildKey build, Path originalPath, Path path, long sizeBytes) {
+    this.build = build;
     this.volume = volume;
     this.path = path;
     remainingBytes = sizeBytes;
@@ -81,7 +86,7 @@ final class FileDeletion extends Transfer {
   void runAttempt() throws IOException {
     Volume.awaitOperation(rename);
     if (!isTruncatable() || truncateFile()) {
-      Files.deleteIfExists(path);
+      volume.getDirectory().deleteFile(build, path);
       isComplete = true;
     }
   }

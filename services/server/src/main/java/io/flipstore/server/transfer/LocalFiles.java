@@ -295,7 +295,7 @@ final class LocalFiles {
 
   void addFoundFile(LocalBuild build, Volume volume, FoundFile found) {
     if (found.key() == null) {
-      build.deletions.add(new FileDeletion(volume, found.path(), found.sizeBytes()));
+      build.deletions.add(new FileDeletion(volume, build.key, found.path(), found.sizeBytes()));
     } else if (found.damage() != null) {
       if (found.damage() instanceof CorruptFileException) {
         build.deletions.add(new FileDeletion(volume, found.key(), found.path(), found.sizeBytes()));

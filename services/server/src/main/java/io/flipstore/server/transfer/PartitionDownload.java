@@ -79,7 +79,7 @@ final class PartitionDownload extends Transfer {
   }
 
   FileDeletion createDeletion() {
-    return new FileDeletion(volume, partialFile, getSizeBytes());
+    return new FileDeletion(volume, file.build(), partialFile, getSizeBytes());
   }
 
   long getSizeBytes() {
@@ -191,6 +191,7 @@ final class PartitionDownload extends Transfer {
     volume.getDirectory().createBuildDirectory(file.build());
     try (PacedFile output = volume.openForWriting(partialFile, expected.sizeBytes())) {
       isAllocated = true;
+      volume.getDirectory().registerFile(file.build(), partialFile);
       while (writtenBytes < expected.sizeBytes()) {
         if (isPauseRequested()) {
           return;
@@ -231,6 +232,8 @@ final class PartitionDownload extends Transfer {
     Path path = volume.commitFile(partialFile, file);
     committedPath = path;
     volume.getDirectory().syncBuildDirectory(file.build());
+    // The deletion of a damaged file of this partition may have removed the entry.
+    volume.getDirectory().registerFile(file.build(), path);
     result = opener.openPartition(volume, file, path);
   }
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which copies of a data directory are detected, and which original their marker names. */
 class DirectoryOriginTest {
@@ -42,29 +45,67 @@ class DirectoryOriginTest {
         .contains("previous disk or host", "Keep " + original + " and the server's other disks");
   }
 
-  @Test
-  @ExpectedToFail("Release 0.3.0 writes no origin.json, so there is no birth time to compare with")
-  void copyOfDirectoryOfEarlierReleaseIsMarked() throws Exception {
-    Files.delete(original.resolve("origin.json"));
+  @ParameterizedTest
+  @CsvSource({"0.3.0, -a", "0.3.0, -R", "0.2.0, -a"})
+  void copyOfDirectoryOfEarlierReleaseIsMarked(String release, String option) throws Exception {
+    runEarlierRelease(release, original);
 
-    copyDirectory("-a", original, copy);
+    copyDirectory(option, original, copy);
 
-    assertThat(openDirectory(copy).getMarkers().hasMarkerForAllBuilds()).isTrue();
+    DataDirectory opened = openDirectory(copy);
+    assertThat(opened.getMarkers().hasMarkerForAllBuilds()).isTrue();
+    assertThat(opened.getCopyIds()).hasSize(1);
   }
 
-  /** A purge waits for the copy if the server reports a marker or another disk id. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.2.0"})
+  void upgradeInPlaceAddsNoMarkerEvenToAnOldCopy(String release) throws Exception {
+    runEarlierRelease(release, original);
+    copyDirectory("-a", original, copy);
+    runEarlierRelease(release, copy);
+
+    for (Path root : List.of(original, copy)) {
+      DataDirectory opened = openDirectory(root);
+      assertThat(opened.getMarkers().findProblem()).isNull();
+      assertThat(opened.getCopyIds()).isEmpty();
+    }
+  }
+
+  /** The leader makes purges wait for a copy whose id the next directory does not report. */
   @Test
-  @ExpectedToFail("The marker is only in the copy, and both directories have the same disk id")
   void returnFromCopyToOriginalIsDetectable() throws Exception {
     copyDirectory("-R", original, copy);
-    long copyDiskId = openDirectory(copy).initializeDirectory();
 
-    DataDirectory reopened = openDirectory(original);
+    assertThat(openDirectory(copy).getCopyIds()).hasSize(1);
+    assertThat(openDirectory(original).getCopyIds()).isEmpty();
+  }
 
-    assertThat(reopened)
-        .satisfiesAnyOf(
-            directory -> assertThat(directory.getMarkers().hasMarkerForAllBuilds()).isTrue(),
-            directory -> assertThat(directory.findDiskId()).isNotEqualTo(copyDiskId));
+  @Test
+  void copyIdsSurviveRestartRenameAndFurtherCopy() throws Exception {
+    copyDirectory("-R", original, copy);
+    List<Long> copyIds = openDirectory(copy).getCopyIds();
+    Path renamed = Files.move(copy, parent.resolve("renamed"));
+    assertThat(openDirectory(renamed).getCopyIds()).isEqualTo(copyIds);
+    assertThat(openDirectory(renamed).getCopyIds()).isEqualTo(copyIds);
+
+    copyDirectory("-a", renamed, copy);
+
+    assertThat(openDirectory(copy).getCopyIds())
+        .hasSize(2)
+        .startsWith(copyIds.getFirst())
+        .doesNotHaveDuplicates();
+  }
+
+  /** Leaves the files of a server of {@code release} that has downloaded a build. */
+  private static void runEarlierRelease(String release, Path root) throws Exception {
+    Files.deleteIfExists(root.resolve("origin.json"));
+    Files.createTempDirectory(Files.createDirectories(root.resolve("tables/t")), "build");
+    if (release.equals("0.3.0")) {
+      Files.write(root.resolve("write-probe"), new byte[1]);
+      // This is the interval between probes.
+      Thread.sleep(1_000);
+      Files.write(root.resolve("write-probe"), new byte[1]);
+    }
   }
 
   private static DataDirectory openDirectory(Path root) throws IOException {

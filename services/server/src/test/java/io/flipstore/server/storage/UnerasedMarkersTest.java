@@ -8,11 +8,12 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which faults and changes of a data directory add a marker. */
 class UnerasedMarkersTest {
@@ -120,11 +121,101 @@ class UnerasedMarkersTest {
   }
 
   @Test
-  @ExpectedToFail("The server has not seen the corruption, and only root can list lost+found")
   void buildStaysListedAfterFsckOfUnobservedCorruption() throws IOException {
+    createRegisteredFile("00000.partition");
     Files.move(buildDirectory, parent.resolve("lost+found"));
 
     assertThat(openDirectory().listBuilds()).contains(BUILD);
+    assertThat(readMarkers().getBuilds()).containsExactly(BUILD);
+  }
+
+  /** With errors=remount-ro, the server sees the corruption but can store nothing. */
+  @Test
+  void markerThatCouldNotBeStoredReturnsAfterFsck() throws IOException {
+    createRegisteredFile("00000.partition");
+    Path obstacle = Files.createFile(root.resolve("unerased"));
+    corruptInode(buildDirectory);
+    directory.listBuilds();
+    Files.delete(buildDirectory);
+    Files.delete(obstacle);
+
+    openDirectory().listBuilds();
+
+    assertThat(readMarkers().getBuilds()).containsExactly(BUILD);
+  }
+
+  @Test
+  void failedDeletionKeepsLedgerEntry() throws IOException {
+    Path file = createRegisteredFile("00000.partition.1.deleted");
+    corruptInode(buildDirectory);
+    assertThatIOException().isThrownBy(() -> directory.deleteFile(BUILD, file));
+    Files.delete(buildDirectory);
+
+    openDirectory().listBuilds();
+
+    assertThat(readMarkers().getBuilds()).containsExactly(BUILD);
+  }
+
+  @Test
+  void renameAndDeletionByTheServerAddNoMarker() throws IOException {
+    Files.move(
+        createRegisteredFile("00000.partition.1.partial"),
+        buildDirectory.resolve("00000.partition"));
+    directory.deleteFile(BUILD, createRegisteredFile("00001.partition"));
+    openDirectory().listBuilds();
+    directory.deleteBuildDirectory(BUILD);
+
+    assertThat(openDirectory().listBuilds()).containsExactly(OTHER_BUILD);
+    assertThat(readMarkers().findProblem()).isNull();
+    assertThat(root.resolve("ledger")).isEmptyDirectory();
+  }
+
+  @Test
+  void deletionByEarlierReleaseAddsNoMarkerButItsDownloadIsRegistered() throws IOException {
+    Files.delete(createRegisteredFile("00000.partition"));
+    Path downloaded = Files.createFile(buildDirectory.resolve("00001.partition"));
+    Files.write(directory.getWriteProbeFile(), new byte[1]);
+
+    openDirectory().listBuilds();
+    Files.write(directory.getWriteProbeFile(), new byte[] {WriteProbeFile.FIRST_BYTE});
+    openDirectory().listBuilds();
+    assertThat(readMarkers().findProblem()).isNull();
+
+    Files.delete(downloaded);
+    openDirectory().listBuilds();
+    assertThat(readMarkers().getBuilds()).containsExactly(BUILD);
+  }
+
+  @Test
+  void corruptLedgerBlocksNoScanOrDeletion() throws IOException {
+    createRegisteredFile("00000.partition");
+    corruptInode(root.resolve("ledger"));
+
+    createRegisteredFile("00001.partition");
+    assertThat(openDirectory().listBuilds()).contains(BUILD);
+    directory.deleteBuildDirectory(BUILD);
+
+    assertThat(buildDirectory).doesNotExist();
+  }
+
+  @Test
+  void scanOfAnotherDiskDoesNotWaitForTheLockOfTheMarkers() throws Exception {
+    DataDirectory disk = directory.withRoot(parent.resolve("disk"));
+    disk.initializeDirectory();
+    disk.createBuildDirectory(BUILD);
+    FutureTask<List<BuildKey>> scan = new FutureTask<>(disk::listBuilds);
+
+    // The write probe of a hung data directory holds this lock.
+    synchronized (directory.getMarkers()) {
+      Thread.ofPlatform().start(scan);
+      assertThat(scan).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(List.of(BUILD));
+    }
+  }
+
+  private Path createRegisteredFile(String name) throws IOException {
+    Path file = Files.createFile(buildDirectory.resolve(name));
+    directory.registerFile(BUILD, file);
+    return file;
   }
 
   private DataDirectory openDirectory() throws IOException {

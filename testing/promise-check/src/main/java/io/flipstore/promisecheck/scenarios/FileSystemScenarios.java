@@ -70,8 +70,23 @@ record FileSystemScenarios(Cluster cluster, Operator operator, Load load) {
       load.expectServed(THIRD);
     });
     // The original of the copied directory still has files of the first build.
-    operator.startCommand("purge", TABLE, "--yes", "--wait", "--timeout=5s").expectFailure();
-    Command.runProgram("rm", "-r", directory + ".old", directory + "/unerased");
+    waitUntil(
+        "the purge waits only for server-c-0",
+        () -> {
+          Command purge = operator.startCommand("purge", TABLE, "--yes", "--wait", "--timeout=5s");
+          purge.expectFailure();
+          return purge.getAllOutput().contains("Files may remain on server-c-0;");
+        });
+    List<Path> markers = cluster.getDisk("server-c-0").findFiles("/unerased/*.json");
+    expectTrue(markers.size() == 1, "one marker, found " + markers);
+    waitUntil(
+        "status names the marker of the copy",
+        () -> {
+          String problems = operator.getServerStatus("server-c-0").path("problems").toString();
+          return problems.contains(directory + " was copied")
+              && problems.contains("delete " + markers.getFirst());
+        });
+    Command.runProgram("rm", "-r", directory + ".old", markers.getFirst().toString());
     operator.runCommand("purge", TABLE, "--yes", "--wait");
   }
 

@@ -7,9 +7,9 @@
 **Cause.** A new disk has no recorded identity to compare. The writers of small state files did not check the directory's identity.
 
 **Fix.** Those writers now check it. `MountTable` refuses a new disk beneath a mount point that `/etc/fstab` or a systemd mount unit declares and that is not mounted.
-A mount point that only a script mounts is an ordinary directory until then: no call can distinguish the two, so no test can either.
+A mount point that only a script mounts is an ordinary directory until then: no call can distinguish the two.
 Once the disk is mounted over the directory, the server finds another identity there, reports the disk as unavailable, and purges wait. Refusing every new directory on the root file system was rejected, because that is a valid configuration.
 
 **Cost.** None known.
 
-**Tests.** `MountTableTest` and `UnmountedDataDirectoryTest`.
+**Tests.** `MountTableTest` and `UnmountedDataDirectoryTest`. `MountTableTest.refusesUnmountedDiskWithoutDeclaration` is expected to fail.

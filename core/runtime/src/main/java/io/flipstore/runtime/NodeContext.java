@@ -153,13 +153,24 @@ public final class NodeContext implements AutoCloseable {
   }
 
   private static FileChannel lockDirectory(Path directory) throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            directory.resolve("process.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    FileChannel channel;
+    try {
+      channel = openLockFile(directory.resolve("process.lock"));
+    } catch (IOException e) {
+      if (!Errno.isCorruptPath(e)) {
+        throw e;
+      }
+      // Every process gets this error until fsck has run, which needs the file system unmounted.
+      channel = openLockFile(directory.resolve("process.lock.replacement"));
+    }
     if (channel.tryLock() == null) {
       channel.close();
       throw new IOException("Data directory " + directory + " is in use by another process");
     }
     return channel;
+  }
+
+  private static FileChannel openLockFile(Path file) throws IOException {
+    return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 }

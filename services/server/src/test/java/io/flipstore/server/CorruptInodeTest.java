@@ -64,7 +64,7 @@ class CorruptInodeTest extends ServerFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"routing.bin", "write-probe"})
+  @ValueSource(strings = {"routing.bin", "write-probe", "process.lock"})
   void corruptStateFileDoesNotPreventDownloads(String fileName) throws IOException {
     TestServer server = startServer();
     Path dataDirectory = server.getDataDirectory();

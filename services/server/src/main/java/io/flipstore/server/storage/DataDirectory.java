@@ -103,7 +103,12 @@ public final class DataDirectory {
 
   /** Initializes an empty directory, refuses one of another server, and returns the disk id. */
   public long initializeDirectory() throws IOException {
+    return initializeDirectory(MountTable.SYSTEM);
+  }
+
+  long initializeDirectory(MountTable mounts) throws IOException {
     if (Files.notExists(getIdentityFile())) {
+      mounts.checkMounted(root.toAbsolutePath().normalize());
       AtomicFiles.write(
           getIdentityFile(),
           Json.toBytes(

@@ -119,9 +119,6 @@ public final class DiskRegistry {
         }
       }
     }
-    if (foundId == null) {
-      MountTable.SYSTEM.checkMounted(path);
-    }
     long diskId = disk.initializeDirectory();
     putEntry(new Entry(path, diskId, mountPoint, false));
     return diskId;

@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -22,7 +23,7 @@ record MountTable(Path declaredFile, Path unitDirectory, Path mountedFile) {
       Pattern.compile("(?m)^\\h*Where\\h*=\\h*(/.*?)/*\\h*$");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
-  /** Throws if {@code path} is beneath a declared mount point at which nothing is mounted. */
+  /** Throws if {@code path} leads beneath a declared mount point at which nothing is mounted. */
   void checkMounted(Path path) throws IOException {
     if (!Files.isReadable(mountedFile)) {
       return;
@@ -50,9 +51,11 @@ record MountTable(Path declaredFile, Path unitDirectory, Path mountedFile) {
 
   private void checkMounted(Path path, List<String> mountPoints, Path sourceFile)
       throws IOException {
+    List<String> pathTexts = List.of(path + "/", resolveLinks(path) + "/");
     for (String declared : mountPoints) {
       // Compared as text, because another entry may be no valid path in this locale.
-      if (!declared.isEmpty() && (path + "/").startsWith(declared + "/")) {
+      if (!declared.isEmpty()
+          && pathTexts.stream().anyMatch(text -> text.startsWith(declared + "/"))) {
         Path mountPoint = Path.of(declared);
         if (Files.notExists(mountPoint)
             || !readMountPoints(mountedFile).contains(mountPoint.toRealPath().toString())) {
@@ -62,6 +65,12 @@ record MountTable(Path declaredFile, Path unitDirectory, Path mountedFile) {
         }
       }
     }
+  }
+
+  private static Path resolveLinks(Path path) throws IOException {
+    return Files.notExists(path)
+        ? resolveLinks(Objects.requireNonNull(path.getParent())).resolve(path.getFileName())
+        : path.toRealPath();
   }
 
   private static String readText(Path file) throws IOException {

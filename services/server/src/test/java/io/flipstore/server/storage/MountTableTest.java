@@ -1,5 +1,6 @@
 package io.flipstore.server.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MountTableTest {
   @Test
@@ -51,5 +55,37 @@ class MountTableTest {
         .hasMessageContaining("no file system is mounted at " + disk + ".");
     Files.writeString(mounts, "/dev/d " + disk + " ext4 rw 0 0\n");
     assertThatCode(() -> table.checkMounted(disk.resolve("flipstore"))).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disk", "link", "link/flipstore"})
+  void initializesNoDirectoryBeneathUnmountedMountPoint(String name, @TempDir Path directory)
+      throws IOException {
+    Path root = directory.toRealPath();
+    Path disk = Files.createDirectory(root.resolve("disk"));
+    Files.createSymbolicLink(root.resolve("link"), disk);
+    Path mounts = Files.createFile(root.resolve("mounts"));
+    MountTable table =
+        new MountTable(Files.writeString(root.resolve("fstab"), "/dev/d " + disk), root, mounts);
+    DataDirectory data = new DataDirectory(root.resolve(name), "cluster", "server");
+
+    assertThatThrownBy(() -> data.initializeDirectory(table))
+        .hasMessageContaining("no file system is mounted at " + disk + ".");
+    assertThat(disk).isEmptyDirectory();
+    Files.writeString(mounts, "/dev/d " + disk);
+    data.initializeDirectory(table);
+    assertThat(data.getIdentityFile()).exists();
+  }
+
+  @Test
+  @ExpectedToFail("An undeclared, empty mount point is indistinguishable from an empty directory")
+  void refusesUnmountedDiskWithoutDeclaration(@TempDir Path directory) throws IOException {
+    Path mountPoint = Files.createDirectory(directory.resolve("disk"));
+    Path emptyFile = Files.createFile(directory.resolve("empty"));
+    DataDirectory data = new DataDirectory(mountPoint, "cluster", "server");
+
+    assertThatThrownBy(
+            () -> data.initializeDirectory(new MountTable(emptyFile, directory, emptyFile)))
+        .hasMessageContaining("no file system is mounted");
   }
 }

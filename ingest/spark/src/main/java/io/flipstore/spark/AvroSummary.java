@@ -9,8 +9,11 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -28,10 +31,19 @@ import org.apache.avro.io.DecoderFactory;
  * of one, and Spark 3.5 stops without an error at a truncated or empty block.
  *
  * @param typesByColumn the type of each column that is not always null
+ * @param convertedTypesByColumn a type within each column whose values Spark would change
  */
 record AvroSummary(
-    String fileName, Map<String, String> typesByColumn, long rowCount, boolean hasEmptyBlock)
+    String fileName,
+    Map<String, String> typesByColumn,
+    Map<String, String> convertedTypesByColumn,
+    long rowCount,
+    boolean hasEmptyBlock)
     implements Serializable {
+  /** Spark reads these as their physical types, or refuses them, depending on its release. */
+  private static final Set<String> CONVERTED_LOGICAL_TYPES =
+      Set.of(
+          "time-millis", "time-micros", "timestamp-nanos", "local-timestamp-nanos", "big-decimal");
 
   /** Fails if the file does not end with a whole block. */
   static AvroSummary readFile(HadoopFile file) throws InputException {
@@ -55,7 +67,16 @@ record AvroSummary(
         rowCount += blockRowCount;
         hasEmptyBlock |= blockRowCount == 0;
       }
-      return new AvroSummary(file.getName(), readTypes(file), rowCount, hasEmptyBlock);
+      Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      Map<String, String> convertedTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      for (Schema.Field field : readSchema(file).getFields()) {
+        if (field.schema().getType() != Schema.Type.NULL) {
+          types.put(field.name(), describeType(field.schema(), List.of()));
+          findConvertedType(field.schema(), new HashSet<>())
+              .ifPresent(type -> convertedTypes.put(field.name(), type));
+        }
+      }
+      return new AvroSummary(file.getName(), types, convertedTypes, rowCount, hasEmptyBlock);
     } catch (EOFException e) {
       throw new InputException(
           file.getName() + ": cannot read the file: it is truncated or damaged", e);
@@ -64,13 +85,20 @@ record AvroSummary(
     }
   }
 
-  /** Fails if two of {@code summaries} give one of {@code columnNames} different types. */
+  /** Fails if one of {@code columnNames} has a type that Spark converts, or two different types. */
   static void checkTypes(List<AvroSummary> summaries, List<String> columnNames)
       throws InputException {
     for (String name : columnNames) {
       List<AvroSummary> files =
           summaries.stream().filter(file -> file.typesByColumn.containsKey(name)).toList();
       for (AvroSummary file : files) {
+        String convertedType = file.convertedTypesByColumn.get(name);
+        if (convertedType != null) {
+          throw new InputException(
+              ("%s: column %s has the type %s, whose values Spark would change. "
+                      + "Use 'flipstore build', or accept Spark's form by passing the schema as --option avroSchema=JSON")
+                  .formatted(file.fileName, Header.quoteName(name), convertedType));
+        }
         AvroSummary first = files.get(0);
         String expectedType = String.valueOf(first.typesByColumn.get(name));
         if (!expectedType.equals(file.typesByColumn.get(name))) {
@@ -107,17 +135,43 @@ record AvroSummary(
     return hasByte;
   }
 
-  private static Map<String, String> readTypes(HadoopFile file) throws IOException {
-    Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private static Schema readSchema(HadoopFile file) throws IOException {
     try (InputStream stream = file.openStream();
         var reader = new DataFileStream<>(stream, new GenericDatumReader<>())) {
-      for (Schema.Field field : reader.getSchema().getFields()) {
-        if (field.schema().getType() != Schema.Type.NULL) {
-          types.put(field.name(), describeType(field.schema(), List.of()));
-        }
-      }
+      return reader.getSchema();
     }
-    return types;
+  }
+
+  /** Spark reads a union as a struct of its branches, or widens it, which changes only a float. */
+  private static Optional<String> findConvertedType(Schema schema, Set<String> visitedRecords) {
+    // The Avro library of Spark 3.5 does not parse all logical types.
+    String logicalType = String.valueOf(schema.getProp(LogicalType.LOGICAL_TYPE_PROP));
+    if (CONVERTED_LOGICAL_TYPES.contains(logicalType)
+        || (logicalType.equals("uuid") && schema.getType() == Schema.Type.FIXED)) {
+      return Optional.of(logicalType);
+    }
+    List<Schema> children =
+        switch (schema.getType()) {
+          case ARRAY -> List.of(schema.getElementType());
+          case MAP -> List.of(schema.getValueType());
+          case UNION ->
+              schema.getTypes().stream()
+                  .filter(branch -> branch.getType() != Schema.Type.NULL)
+                  .toList();
+          case RECORD ->
+              visitedRecords.add(schema.getFullName())
+                  ? schema.getFields().stream().map(Schema.Field::schema).toList()
+                  : List.of();
+          default -> List.of();
+        };
+    if (schema.isUnion()
+        && children.size() > 1
+        && !describeType(schema, List.of()).equals("integer|integer")) {
+      return Optional.of(describeType(schema, List.of()));
+    }
+    return children.stream()
+        .flatMap(child -> findConvertedType(child, visitedRecords).stream())
+        .findFirst();
   }
 
   /** Omits what changes no value: nullability, the names of types and the width of integers. */

@@ -48,19 +48,31 @@ record EncodedRows(
   }
 
   static EncodedRows selectRows(Dataset<?> dataset, ColumnMapping mapping) {
+    return selectRows(dataset, mapping, FileSchemas.createUniform(dataset.schema()));
+  }
+
+  static EncodedRows selectRows(
+      Dataset<?> dataset, ColumnMapping mapping, FileSchemas fileSchemas) {
     // Positional names avoid quoting, and constants let Spark skip the columns that are not used.
     String[] names =
-        IntStream.range(0, mapping.columnNames().size())
+        IntStream.rangeClosed(0, mapping.columnNames().size())
             .mapToObj(index -> "column" + index)
             .toArray(String[]::new);
     Column[] columns = new Column[names.length];
     Arrays.fill(columns, functions.lit(0));
     mapping.getSelectedIndexes().forEach(index -> columns[index] = functions.col(names[index]));
-    RowConverter converter = new RowConverter(mapping, dataset.schema());
+    columns[names.length - 1] = functions.col(names[names.length - 1]);
+    RowConverter converter = new RowConverter(mapping, dataset.schema(), fileSchemas.schemas());
     // Internal rows keep strings as bytes, and dates independent of the JVM's time zone.
     return new EncodedRows(
         dataset.sparkSession(),
-        dataset.toDF(names).select(columns).queryExecution().toRdd().toJavaRDD(),
+        dataset
+            .select(functions.col("*"), fileSchemas.schemaIndex())
+            .toDF(names)
+            .select(columns)
+            .queryExecution()
+            .toRdd()
+            .toJavaRDD(),
         converter,
         mapping.valueIndexes().stream()
             .map(index -> SparkTypes.getType(dataset.schema().fields()[index].dataType()))

@@ -5,8 +5,9 @@ import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.RowEncoder;
 import java.io.IOException;
 import java.io.Serializable;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +17,30 @@ final class RowConverter implements Serializable {
 
   private final ColumnMapping mapping;
   private final int[] columns;
-  private final ValueReader[] readers;
+  private final ValueReader[][] readersBySchema;
   private transient @Nullable RowEncoder encoder;
 
-  RowConverter(ColumnMapping mapping, StructType schema) {
+  /** After the columns of {@code schema}, each row has an index into {@code fileSchemas}. */
+  RowConverter(ColumnMapping mapping, StructType schema, List<StructType> fileSchemas) {
     this.mapping = mapping;
     columns = mapping.getSelectedIndexes().stream().mapToInt(Integer::intValue).toArray();
-    readers =
-        IntStream.of(columns)
-            .mapToObj(column -> ValueReader.create(schema.fields()[column].dataType()))
-            .toArray(ValueReader[]::new);
+    readersBySchema =
+        fileSchemas.stream()
+            .map(fileSchema -> createReaders(schema, fileSchema))
+            .toArray(ValueReader[][]::new);
+  }
+
+  private ValueReader[] createReaders(StructType schema, StructType fileSchema) {
+    ValueReader[] readers = new ValueReader[columns.length];
+    for (int index = 0; index < columns.length; index++) {
+      StructField field = schema.fields()[columns[index]];
+      int fileIndex = ValueReader.findMember(fileSchema, field, columns[index]);
+      readers[index] =
+          ValueReader.create(
+              field.dataType(),
+              fileIndex < 0 ? field.dataType() : fileSchema.fields()[fileIndex].dataType());
+    }
+    return readers;
   }
 
   RowEncoder getEncoder() {
@@ -37,6 +52,7 @@ final class RowConverter implements Serializable {
 
   /** See {@link RowEncoder#emitRow}. */
   @Nullable String emitRow(InternalRow row, RecordSink sink) throws IOException {
+    ValueReader[] readers = readersBySchema[row.getInt(mapping.columnNames().size())];
     for (int index = 0; index < columns.length; index++) {
       getEncoder()
           .getField(columns[index])

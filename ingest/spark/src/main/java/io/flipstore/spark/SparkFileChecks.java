@@ -7,15 +7,21 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.orc.OrcFile;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.parquet.schema.Type;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.SparkSession;
 
@@ -29,14 +35,41 @@ final class SparkFileChecks {
 
   private record Batch<T>(List<T> values) implements Serializable {}
 
-  private record FileSchema(List<String> columnNames, boolean hasDeltaStrings)
-      implements Serializable {}
+  /**
+   * @param nestedTypes the definition of each Parquet column that is a group
+   * @param int96Columns the result of {@link Int96Check#findColumns}
+   */
+  record FileSchema(
+      List<String> columnNames,
+      boolean hasDeltaStrings,
+      Map<String, String> nestedTypes,
+      Set<String> int96Columns)
+      implements Serializable {
+    FileSchema(List<String> columnNames) {
+      this(columnNames, false, Map.of(), Set.of());
+    }
+  }
 
   /**
+   * @param schemasByFile the files that have columns
    * @param filesByColumnNames the first file with each distinct list of columns
    * @param hasDeltaStrings whether a Parquet file has the encoding DELTA_BYTE_ARRAY
    */
-  record Schemas(Map<List<String>, HadoopFile> filesByColumnNames, boolean hasDeltaStrings) {}
+  record Schemas(
+      Map<HadoopFile, FileSchema> schemasByFile,
+      Map<List<String>, HadoopFile> filesByColumnNames,
+      boolean hasDeltaStrings) {
+    /** Groups the files by the nested types of their columns that match {@code isSelected}. */
+    Collection<List<HadoopFile>> groupFiles(Predicate<String> isSelected) {
+      Map<Map<String, String>, List<HadoopFile>> filesByTypes = new LinkedHashMap<>();
+      schemasByFile.forEach((file, schema) -> {
+        Map<String, String> types = new HashMap<>(schema.nestedTypes());
+        types.keySet().removeIf(isSelected.negate());
+        filesByTypes.computeIfAbsent(types, unused -> new ArrayList<>()).add(file);
+      });
+      return filesByTypes.values();
+    }
+  }
 
   private SparkFileChecks() {}
 
@@ -76,14 +109,42 @@ final class SparkFileChecks {
     List<HadoopFile> files = List.copyOf(listing.getRelativePaths().keySet());
     List<FileSchema> schemas = mapFiles(session, files, file -> readFileSchema(file, format));
     Map<List<String>, HadoopFile> filesByNames = new LinkedHashMap<>();
+    Map<HadoopFile, FileSchema> schemasByFile = new LinkedHashMap<>();
     for (int index = 0; index < files.size(); index++) {
       // Hive writes an ORC file without columns for an empty bucket.
       List<String> names = schemas.get(index).columnNames();
       if (!names.isEmpty()) {
         filesByNames.putIfAbsent(names, files.get(index));
+        schemasByFile.put(files.get(index), schemas.get(index));
       }
     }
-    return new Schemas(filesByNames, schemas.stream().anyMatch(FileSchema::hasDeltaStrings));
+    return new Schemas(
+        schemasByFile, filesByNames, schemas.stream().anyMatch(FileSchema::hasDeltaStrings));
+  }
+
+  /** Applies {@link Int96Check} to the columns that match {@code isSelected}. */
+  static void checkTimestamps(SparkSession session, Schemas schemas, Predicate<String> isSelected)
+      throws IOException {
+    record Columns(HadoopFile file, Set<String> names) implements Serializable {}
+    List<Columns> tasks = new ArrayList<>();
+    schemas
+        .schemasByFile()
+        .forEach((file, schema) -> {
+          Set<String> names =
+              schema.int96Columns().stream().filter(isSelected).collect(Collectors.toSet());
+          if (!names.isEmpty()) {
+            tasks.add(new Columns(file, names));
+          }
+        });
+    if (!tasks.isEmpty()) {
+      mapFiles(
+          session,
+          tasks,
+          columns -> {
+            Int96Check.checkFile(columns.file(), columns.names());
+            return true;
+          });
+    }
   }
 
   /** Reads each Avro file in full, without decompressing it. */
@@ -98,7 +159,7 @@ final class SparkFileChecks {
   private static FileSchema readFileSchema(HadoopFile file, String format) throws InputException {
     // Hive names its empty bucket files like 000000_0, without an extension.
     if (file.sizeBytes() == 0 && !file.getPath().getName().contains(".")) {
-      return new FileSchema(List.of(), false);
+      return new FileSchema(List.of());
     }
     if (file.sizeBytes() == 0) {
       throw new InputException(
@@ -107,8 +168,8 @@ final class SparkFileChecks {
     try {
       return switch (format) {
         case "parquet" -> readParquetSchema(file);
-        case "orc" -> new FileSchema(readOrcColumns(file), false);
-        default -> new FileSchema(readAvroColumns(file), false);
+        case "orc" -> new FileSchema(readOrcColumns(file));
+        default -> new FileSchema(readAvroColumns(file));
       };
     } catch (IOException | RuntimeException e) {
       throw new InputException(file.getName() + ": cannot read the file: " + e.getMessage(), e);
@@ -126,7 +187,11 @@ final class SparkFileChecks {
           reader.getFooter().getBlocks().stream()
               .flatMap(rowGroup -> rowGroup.getColumns().stream())
               .filter(chunk -> !chunk.isEncrypted())
-              .anyMatch(chunk -> chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY)));
+              .anyMatch(chunk -> chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY)),
+          reader.getFileMetaData().getSchema().getFields().stream()
+              .filter(field -> !field.isPrimitive())
+              .collect(Collectors.toMap(Type::getName, Type::toString, (first, second) -> first)),
+          Int96Check.findColumns(reader.getFileMetaData()));
     }
   }
 

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +80,7 @@ final class SparkInput {
   private final Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final LiveManifestLookup liveManifest;
   private final SparkListing listing;
+  private final SparkFileChecks.Schemas schemas;
   private final Map<List<String>, HadoopFile> filesByColumnNames;
 
   /** Lists {@code inputs}, whose format must be a {@link #isFileFormat file format}. */
@@ -94,10 +96,10 @@ final class SparkInput {
     this.liveManifest = liveManifest;
     options.putAll(userOptions);
     listing = SparkListing.listInputs(session, options, List.of(inputs));
-    SparkFileChecks.Schemas schemas =
+    schemas =
         SCHEMA_FORMATS.contains(this.format)
             ? SparkFileChecks.readSchemas(session, listing, this.format)
-            : new SparkFileChecks.Schemas(Map.of(), false);
+            : new SparkFileChecks.Schemas(Map.of(), Map.of(), false);
     filesByColumnNames = schemas.filesByColumnNames();
     if (schemas.hasDeltaStrings()) {
       // The vectorized reader returns wrong bytes if such a page is not compressed.
@@ -292,7 +294,17 @@ final class SparkInput {
           new Header(file.getValue().getName(), file.getKey(), "")
               .withColumns(addedColumns.stream().distinct().toList()));
     }
-    return new Selected(selection, EncodedRows.selectRows(rows, selection.mapColumns(header)));
+    Set<String> selectedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    selectedNames.add(selection.keyColumn());
+    selectedNames.addAll(selection.valueColumns());
+    SparkFileChecks.checkTimestamps(session, schemas, selectedNames::contains);
+    Collection<List<HadoopFile>> fileGroups = schemas.groupFiles(selectedNames::contains);
+    FileSchemas fileSchemas =
+        fileGroups.size() > 1
+            ? FileSchemas.readSchemas(fileGroups, getFileUrl(rows), this::readSchema)
+            : FileSchemas.createUniform(rows.schema());
+    return new Selected(
+        selection, EncodedRows.selectRows(rows, selection.mapColumns(header), fileSchemas));
   }
 
   /**

@@ -8,11 +8,12 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
 import org.apache.spark.sql.catalyst.util.ArrayData;
@@ -22,6 +23,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,8 @@ interface ValueReader extends Serializable {
     return source.isNullAt(index) ? null : readValue(source, index);
   }
 
-  static ValueReader create(DataType type) {
+  /** Reads values of {@code type}, with only the struct members that {@code fileType} has. */
+  static ValueReader create(DataType type, DataType fileType) {
     if (type instanceof StringType) {
       return (source, index) -> new Utf8Text(source.getUTF8String(index).getBytes());
     }
@@ -43,13 +46,16 @@ interface ValueReader extends Serializable {
           source.getDecimal(index, decimal.precision(), decimal.scale()).toJavaBigDecimal();
     }
     if (type instanceof ArrayType array) {
-      return createArrayReader(create(array.elementType()));
+      ArrayType fileArray = fileType instanceof ArrayType other ? other : array;
+      return createArrayReader(create(array.elementType(), fileArray.elementType()));
     }
     if (type instanceof MapType map) {
-      return createMapReader(create(map.keyType()), create(map.valueType()));
+      MapType fileMap = fileType instanceof MapType other ? other : map;
+      return createMapReader(
+          create(map.keyType(), fileMap.keyType()), create(map.valueType(), fileMap.valueType()));
     }
     if (type instanceof StructType struct) {
-      return createStructReader(struct);
+      return createStructReader(struct, fileType instanceof StructType other ? other : struct);
     }
     return switch (type.typeName()) {
       case "binary" -> SpecializedGetters::getBinary;
@@ -68,6 +74,25 @@ interface ValueReader extends Serializable {
           throw new IllegalArgumentException(
               "Unsupported column type " + type.simpleString() + "; cast it to a string");
     };
+  }
+
+  /**
+   * Returns the index of the member of {@code type} that Spark merges with {@code member}, or -1.
+   */
+  static int findMember(StructType type, StructField member, int likelyIndex) {
+    StructField[] fields = type.fields();
+    // The schema of a DataFrame can repeat a name.
+    if (likelyIndex < fields.length && fields[likelyIndex].name().equals(member.name())) {
+      return likelyIndex;
+    }
+    int result = -1;
+    for (int index = 0; index < fields.length; index++) {
+      String name = fields[index].name();
+      if (name.equals(member.name()) || (result < 0 && name.equalsIgnoreCase(member.name()))) {
+        result = index;
+      }
+    }
+    return result;
   }
 
   private static Instant readInstant(SpecializedGetters source, int index) {
@@ -96,15 +121,25 @@ interface ValueReader extends Serializable {
     };
   }
 
-  private static ValueReader createStructReader(StructType type) {
-    String[] names = type.fieldNames();
-    ValueReader[] readers =
-        Stream.of(type.fields()).map(field -> create(field.dataType())).toArray(ValueReader[]::new);
+  private static ValueReader createStructReader(StructType type, StructType fileType) {
+    record Member(String name, int index, ValueReader reader) implements Serializable {}
+    List<Member> fileMembers = new ArrayList<>();
+    for (int fileIndex = 0; fileIndex < fileType.fields().length; fileIndex++) {
+      StructField member = fileType.fields()[fileIndex];
+      int index = findMember(type, member, fileIndex);
+      // The option mergeSchema=false omits members.
+      if (index >= 0) {
+        fileMembers.add(
+            new Member(
+                member.name(), index, create(type.fields()[index].dataType(), member.dataType())));
+      }
+    }
+    int memberCount = type.fields().length;
     return (source, index) -> {
-      InternalRow struct = source.getStruct(index, names.length);
+      InternalRow struct = source.getStruct(index, memberCount);
       Map<String, @Nullable Object> members = new LinkedHashMap<>();
-      for (int member = 0; member < names.length; member++) {
-        members.put(names[member], readers[member].readNullable(struct, member));
+      for (Member member : fileMembers) {
+        members.put(member.name(), member.reader().readNullable(struct, member.index()));
       }
       return members;
     };

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.LocalDate;
+import java.time.temporal.JulianFields;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +23,19 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs in which Spark's own readers would change or omit rows without an error. */
 class SparkFileChecksTest {
@@ -53,6 +62,70 @@ class SparkFileChecksTest {
     assertThatThrownBy(() -> AvroSummary.checkTypes(summaries, List.of("VALUE")))
         .hasMessageContainingAll("a.avro", "b.avro", "Spark would convert");
     assertThatCode(() -> AvroSummary.checkTypes(summaries, List.of("key")))
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'string','long'",
+        "'float','double'",
+        "{'type':'array','items':['string','long']}",
+        "{'type':'int','logicalType':'time-millis'}",
+        "{'type':'map','values':{'type':'long','logicalType':'timestamp-nanos'}}",
+        "{'type':'bytes','logicalType':'big-decimal'}",
+        "{'type':'fixed','name':'id','size':16,'logicalType':'uuid'}"
+      })
+  void refusesAvroTypeWhoseValuesSparkChanges(String type) throws IOException {
+    writeAvro("a.avro", type);
+    List<AvroSummary> summaries = readAvroSummaries();
+
+    assertThatThrownBy(() -> AvroSummary.checkTypes(summaries, List.of("value")))
+        .hasMessageContainingAll("a.avro", "Spark would change");
+    assertThatCode(() -> AvroSummary.checkTypes(summaries, List.of("key")))
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'int','long'", "{'type':'string','logicalType':'uuid'}"})
+  void acceptsAvroTypeWhoseValuesSparkKeeps(String type) throws IOException {
+    writeAvro("a.avro", type);
+
+    assertThatCode(() -> AvroSummary.checkTypes(readAvroSummaries(), List.of("value")))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void structHasTheMembersOfItsOwnFile() throws IOException {
+    Map<String, String> valuesByKey =
+        Map.of(
+            "a", "named_struct('x', 1, 'list', array(named_struct('y', 2)))",
+            "b", "named_struct('list', array(named_struct('z', 3, 'y', int(null))), 'x', 4)",
+            "c", "named_struct('w', 5)");
+    valuesByKey.forEach((key, value) ->
+        SESSION
+            .sql("SELECT '%s' AS key, %s AS value".formatted(key, value))
+            .write()
+            .parquet(directory + "/day=%C3%BC " + key));
+
+    assertThat(readRecords(SESSION, "parquet", Map.of(), directory.toString(), "key"))
+        .containsExactlyInAnyOrder(
+            "a={\"x\":1,\"list\":[{\"y\":2}]}",
+            "b={\"list\":[{\"z\":3,\"y\":null}],\"x\":4}",
+            "c={\"w\":5}");
+  }
+
+  @Test
+  void refusesInt96TimestampOnlyIfItHasNanoseconds() throws IOException {
+    assertThat(readRecords(SESSION, "parquet", Map.of(), writeInt96("a.parquet", 1_000), "key"))
+        .containsExactlyInAnyOrder("a=", "b=1970-01-01T00:00:00.000001Z");
+
+    String input = writeInt96("b.parquet", 1_001);
+    assertThatThrownBy(() -> readRecords(SESSION, "parquet", Map.of(), input, "key"))
+        .hasMessageContainingAll("b.parquet", "'value'", "nanoseconds");
+    assertThatCode(() ->
+            new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, input)
+                .selectRecords("key", List.of("key")))
         .doesNotThrowAnyException();
   }
 
@@ -215,6 +288,24 @@ class SparkFileChecksTest {
 
     assertThatThrownBy(() -> input.selectRecords("key", List.of("day")))
         .hasMessageContainingAll("day=1", "other files have");
+  }
+
+  /** Writes a null, and a time of 1970-01-01. */
+  private String writeInt96(String name, long nanosOfDay) throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message row { required binary key (STRING); optional int96 value; }");
+    Path file = directory.resolve(name);
+    int julianDay = (int) LocalDate.EPOCH.getLong(JulianFields.JULIAN_DAY);
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      writer.write(new SimpleGroup(schema).append("key", "a"));
+      writer.write(
+          new SimpleGroup(schema)
+              .append("key", "b")
+              .append("value", new NanoTime(julianDay, nanosOfDay)));
+    }
+    return file.toString();
   }
 
   private Path writeVersion2Pages() {

@@ -11,3 +11,5 @@
 **Cost.** 4 MiB of disk, and one listing for each expired build.
 
 **Test.** `DiskReserveTest`.
+`BucketQuotaTest.purgeDeletesBuildAtQuota` is an expected failure. A purge that deleted before it wrote its records would let a restore bring back
+a version without files, and it could not tell a running builder from a dead one without the store's clock.

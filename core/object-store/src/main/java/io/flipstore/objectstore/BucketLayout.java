@@ -11,6 +11,7 @@ import java.util.Locale;
  * tables/TABLE/builds/BUILD_ID/in-progress.json   refreshed while the builder runs
  * tables/TABLE/builds/BUILD_ID/00000.partition
  * tables/TABLE/builds/BUILD_ID/00000.patch        optional
+ * tables/TABLE/builds/BUILD_ID/FILE.upload        empty; precedes a multipart upload of FILE
  * tables/TABLE/builds/BUILD_ID/manifest.json      written last
  * tables/TABLE/builds/pushes/BUILD_ID-MILLIS.json see {@link PushMarkers}
  * tables/TABLE/versions/N.json                    publish record
@@ -29,6 +30,7 @@ public final class BucketLayout {
   static final String ENDPOINTS_PREFIX = "endpoints/";
   public static final String MANIFEST_FILE_NAME = "manifest.json";
   static final String PATCH_SUFFIX = ".patch";
+  static final String UPLOAD_SUFFIX = ".upload";
 
   private BucketLayout() {}
 

@@ -15,6 +15,7 @@ import io.flipstore.protocol.Digests;
 import io.flipstore.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Instant;
@@ -85,6 +86,10 @@ public final class BuildRepository {
    * now has the digest {@code sha256}.
    */
   public boolean createFile(String key, Path file, Sha256 sha256) throws IOException {
+    if (Files.size(file) > S3BlobStore.MAX_SINGLE_PUT_BYTES) {
+      // After a restart, MinIO lists an incomplete multipart upload only for its exact key.
+      store.putWithLongRetries(key + BucketLayout.UPLOAD_SUFFIX, new byte[0]);
+    }
     if (store.putFileIfAbsent(key, file, sha256)) {
       return true;
     }
@@ -386,7 +391,11 @@ public final class BuildRepository {
     store.delete(BucketLayout.getManifestKey(table, buildId));
     store.abortUploads(prefix);
     for (BlobInfo object : store.list(prefix)) {
-      store.delete(object.key());
+      String key = object.key();
+      if (key.endsWith(BucketLayout.UPLOAD_SUFFIX)) {
+        store.abortUploads(key.substring(0, key.length() - BucketLayout.UPLOAD_SUFFIX.length()));
+      }
+      store.delete(key);
     }
   }
 

@@ -29,7 +29,7 @@ import software.amazon.awssdk.services.s3.model.MultipartUpload;
 
 /** Implements {@link BlobStore} with the S3 API. */
 final class S3BlobStore implements BlobStore {
-  private static final long MAX_SINGLE_PUT_BYTES = 5_000_000_000L;
+  static final long MAX_SINGLE_PUT_BYTES = 5_000_000_000L;
 
   private final S3Bucket bucket;
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TemporaryDirectoryTest {
   /** Prints the path of a temporary file, and keeps it until standard input closes. */
@@ -25,14 +26,7 @@ class TemporaryDirectoryTest {
 
   @Test
   void deletesFilesOfAnotherProcessOnlyAfterItIsKilled() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                OtherBuild.class.getName(),
-                parent.toString())
-            .start();
+    Process process = startOtherBuild();
     try {
       Path file = Path.of(process.inputReader().readLine());
       new TemporaryDirectory(parent).close();
@@ -44,6 +38,19 @@ class TemporaryDirectoryTest {
 
     new TemporaryDirectory(parent).close();
     assertThat(parent).isEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedToFail("The files stay until the next build with the same parent directory")
+  void killedBuildLeavesNoFile() throws Exception {
+    Process process = startOtherBuild();
+    Path file;
+    try {
+      file = Path.of(process.inputReader().readLine());
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+    assertThat(file).doesNotExist();
   }
 
   @Test
@@ -60,5 +67,15 @@ class TemporaryDirectoryTest {
     }
     assertThat(unrelated).exists();
     assertThat(linkedFile).exists();
+  }
+
+  private Process startOtherBuild() throws IOException {
+    return new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            OtherBuild.class.getName(),
+            parent.toString())
+        .start();
   }
 }

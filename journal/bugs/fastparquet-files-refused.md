@@ -6,8 +6,8 @@
 
 **Cause.** fastparquet appends eight zero bytes to each data page of version 1. Hardwood 1.1.0, which the gzip checksum needed, refuses them.
 
-**Fix.** After that error in a file of this writer, the decoder reads its copy with small pages, which omits the padding. The copy now also accepts an empty
-compressed block in a page of version 2, and the warning about fastparquet's empty column metadata is not logged.
+**Fix.** After that error in a file of this writer, the decoder reads its copy with small pages, which omits the padding. The
+warning about fastparquet's empty column metadata is not logged.
 
 **Cost.** Such a file needs room for its decoded columns in `--temp-dir`, and the time of the copy.
 

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Expands files, directories and s3:// prefixes to the data files in them. */
 final class InputLister implements AutoCloseable {
@@ -65,6 +66,16 @@ final class InputLister implements AutoCloseable {
       }
       files.forEach((relativePath, file) -> allFiles.putIfAbsent(file, relativePath));
     }
+    Map<String, InputFile> namedFiles = new HashMap<>();
+    allFiles.forEach((file, relativePath) -> {
+      if (relativePath.isEmpty()) {
+        namedFiles.put(file.name(), file);
+      }
+    });
+    Set<String> allPaths =
+        allFiles.keySet().stream().map(InputFile::name).collect(Collectors.toSet());
+    ExportMetadata.findNamedMetadata(namedFiles.keySet(), allPaths, createOpener(namedFiles))
+        .forEach(path -> allFiles.remove(namedFiles.get(path)));
     return allFiles;
   }
 
@@ -135,6 +146,8 @@ final class InputLister implements AutoCloseable {
     checks.checkEntries(files.keySet());
     if (isPartPrefix && !files.isEmpty()) {
       checkSiblings(input, bucket, key, files.keySet(), ancestorChecks);
+    } else if (!files.isEmpty()) {
+      ancestorChecks.checkManifests(input, "/" + key, files.keySet());
     }
     return files;
   }
@@ -240,6 +253,9 @@ final class InputLister implements AutoCloseable {
       retainDataFiles(input, files);
       checks.checkEntries(files.keySet());
       localAncestorChecks.checkAncestors(input, root.toRealPath().toString(), checks.getDataTime());
+      if (Files.isDirectory(root)) {
+        localAncestorChecks.checkManifests(input, root.toRealPath().toString(), files.keySet());
+      }
     } catch (NoSuchFileException e) {
       throw new InputException(e.getFile() + ": no such file or directory", e);
     }

@@ -2,6 +2,7 @@ package io.flipstore.input;
 
 import io.flipstore.input.directory.AncestorChecks;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -29,5 +30,20 @@ final class LocalNameLister implements AncestorChecks.NameLister {
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }
+  }
+
+  @Override
+  public List<String> listFileNames(String directory) throws IOException {
+    try (Stream<Path> children = Files.list(Path.of(directory))) {
+      return children
+          .filter(Files::isRegularFile)
+          .map(child -> child.getFileName().toString())
+          .toList();
+    }
+  }
+
+  @Override
+  public InputStream openFile(String absolutePath) throws IOException {
+    return Files.newInputStream(Path.of(absolutePath));
   }
 }

@@ -2,6 +2,7 @@ package io.flipstore.input;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.internal.reader.engine.ReadEngine;
+import dev.hardwood.internal.reader.fetch.CoalescingPolicy;
 import dev.hardwood.internal.reader.memory.WorkingSet;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
@@ -55,6 +56,14 @@ final class ParquetDecoder implements FileDecoder {
 
   /** Hardwood's default for the stored bytes that it reads ahead, whatever the heap's size. */
   private static final long MAX_FETCH_AHEAD_BYTES = 256L * 1024 * 1024;
+
+  /** Hardwood's default for the size of one read of stored bytes. */
+  private static final long MAX_RANGE_BYTES = 16L * 1024 * 1024;
+
+  private static final long MIN_RANGE_BYTES = 64L * 1024;
+
+  /** One such range of each column takes at most this fraction of the working set. */
+  private static final int RANGE_FRACTION = 4;
 
   /** The heap for one entry of a list: its levels and offsets, and copies of its value. */
   private static final int LIST_ENTRY_BYTES = 48;
@@ -190,16 +199,39 @@ final class ParquetDecoder implements FileDecoder {
   private ParquetBatchReader openBatchReader(ParquetFileReader source) throws IOException {
     batchRowCount = 0;
     List<String> names = findProjectedNames();
-    return new ParquetBatchReader(
+    var builder =
         source
             .buildColumnReaders(
                 names.isEmpty()
                     ? ColumnProjection.all()
                     : ColumnProjection.columns(names.toArray(String[]::new)))
-            .batchSize(chooseBatchRowCount(source.getFileMetaData()))
-            .build(),
-        selectedSchemas,
-        FileCalendar.fromMetadata(this::findMetadata));
+            .batchSize(chooseBatchRowCount(source.getFileMetaData()));
+    long rangeBytes = chooseRangeBytes(source.getFileMetaData());
+    // Hardwood takes this limit from a system property when it builds the readers.
+    synchronized (ParquetDecoder.class) {
+      System.setProperty(CoalescingPolicy.MAX_SPAN_BYTES_PROPERTY, Long.toString(rangeBytes));
+      return new ParquetBatchReader(
+          builder.build(), selectedSchemas, FileCalendar.fromMetadata(this::findMetadata));
+    }
+  }
+
+  /** Hardwood holds stored ranges of all columns at once, without counting them in its limit. */
+  private long chooseRangeBytes(FileMetaData source) {
+    List<ColumnSchema> columns =
+        reader.getFileSchema().getColumns().stream().filter(createProjectionFilter()).toList();
+    long budgetBytes = WorkingSet.maxWorkingSetBytes() / RANGE_FRACTION;
+    for (RowGroup rowGroup : source.rowGroups()) {
+      long storedBytes =
+          columns.stream()
+              .mapToLong(column ->
+                  rowGroup.columns().get(column.columnIndex()).metaData().totalCompressedSize())
+              .map(chunkBytes -> Math.min(chunkBytes, MAX_RANGE_BYTES))
+              .sum();
+      if (storedBytes > budgetBytes) {
+        return Math.max(MIN_RANGE_BYTES, budgetBytes / columns.size());
+      }
+    }
+    return MAX_RANGE_BYTES;
   }
 
   /** Returns the next batch with unread rows, which may also have rows that were read before. */

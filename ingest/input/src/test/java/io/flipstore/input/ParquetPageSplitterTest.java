@@ -14,6 +14,10 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import io.flipstore.input.row.Field;
+import io.flipstore.input.row.LiveManifestLookup;
+import io.flipstore.objectstore.BlobDownload;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,9 +25,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.EndianUtils;
@@ -43,7 +49,14 @@ class ParquetPageSplitterTest {
   /** Returns the valid resources, and the samples if they are present. */
   static List<Path> listFiles() throws IOException {
     List<Path> files = new ArrayList<>();
-    Stream.of("encodings-v1", "encodings-v2", "types", "nested", "empty-row-group", "snappy")
+    Stream.of(
+            "encodings-v1",
+            "encodings-v2",
+            "types",
+            "nested",
+            "empty-row-group",
+            "snappy",
+            "empty-compressed-page")
         .forEach(name -> files.add(RESOURCES.resolve(name + ".parquet")));
     Path samples = Path.of(System.getProperty("flipstore.samples.directory"));
     if (Files.isDirectory(samples)) {
@@ -74,6 +87,39 @@ class ParquetPageSplitterTest {
     Path copy = copyFile(file, 100, column -> List.of("key", "dict").contains(column.name()));
 
     assertThat(Inputs.readPairs(copy, settings)).isEqualTo(Inputs.readPairs(file, settings));
+  }
+
+  /** Hardwood holds at least one range of each column at once. */
+  @Test
+  void readsLargeRowGroupInRangesThatFitTheHeap() throws Exception {
+    Path file = copyFile(RESOURCES.resolve("large-last-page.parquet"), 10_000, column -> true);
+    LongAccumulator maxRangeBytes = new LongAccumulator(Math::max, 0);
+    BlobStore store =
+        new InMemoryBlobStore() {
+          @Override
+          public BlobDownload openRange(String key, long offset, long length, Duration timeout)
+              throws IOException {
+            // A stream from the start only detects the format.
+            maxRangeBytes.accumulate(offset == 0 ? 0 : length);
+            return super.openRange(key, offset, length, timeout);
+          }
+        };
+    store.putFile("a.parquet", file);
+    System.setProperty(WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY, Integer.toString(2 << 20));
+    try {
+      assertThat(
+              Inputs.readRows(
+                  new FileSource(
+                      new InputLister(List.of("s3://bucket/a.parquet"), bucket -> store),
+                      InputSettings.DEFAULTS,
+                      LiveManifestLookup.NONE,
+                      Inputs.SPLIT_BYTES)))
+          .hasSize(6_144);
+    } finally {
+      System.clearProperty(WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY);
+    }
+
+    assertThat(maxRangeBytes.get()).isBetween(1L, 512L << 10);
   }
 
   @Test

@@ -282,6 +282,39 @@ class WholeExportTest {
   }
 
   @Test
+  void namedManifestIsNotData() throws IOException {
+    createFiles(today, "a/venue_0000_part_00", "a/venue_0001_part_00", "a/q.csv.metadata", "b/x");
+    createManifest(today, "a/venue_manifest", "venue_0000_part_00", "venue_0001_part_00");
+    createFiles(today, "a/venue_0002_part_00");
+
+    for (String root : List.of(directory + "/", "s3://bucket/")) {
+      String inputs = "a/venue_0000_part_00 a/venue_manifest a/q.csv.metadata b/x";
+      assertThat(listInputs(root, inputs + " a/venue_0001_part_00")).hasSize(3);
+      assertThatThrownBy(() -> listInputs(root, inputs))
+          .hasMessageContaining("venue_0001_part_00, which is missing");
+      assertThatThrownBy(
+              () -> listInputs(root, inputs + " a/venue_0001_part_00 a/venue_0002_part_00"))
+          .hasMessageContainingAll("does not list", "venue_0002_part_00");
+    }
+  }
+
+  @Test
+  void partitionNeedsItsFilesOfTheManifestAboveIt() throws IOException {
+    createFiles(today, "a/day=1/h=0/0000_part_00", "a/day=2/h=0/0000_part_00");
+    createManifest(
+        today,
+        "a/manifest",
+        "day=1/h=0/0000_part_00",
+        "day=2/h=0/0000_part_00",
+        "day=2/h=0/0001_part_00");
+
+    assertFileCount("a/day=1", 1);
+    assertFileCount("a/day=1/h=0/", 1);
+    assertRefused("a/day=2", "0001_part_00, which is missing");
+    assertRefused("a/day=2/h=0/", "0001_part_00, which is missing");
+  }
+
+  @Test
   @ExpectedToFail("A complete job of two parts without a marker leaves the same files")
   void refusesFailedJobThatLacksOnlyItsLastPart() throws IOException {
     createFiles(today, "a/part-00000", "a/part-00001");
@@ -399,6 +432,11 @@ class WholeExportTest {
 
   private Map<InputFile, String> listFiles(String input) throws IOException {
     return new InputLister(List.of(input), bucket -> store).listFiles();
+  }
+
+  private Map<InputFile, String> listInputs(String root, String paths) throws IOException {
+    List<String> inputs = Stream.of(paths.split(" ", -1)).map(path -> root + path).toList();
+    return new InputLister(inputs, bucket -> store).listFiles();
   }
 
   private void assertRefused(String input, String expectedText) {

@@ -3,10 +3,13 @@ package io.flipstore.spark;
 import io.flipstore.input.directory.AncestorChecks;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.security.AccessControlException;
@@ -36,6 +39,27 @@ record HadoopNameLister(FileSystem fileSystem) implements AncestorChecks.NameLis
               fileSystem.getFileStatus(new Path(absolutePath)).getModificationTime()));
     } catch (FileNotFoundException e) {
       return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<String> listFileNames(String directory) throws IOException {
+    try {
+      return Stream.of(fileSystem.listStatus(new Path(directory)))
+          .filter(FileStatus::isFile)
+          .map(child -> child.getPath().getName())
+          .toList();
+    } catch (AccessControlException e) {
+      throw new AccessDeniedException(directory);
+    }
+  }
+
+  @Override
+  public InputStream openFile(String absolutePath) throws IOException {
+    try {
+      return fileSystem.open(new Path(absolutePath));
+    } catch (AccessControlException e) {
+      throw new AccessDeniedException(absolutePath);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +57,9 @@ final class SparkListing {
   /** The inputs, in which a glob that matches a metadata file is replaced by its other matches. */
   private final List<String> loadPaths = new ArrayList<>();
 
+  /** The inputs that are files, by the path of that file. */
+  private final Map<String, String> fileInputsByPath = new TreeMap<>();
+
   private int matchCount;
   private boolean isStreamingOutput;
 
@@ -85,6 +89,7 @@ final class SparkListing {
     for (String input : inputs) {
       addInput(input);
     }
+    removeNamedMetadata();
     if (isStreamingOutput || FILTER_OPTIONS.stream().anyMatch(options::containsKey)) {
       retainSelectedFiles();
     }
@@ -241,6 +246,9 @@ final class SparkListing {
       } else {
         checks.addEntry("", Instant.ofEpochMilli(match.getModificationTime()));
         files.put("", match);
+        if (matches.length == 1) {
+          fileInputsByPath.put(fileSystem.makeQualified(path).toString(), input);
+        }
       }
       ancestorChecks.checkAncestors(input, path.toUri().getPath(), checks.getDataTime());
       Set<String> dataPaths =
@@ -250,6 +258,9 @@ final class SparkListing {
               file -> fileSystem.open(requireNonNull(files.get(file)).getPath()));
       if (!isStreamingOutput) {
         checks.checkEntries(dataPaths);
+      }
+      if (match.isDirectory()) {
+        ancestorChecks.checkManifests(input, path.toUri().getPath(), dataPaths);
       }
       if (files.keySet().retainAll(dataPaths)) {
         metadataDirectories.add(path);
@@ -264,6 +275,20 @@ final class SparkListing {
     }
     if (GLOB_CHARACTER.matcher(input).find()) {
       checkAncestorManifests(fileSystem, input, ancestorChecks, dataPathsByAncestor);
+    }
+  }
+
+  private void removeNamedMetadata() throws IOException {
+    Map<String, HadoopFile> filesByPath = new HashMap<>();
+    relativePaths.keySet().forEach(file -> filesByPath.put(file.getPath().toString(), file));
+    for (String path :
+        ExportMetadata.findNamedMetadata(
+            fileInputsByPath.keySet(),
+            filesByPath.keySet(),
+            name -> requireNonNull(filesByPath.get(name)).openStream())) {
+      relativePaths.remove(filesByPath.get(path));
+      loadPaths.remove(fileInputsByPath.get(path));
+      matchCount--;
     }
   }
 
@@ -334,14 +359,15 @@ final class SparkListing {
           selectedNames.add(name);
         }
       }
-      checks.checkSelectedFiles(selectedNames);
-      Set<String> dataNames =
+      checks.checkCommittedFiles(selectedNames);
+      ExportMetadata.Selection selection =
           ExportMetadata.checkSelectedFiles(
               glob,
               fileNames,
               selectedNames,
               name -> fileSystem.open(new Path(directory.getKey(), name)));
-      selectedNames.removeAll(dataNames);
+      checks.checkSelectedParts(selectedNames, selection.manifestNames());
+      selectedNames.removeAll(selection.dataNames());
       selectedNames.forEach(name -> metadataFiles.add(new Path(directory.getKey(), name)));
     }
     return metadataFiles;

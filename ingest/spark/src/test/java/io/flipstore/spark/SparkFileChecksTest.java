@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.LocalDate;
 import java.time.temporal.JulianFields;
 import java.util.Arrays;
@@ -244,6 +245,48 @@ class SparkFileChecksTest {
     writeFile("day=3/hour=0/0000_part_00", "key,hour\nc,0\n");
     assertThatThrownBy(() -> readCsv(glob)).hasMessageContaining("does not list day=3/");
     assertThat(readCsv("day=3*")).containsExactly("c=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "#"})
+  void namedManifestIsNotData(String comment) throws IOException {
+    writeFile("venue_0", "key\na\n");
+    writeFile("venue_manifest", "{\"entries\":[\n{\"url\":\"s3://b/venue_0\"}]}");
+    SparkInput input =
+        new SparkInput(
+            SESSION,
+            "csv",
+            Map.of("comment", comment.isEmpty() ? "\0" : comment),
+            LiveManifestLookup.NONE,
+            directory + "/venue_0",
+            directory + "/venue_manifest");
+
+    assertThat(
+            HashShuffle.sortRecords(input.selectRecords("key", List.of()).records(), 0, 1).count())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void partitionNeedsItsFilesOfTheManifestAboveIt() throws IOException {
+    writeFile("day=1/a", "key\na\n");
+    writeFile(
+        "manifest", "{\"entries\":[{\"url\":\"s3://b/day=1/a\"},{\"url\":\"s3://b/day=1/b\"}]}");
+
+    assertThatThrownBy(() -> readCsv("day=1")).hasMessageContaining("day=1/b, which is missing");
+  }
+
+  @Test
+  void globAcceptsOlderPartsOfLaterManifest() throws IOException {
+    writeFile("venue_0000_part_00", "key\na\n");
+    writeFile("venue_0001_part_00", "key\nb\n");
+    Files.setLastModifiedTime(directory.resolve("venue_0001_part_00"), FileTime.fromMillis(0));
+    assertThatThrownBy(() -> readCsv("venue_*")).hasMessageContaining("and all later parts");
+
+    writeFile(
+        "venue_manifest",
+        "{\"entries\":[{\"url\":\"s3://b/venue_0000_part_00\"},{\"url\":\"s3://b/venue_0001_part_00\"}]}");
+    assertThat(readCsv("venue_*")).containsExactlyInAnyOrder("a=", "b=");
+    assertThat(readCsv("venue_0*")).containsExactlyInAnyOrder("a=", "b=");
   }
 
   @Test

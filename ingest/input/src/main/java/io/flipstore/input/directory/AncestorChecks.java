@@ -2,12 +2,14 @@ package io.flipstore.input.directory;
 
 import io.flipstore.objectstore.BlobAccessDeniedException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Refuses an input that is a part of a directory that {@link DirectoryChecks} would refuse. */
@@ -28,6 +30,11 @@ public final class AncestorChecks {
      * Returns the modification time of the file at {@code absolutePath}, or empty if it is absent.
      */
     Optional<Instant> findModificationTime(String absolutePath) throws IOException;
+
+    /** Returns the names of the files directly in {@code directory}. */
+    List<String> listFileNames(String directory) throws IOException;
+
+    InputStream openFile(String absolutePath) throws IOException;
   }
 
   /** The temporary name of a job in a directory, and the time of that directory's marker. */
@@ -36,6 +43,7 @@ public final class AncestorChecks {
   private final String urlPrefix;
   private final NameLister lister;
   private final Map<String, Optional<UncommittedOutput>> outputsByDirectory = new HashMap<>();
+  private final Map<String, Map<String, List<String>>> manifestsByDirectory = new HashMap<>();
 
   /** {@code urlPrefix} precedes the paths in messages. */
   public AncestorChecks(String urlPrefix, NameLister lister) {
@@ -73,6 +81,49 @@ public final class AncestorChecks {
 
       path = directory.substring(0, directory.length() - 1);
     }
+  }
+
+  /**
+   * Fails if a name=value directory lacks a file that a manifest above it lists for that directory.
+   *
+   * @param dataPaths the files below {@code absoluteDirectory}, relative to it
+   */
+  public void checkManifests(String input, String absoluteDirectory, Set<String> dataPaths)
+      throws IOException {
+    String path = absoluteDirectory.replaceFirst("/$", "");
+    for (String parent = path; parent.substring(parent.lastIndexOf('/') + 1).contains("="); ) {
+      parent = parent.substring(0, parent.lastIndexOf('/'));
+      String partition = path.substring(parent.length()) + "/";
+      for (Map.Entry<String, List<String>> manifest : readManifests(parent + "/").entrySet()) {
+        for (String url : manifest.getValue()) {
+          int index = url.lastIndexOf(partition);
+          if (index >= 0 && !dataPaths.contains(url.substring(index + partition.length()))) {
+            throw ExportMetadata.createMissingFileError(input, urlPrefix + manifest.getKey(), url);
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns the URLs that each manifest in {@code directory} lists, by its path. */
+  private Map<String, List<String>> readManifests(String directory) throws IOException {
+    Map<String, List<String>> urlsByPath = manifestsByDirectory.get(directory);
+    if (urlsByPath != null) {
+      return urlsByPath;
+    }
+    urlsByPath = new HashMap<>();
+    try {
+      for (String name : lister.listFileNames(directory)) {
+        if (name.endsWith(ExportMetadata.MANIFEST_SUFFIX) && !DirectoryChecks.isHidden(name)) {
+          urlsByPath.put(
+              directory + name, ExportMetadata.readUrls(directory + name, lister::openFile));
+        }
+      }
+    } catch (AccessDeniedException | BlobAccessDeniedException e) {
+      // Permissions are often limited to the input itself.
+    }
+    manifestsByDirectory.put(directory, urlsByPath);
+    return urlsByPath;
   }
 
   /** Fails if {@code directory} has a table format, and returns its uncommitted output. */

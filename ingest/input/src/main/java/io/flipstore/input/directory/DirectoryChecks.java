@@ -102,11 +102,15 @@ public final class DirectoryChecks {
   /**
    * Fails if {@code selectedNames}, the files of the input directory that a glob matches, are stale
    * or belong to an incomplete job. A part that exists but is not selected is not missing.
+   *
+   * @param manifestNames the manifests that list the selected files
    */
-  public void checkSelectedFiles(Set<String> selectedNames) throws InputException {
-    checkCommittedFiles(selectedNames);
+  public void checkSelectedParts(Set<String> selectedNames, Set<String> manifestNames)
+      throws InputException {
+    Optional<Instant> manifestTime =
+        manifestNames.stream().map(getEntries(root)::get).min(Instant::compareTo);
     new PartNumberChecks(
-            input, root, getEntries(root), selectedNames, findSuccessTime(root), Optional.empty())
+            input, root, getEntries(root), selectedNames, findSuccessTime(root), manifestTime)
         .checkParts();
   }
 

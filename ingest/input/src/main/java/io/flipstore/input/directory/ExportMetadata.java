@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Separates the data files of a warehouse's export from the files that describe it. */
@@ -23,6 +24,9 @@ public final class ExportMetadata {
   public interface FileOpener {
     InputStream openFile(String relativePath) throws IOException;
   }
+
+  /** The data files among some selected files, and the manifests that list them. */
+  public record Selection(Set<String> dataNames, Set<String> manifestNames) {}
 
   private static final Pattern ATHENA_FILE =
       Pattern.compile(
@@ -62,9 +66,8 @@ public final class ExportMetadata {
    * files must exist, but need not be selected.
    *
    * @param names the relative paths of the files in or below the directory
-   * @return {@code selectedNames} without Athena's metadata files and those manifests
    */
-  public static Set<String> checkSelectedFiles(
+  public static Selection checkSelectedFiles(
       String input, Set<String> names, Set<String> selectedNames, FileOpener opener)
       throws IOException {
     Set<String> dataNames = new TreeSet<>(selectedNames);
@@ -85,7 +88,57 @@ public final class ExportMetadata {
     if (!urlsByManifest.isEmpty()) {
       checkManifests(input, urlsByManifest, names, dataNames);
     }
-    return dataNames;
+    return new Selection(dataNames, urlsByManifest.keySet());
+  }
+
+  /**
+   * Returns the manifests and Athena's metadata files among {@code namedPaths}, the inputs that are
+   * files, as a shell expands a glob. A manifest must list exactly the input files below it.
+   *
+   * @param allPaths the paths of the files of all inputs
+   */
+  public static Set<String> findNamedMetadata(
+      Set<String> namedPaths, Set<String> allPaths, FileOpener opener) throws IOException {
+    Set<String> metadataPaths = new TreeSet<>();
+    Map<String, List<String>> urlsByManifest = new TreeMap<>();
+    for (String path : namedPaths) {
+      List<String> urls = path.endsWith(MANIFEST_SUFFIX) ? readUrls(path, opener) : List.of();
+      if (!urls.isEmpty()) {
+        urlsByManifest.put(path, urls);
+      }
+      if (!urls.isEmpty() || ATHENA_FILE.matcher(path).find()) {
+        metadataPaths.add(path);
+      }
+    }
+    if (!urlsByManifest.isEmpty()) {
+      Set<String> directories =
+          urlsByManifest.keySet().stream()
+              .map(ExportMetadata::getDirectory)
+              .collect(Collectors.toSet());
+      Set<String> dataPaths = new TreeSet<>(allPaths);
+      dataPaths.removeIf(
+          path -> metadataPaths.contains(path) || directories.stream().noneMatch(path::startsWith));
+      checkManifests("The inputs include a manifest", urlsByManifest, dataPaths, dataPaths);
+    }
+    if (!metadataPaths.isEmpty() && metadataPaths.containsAll(allPaths)) {
+      throw new InputException(
+          metadataPaths.iterator().next() + ": this metadata file has no rows");
+    }
+    return metadataPaths;
+  }
+
+  private static String getDirectory(String path) {
+    return path.substring(0, path.lastIndexOf('/') + 1);
+  }
+
+  static InputException createMissingFileError(String input, String manifestPath, String url) {
+    return new InputException(
+        input
+            + ": "
+            + manifestPath
+            + " lists "
+            + url
+            + ", which is missing. Copy or write the export again");
   }
 
   private static void checkManifests(
@@ -96,18 +149,11 @@ public final class ExportMetadata {
       throws InputException {
     Set<String> unlistedPaths = new TreeSet<>(selectedPaths);
     for (Map.Entry<String, List<String>> manifest : urlsByManifest.entrySet()) {
-      String directory = manifest.getKey().substring(0, manifest.getKey().lastIndexOf('/') + 1);
+      String directory = getDirectory(manifest.getKey());
       for (String url : manifest.getValue()) {
         unlistedPaths.remove(
             findListedFile(directory, url, dataPaths)
-                .orElseThrow(() ->
-                    new InputException(
-                        input
-                            + ": "
-                            + manifest.getKey()
-                            + " lists "
-                            + url
-                            + ", which is missing. Copy or write the export again")));
+                .orElseThrow(() -> createMissingFileError(input, manifest.getKey(), url)));
       }
     }
     if (!unlistedPaths.isEmpty()) {
@@ -115,7 +161,7 @@ public final class ExportMetadata {
           input
               + ": the export's manifest does not list "
               + unlistedPaths.iterator().next()
-              + ", which may be left from an earlier export. Delete that file, or name the files as inputs");
+              + ", which may be left from an earlier export. Delete that file, or name only the data files as inputs");
     }
   }
 
@@ -130,7 +176,7 @@ public final class ExportMetadata {
   }
 
   /** Returns the URLs that a manifest lists, or none if the file is not a manifest. */
-  private static List<String> readUrls(String path, FileOpener opener) throws IOException {
+  static List<String> readUrls(String path, FileOpener opener) throws IOException {
     JsonFactory factory =
         JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)

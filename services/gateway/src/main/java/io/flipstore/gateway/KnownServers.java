@@ -2,6 +2,7 @@ package io.flipstore.gateway;
 
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
+import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.Json;
@@ -11,13 +12,14 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves some servers' addresses once the cluster has none of those in {@code bootstrap}, so that a
+ * Saves some servers' addresses once none of those in {@code bootstrap} is in rotation, so that a
  * sidecar can restart after they were replaced. The file is only a hint. Thread-safe.
  */
 final class KnownServers {
@@ -27,7 +29,7 @@ final class KnownServers {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_ADDRESS_COUNT = 12;
 
-  /** {@code addresses} apply only while {@code bootstrap} is configured. */
+  /** {@code addresses} apply only while {@code bootstrap} is configured, in any order. */
   record Document(int formatVersion, List<String> bootstrap, List<String> addresses) {
     Document {
       bootstrap = List.copyOf(bootstrap);
@@ -49,7 +51,9 @@ final class KnownServers {
       if (Files.exists(file)) {
         Document document = Json.parse(Files.readAllBytes(file), Document.class);
         addresses =
-            document.bootstrap().equals(configuredAddresses) ? document.addresses() : List.of();
+            Set.copyOf(document.bootstrap()).equals(Set.copyOf(configuredAddresses))
+                ? document.addresses()
+                : List.of();
       }
     } catch (IOException e) {
       LOG.warn("Ignoring {}: {}", file, Errors.describe(e));
@@ -64,6 +68,7 @@ final class KnownServers {
   void recordRouting(Routing routing) {
     List<String> current =
         routing.servers().values().stream()
+            .filter(server -> server.state() == ServerState.SERVING)
             .sorted(Comparator.comparingInt(ServerInfo::number).reversed())
             .map(ServerInfo::lookupAddress)
             .toList();

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class KnownServersTest {
   @TempDir Path directory;
@@ -31,6 +33,29 @@ class KnownServersTest {
 
     assertThat(new KnownServers(directory, List.of("other:7000"), Runnable::run).getBootstrap())
         .containsExactly("other:7000");
+  }
+
+  @Test
+  void savedServersApplyToAReorderedBootstrap() {
+    new KnownServers(directory, List.of("old-a:7000", "old-b:7000"), Runnable::run)
+        .recordRouting(createRouting("new:7000"));
+
+    assertThat(
+            new KnownServers(directory, List.of("old-b:7000", "old-a:7000"), Runnable::run)
+                .getBootstrap())
+        .containsExactly("old-b:7000", "old-a:7000", "new:7000");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DRAINING", "UNAVAILABLE"})
+  void serversAreSavedWhileTheConfiguredOneIsRegisteredButOutOfRotation(ServerState state) {
+    Map<Integer, ServerInfo> servers =
+        Map.of(
+            0, new ServerInfo(0, "old", "a", 0, "old:7000", "", state),
+            1, new ServerInfo(1, "new", "a", 0, "new:7000", "", ServerState.SERVING));
+    openServers().recordRouting(new Routing("test", 1, servers, Map.of(), Map.of()));
+
+    assertThat(openServers().getBootstrap()).containsExactly("old:7000", "new:7000");
   }
 
   @Test

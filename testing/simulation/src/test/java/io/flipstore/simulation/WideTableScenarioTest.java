@@ -123,6 +123,24 @@ class WideTableScenarioTest extends ScenarioFixture {
     assertThat(requestPublish("narrow", createWideBuild(100, "string")).version()).isEqualTo(1);
   }
 
+  /**
+   * Short names compress to a few bytes, but each column's statistics take hundreds on the heap.
+   */
+  @Test
+  void tableWhoseStatisticsWouldNotFitBesideTheOtherTablesIsRefused() {
+    List<String> names = IntStream.range(0, COLUMN_COUNT).mapToObj(index -> "f" + index).toList();
+    for (int index = 0; index < 40; index++) {
+      assertThat(requestPublish("wide" + index, createBuild(names, "string")).version())
+          .isEqualTo(1);
+    }
+
+    assertThat(requestPublish("wide40", createBuild(names, "string")).reason())
+        .contains("all tables may have 655360 value columns, but would have 671744");
+    assertThat(requestPublish("narrow", createWideBuild(100, "string")).version()).isEqualTo(1);
+    cluster.waitForOutcome("wide0", 1);
+    assertThat(requestPublish("wide0", createBuild(names, "string")).version()).isEqualTo(2);
+  }
+
   private void swapToWideBuild() {
     swapTo(createWideBuild(COLUMN_COUNT, "string"));
     cluster.scheduler.runFor(MINUTE_MILLIS);

@@ -33,7 +33,13 @@ final class ColumnLimit {
    */
   private static final long NARROW_TABLE_BYTES = 4 << 10;
 
-  /** Stands for a column's statistics. */
+  /**
+   * Bounds the statistics of all tables. For each placed version, a column typically takes 450
+   * bytes of the leader's heap, and up to 30 bytes in a commit.
+   */
+  private static final long MAX_CLUSTER_COLUMN_COUNT = 40 * 16_384;
+
+  /** Stands for a column's statistics. {@link #MAX_CLUSTER_COLUMN_COUNT} bounds any excess. */
   private static final long BYTES_PER_COLUMN = 8;
 
   private ColumnLimit() {}
@@ -68,7 +74,12 @@ final class ColumnLimit {
         Stream.concat(cluster.tables.keySet().stream(), newBuilds.keySet().stream())
             .distinct()
             .toList();
-    return findExcess("all tables", CLUSTER_FACTOR, listColumns(cluster, tableNames, newBuilds));
+    List<List<String>> columnsByTable = listColumns(cluster, tableNames, newBuilds);
+    long columnCount = countColumns(columnsByTable);
+    return columnCount > MAX_CLUSTER_COLUMN_COUNT
+        ? "all tables may have %d value columns, but would have %d; use fewer columns"
+            .formatted(MAX_CLUSTER_COLUMN_COUNT, columnCount)
+        : findExcess("all tables", CLUSTER_FACTOR, columnsByTable);
   }
 
   private static List<List<String>> listColumns(
@@ -101,7 +112,7 @@ final class ColumnLimit {
       return describeExcess(scope, "", factor * MAX_NAME_BYTES, nameBytes);
     }
     long maxStoredBytes = factor * MAX_STORED_BYTES;
-    long statisticsBytes = BYTES_PER_COLUMN * columnsByTable.stream().mapToLong(List::size).sum();
+    long statisticsBytes = BYTES_PER_COLUMN * countColumns(columnsByTable);
     // A version stores each name twice.
     if (2 * nameBytes + statisticsBytes <= maxStoredBytes) {
       return null;
@@ -113,6 +124,10 @@ final class ColumnLimit {
         ? null
         : describeExcess(
             scope, " in the coordinators' compressed state", maxStoredBytes, storedBytes);
+  }
+
+  private static long countColumns(List<List<String>> columnsByTable) {
+    return columnsByTable.stream().mapToLong(List::size).sum();
   }
 
   private static long countBytes(List<String> columns) {

@@ -10,4 +10,7 @@
 
 **Cost.** The leader sends one more `HEAD` request to each endpoint every 3 s.
 
+**An endpoint that is down for all coordinators** prevents the handover, even if the leader alone has lost the other endpoints too. That was left as it is, by reading: a publish, a purge, the cleanup and the records of
+tables and servers all check every endpoint, so they would fail under a successor too. The handover follows three checks after the endpoint returns.
+
 **Test.** `BucketProbeTest.bucketIsReadableOnlyIfEveryEndpointAnswers`.

@@ -17,6 +17,8 @@ The first timeout needs only hedges that lost shortly before, which a busy machi
 
 On real processes, with a pause that made one lookup time out, the next three failed and the other ten succeeded.
 
+The unmodified `stress-11` then passed four of four runs on 96963290, with no failure among the 20 lookups of each.
+
 `congested-link` recovered in three of three runs, at 30% of its default size. The dip itself failed 0, 24 and 6 lookups, against 0, 1 and 0 in earlier runs on a shared machine.
 The model's dip fails the same share as before.
 

@@ -1,4 +1,4 @@
-# A short disk stall failed new lookups after 450 ms (fixed for busy clients)
+# A short disk stall failed new lookups after 450 ms (mostly fixed for busy clients)
 
 **Found by** a model testing lookups (`lookups2-1`). The client of 0.3.0 fails too.
 
@@ -16,3 +16,31 @@
 **Cost.** A busy client sends each such server one ping per 225 ms of silence. The model's dip and pause fail exactly as many lookups as before (one seed).
 
 **Tests.** `SharedStallTest.busyClientFailsNoLookupInADiskStall`. `sparseClientFailsNoLookupInADiskStall` is an expected failure.
+
+## A queued duplicate failed its lookup
+
+**Found by** a model that ran the report's script on 96963290. It still failed 606, 45, 0 and 26 lookups in four runs, all of them in the third or fourth stall.
+
+**Cause.** The model had no cache and only one stall. On real servers, earlier stalls shrink the send windows, and cached keys are answered during a stall, so other lookups count as lost and their duplicates wait at a full window.
+Once the replicas that such a lookup had not tried were unresponsive, it failed as having no replica, although its first attempt was in flight at a responsive server. While it waited, it also caused no ping.
+
+**Fix.** Such a lookup leaves the window and waits for its attempts, under the same rules as any other lookup in flight. The script then failed no lookup in six runs.
+
+These are the failed lookups of the model in 60 stalls after pauses, with a tenth of the keys cached:
+
+| Servers per zone, lookups a second | Before | With the fix | Also queueing no duplicate of a small lookup | Also pinging after a prompt answer |
+|---|---|---|---|---|
+| 1, 100 | 196 | 0 | 0 | 0 |
+| 1, 500 | 1,515 | 0 | 0 | 0 |
+| 3, 100 | 551 | 63 | 58 | 4 |
+| 3, 500 | 757 | 11 | 1 | 3 |
+
+Neither further rule was kept. The first gains little, and with a fiftieth of the keys cached the second failed 33 lookups at 500 a second, where the fix alone fails none.
+
+**Still open.** Each cached answer restarts the count of 32 lookups that a ping needs, so a client with a few hundred lookups a second can still lose some.
+
+**Cost.** If all servers are silent, such a lookup fails after about 790 ms, like others in flight, instead of 450 ms.
+
+**Tests.** `SharedStallTest.queuedDuplicateFailsNoLookupInADiskStall`. `cachedAnswersSuppressNoPingInADiskStall` is an expected failure.
+
+`congested-link`, at 30% of its default size on an overloaded machine, recovered in four of four runs. Its dip failed 604 to 4,642 lookups, against 1,232 and 4,697 without the fix, so it shows no difference.

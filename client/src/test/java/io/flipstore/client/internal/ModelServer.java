@@ -33,6 +33,9 @@ final class ModelServer {
   /** The share of the lookups that are never answered, as with a hung disk and a working cache. */
   double hungShare;
 
+  /** The share of the lookups that the cache answers without the disk. */
+  double cachedShare;
+
   /** The share of the replies that wait for a retransmission, and delay those behind them. */
   double lossShare;
 
@@ -69,6 +72,10 @@ final class ModelServer {
   }
 
   void admitRead(Queue<Read> connectionQueue, Read read, long maxWaitNanos) {
+    if (cachedShare > 0 && model.random.nextDouble() < cachedShare) {
+      read.answer().run();
+      return;
+    }
     int aheadCount =
         read.lane() == Lane.BATCH
             ? queuedCount

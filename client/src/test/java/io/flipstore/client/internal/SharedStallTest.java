@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lookups that start while the disks or processes of all servers are stalled. */
@@ -27,6 +28,19 @@ class SharedStallTest {
   @ExpectedToFail("A client with few lookups pings no server before 675 ms")
   void sparseClientFailsNoLookupInADiskStall() {
     assertNoFailureInDiskStall(/* serversPerZone= */ 3, /* lookupsPerSecond= */ 50);
+  }
+
+  /** The pause shrinks the windows, and cached answers cause duplicates that wait in them. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 500})
+  void queuedDuplicateFailsNoLookupInADiskStall(int lookupsPerSecond) {
+    assertNoFailureInDiskStallWithCache(/* serversPerZone= */ 1, lookupsPerSecond);
+  }
+
+  @Test
+  @ExpectedToFail("A client counts as sparse for 32 lookups after each cached answer")
+  void cachedAnswersSuppressNoPingInADiskStall() {
+    assertNoFailureInDiskStallWithCache(/* serversPerZone= */ 3, /* lookupsPerSecond= */ 100);
   }
 
   @Test
@@ -48,6 +62,24 @@ class SharedStallTest {
       model.servers.forEach(
           server -> server.diskBusyUntilNanos = model.nowNanos + 800 * MILLISECOND);
       assertThat(model.runLoad(lookupsPerSecond, 1, 3).errorShare()).isZero();
+    }
+  }
+
+  private static void assertNoFailureInDiskStallWithCache(
+      int serversPerZone, int lookupsPerSecond) {
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      QueueingModel model = createModel(serversPerZone, lookupsPerSecond, seed);
+      pauseServers(model, 1500);
+      runLookups(model, lookupsPerSecond, 4000);
+      for (int count = 0; count < 4; count++) {
+        for (ModelServer server : model.servers) {
+          server.cachedShare = 0.1;
+          server.diskBusyUntilNanos = model.nowNanos + 800 * MILLISECOND;
+        }
+        assertThat(runLookups(model, lookupsPerSecond, 3000))
+            .filteredOn(CompletableFuture::isCompletedExceptionally)
+            .isEmpty();
+      }
     }
   }
 

@@ -340,6 +340,11 @@ final class LookupSender {
     }
     Backend<KeyLookup> current = window.backend;
     Backend<KeyLookup> best = selectReplica(lookup, table, nowNanos);
+    if (best == null && lookup.inFlightCount > 0) {
+      // Only its duplicate waited here. The attempts in flight may still be answered.
+      sentLookups.startTimer(lookup, nowNanos);
+      return true;
+    }
     if (best == null || !current.endpoint.isUsable()) {
       routeLookup(lookup, table, nowNanos);
       return true;

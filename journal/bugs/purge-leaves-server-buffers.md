@@ -6,6 +6,14 @@
 
 **Cause.** Buffers are reused without being cleared.
 
-**Why it is open.** No fix was tried. Clearing the read slots would be small, but would erase only one of the copies. A reply also passes through the heap, Netty's pooled buffers and, with TLS, the TLS engine's. The pool has no way to clear its free memory, and the collector leaves old copies of the objects that it moves. Clearing each buffer at its release would add work to every lookup and still miss those. A restart of the server discards them all.
+**What was tried.** A server with a cache of 4 MiB downloaded 2,000 marked values of 332 bytes and served each twice. Three seconds after `drop` and `purge --wait`, its memory was searched for the marks, in one run for each variant.
+
+| Variant | Distinct values in native memory |
+|---|---|
+| Unchanged | 1,038 |
+| Each event loop clears its read slots, pooled keys and scratch buffers when a file closes | 1,058 |
+| Also, each download clears its buffers, and each reply buffer is cleared once it is sent | 681 |
+
+**Why it is open.** A third of the values remained with all buffers cleared that this load uses and the server owns. The other copies are presumably in the JDK's cached socket buffers, in memory that Netty freed when a buffer grew, and in the C allocator's free lists, none of which has an interface for clearing. The collector also leaves old copies of the objects that it moves, and TLS adds its own buffers. A partial erasure would add work to every reply and support no promise, so it was not kept. A restart of the server discards all copies.
 
 **Test.** `ReadPathFaultTest.closingFileErasesItsRecordsFromReadSlots` is expected to fail.

@@ -109,11 +109,7 @@ public final class DataDirectory {
   long initializeDirectory(MountTable mounts) throws IOException {
     if (Files.notExists(getIdentityFile())) {
       mounts.checkMounted(root.toAbsolutePath().normalize());
-      AtomicFiles.write(
-          getIdentityFile(),
-          Json.toBytes(
-              new StoredIdentity(
-                  FORMAT_VERSION, clusterId, serverId, new SecureRandom().nextLong())));
+      writeNewIdentity();
     }
     long diskId = readDiskId();
     copyIds = DirectoryOrigin.checkOrigin(this, diskId);
@@ -122,6 +118,12 @@ public final class DataDirectory {
     FilePermissions.restrictAccess(getTablesDirectory());
     FilePermissions.restrictAccess(root);
     return diskId;
+  }
+
+  /** Makes a copy a disk of its own. It gets no marker, because its original stays in service. */
+  void replaceDiskId() throws IOException {
+    writeNewIdentity();
+    DirectoryOrigin.recordOrigin(root, readDiskId(), List.of());
   }
 
   /** Returns the {@link DirectoryOrigin#copyIds} that {@link #initializeDirectory} has found. */
@@ -167,7 +169,7 @@ public final class DataDirectory {
     return getIdentityFile(root);
   }
 
-  private static Path getIdentityFile(Path root) {
+  static Path getIdentityFile(Path root) {
     return root.resolve("identity.json");
   }
 
@@ -413,6 +415,13 @@ public final class DataDirectory {
         build,
         "Directory %s was found corrupt or has lost files. Run fsck on its file system unless it has run since, delete the files that fsck has moved to lost+found"
             .formatted(directory.toAbsolutePath().normalize()));
+  }
+
+  private void writeNewIdentity() throws IOException {
+    long diskId = new SecureRandom().nextLong();
+    AtomicFiles.write(
+        getIdentityFile(),
+        Json.toBytes(new StoredIdentity(FORMAT_VERSION, clusterId, serverId, diskId)));
   }
 
   private StoredIdentity readIdentity() throws IOException {

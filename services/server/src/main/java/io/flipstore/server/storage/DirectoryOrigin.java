@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
  *     first; empty for the original
  */
 record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> copyIds) {
+  private static final String FILE_NAME = "origin.json";
+
   DirectoryOrigin {
     copyIds = List.copyOf(Objects.requireNonNullElse(copyIds, List.of()));
   }
@@ -35,10 +37,8 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
    */
   static List<Long> checkOrigin(DataDirectory directory, long diskId) throws IOException {
     Path root = directory.getRoot().toAbsolutePath().normalize();
-    Path file = root.resolve("origin.json");
-    BasicFileAttributes attributes =
-        Files.readAttributes(directory.getIdentityFile(), BasicFileAttributes.class);
-    long birthMillis = attributes.creationTime().toMillis();
+    Path file = root.resolve(FILE_NAME);
+    long birthMillis = readBirthMillis(root);
     DirectoryOrigin stored = readOrigin(file);
     List<Long> copyIds = new ArrayList<>();
     String source = null;
@@ -69,9 +69,23 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
         return copyIds;
       }
     }
-    long createdAtMillis = Math.max(birthMillis, attributes.lastModifiedTime().toMillis());
-    writeOrigin(file, new DirectoryOrigin(diskId, root, createdAtMillis, copyIds));
+    recordOrigin(root, diskId, copyIds);
     return copyIds;
+  }
+
+  /** Writes the origin of the directory at the absolute path {@code root}. */
+  static void recordOrigin(Path root, long diskId, List<Long> copyIds) throws IOException {
+    long modifiedAtMillis =
+        Files.getLastModifiedTime(DataDirectory.getIdentityFile(root)).toMillis();
+    long createdAtMillis = Math.max(readBirthMillis(root), modifiedAtMillis);
+    writeOrigin(
+        root.resolve(FILE_NAME), new DirectoryOrigin(diskId, root, createdAtMillis, copyIds));
+  }
+
+  static long readBirthMillis(Path root) throws IOException {
+    return Files.readAttributes(DataDirectory.getIdentityFile(root), BasicFileAttributes.class)
+        .creationTime()
+        .toMillis();
   }
 
   /**

@@ -39,11 +39,15 @@ public final class DiskRegistry {
   }
 
   private final Path dataDirectory;
+  private final @Nullable Long primaryDiskId;
+  private final List<Path> diskPaths;
   private volatile List<Entry> entries;
 
   /** {@code diskPaths} are the configured disks other than the data directory. */
   DiskRegistry(DataDirectory primary, List<Path> diskPaths) throws IOException {
     dataDirectory = primary.getRoot();
+    primaryDiskId = primary.findDiskId();
+    this.diskPaths = diskPaths;
     if (!Files.notExists(getFile(dataDirectory))) {
       entries = readEntries(dataDirectory);
       return;
@@ -119,6 +123,9 @@ public final class DiskRegistry {
         }
       }
     }
+    if (foundId != null && isDuplicate(path, foundId)) {
+      disk.replaceDiskId();
+    }
     long diskId = disk.initializeDirectory();
     putEntry(new Entry(path, diskId, mountPoint, false));
     return diskId;
@@ -127,6 +134,27 @@ public final class DiskRegistry {
   String describeRemedy(Path diskPath) {
     return "if it is erased or destroyed, run 'flipstore forget-disk %s --data-dir %s' on the server's host and restart the server"
         .formatted(diskPath, dataDirectory.toAbsolutePath());
+  }
+
+  /** Returns whether another directory in service has {@code diskId} too, after a copy. */
+  private boolean isDuplicate(Path path, long diskId) throws IOException {
+    List<Path> owners = new ArrayList<>();
+    if (Objects.equals(primaryDiskId, diskId)) {
+      owners.add(dataDirectory);
+    }
+    entries.stream()
+        .filter(entry -> Objects.equals(entry.diskId(), diskId) && !entry.path().equals(path))
+        .map(Entry::path)
+        .filter(diskPaths::contains)
+        .forEach(owners::add);
+    for (Path owner : owners) {
+      // Two paths to one directory have one birth time, even through different mounts.
+      if (Objects.equals(DataDirectory.findStoredDiskId(owner), diskId)
+          && DirectoryOrigin.readBirthMillis(owner) != DirectoryOrigin.readBirthMillis(path)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkReplacement(Entry recorded, @Nullable Long foundId, Path mountPoint)

@@ -114,7 +114,7 @@ class DirectoryOriginTest {
     return directory;
   }
 
-  private static void copyDirectory(String option, Path source, Path target) throws Exception {
+  static void copyDirectory(String option, Path source, Path target) throws Exception {
     // File times have the resolution of the kernel's tick.
     Thread.sleep(50);
     Process process =

@@ -11,13 +11,13 @@ final class DecommissionCommand extends ServerAdminCommand {
   @Option(
       names = "--disk-erased",
       description =
-          "State that its data directory is erased or destroyed. Until then, purges list it as pending.")
+          "State that its data directory and its directories in server.disks are erased or destroyed. Until then, purges list it as pending.")
   private boolean isDiskErased;
 
   @Option(
       names = "--previous-disks-erased",
       description =
-          "State only that the data directories that this id had before its current one are erased or destroyed. The server stays in the cluster.")
+          "State only that the data directories that this id had before its current one, and their directories in server.disks, are erased or destroyed. The server stays in the cluster.")
   private boolean arePreviousDisksErased;
 
   @Override
@@ -46,6 +46,6 @@ final class DecommissionCommand extends ServerAdminCommand {
                 + serverId
                 + (isDiskErased
                     ? ""
-                    : ". Stop it, erase its data directory, and repeat this command with --disk-erased"));
+                    : ". Stop it, erase its data directory and its directories in server.disks, and repeat this command with --disk-erased"));
   }
 }

@@ -278,7 +278,7 @@ public final class BuildRepository {
     store.put(
         BucketLayout.getAcceptedLossKey(table, version),
         "{\"format_version\": 1}\n".getBytes(UTF_8));
-    new EndpointMarkers(store).writeMarker(store.getEndpointIndex(recordKey));
+    new EndpointMarkers(store).acceptEndpointLoss(store.getEndpointIndex(recordKey));
   }
 
   public Optional<PublishRecord> readPublishRecord(String table, long version) throws IOException {

@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 public final class EndpointMarkers {
   private static final String MARKER_NAME = "marker";
   private static final String COMPLETION_NAME = "complete";
+  private static final String ACCEPTED_LOSS_KEY =
+      BucketLayout.ENDPOINTS_PREFIX + "accepted-loss.json";
   private static final byte[] CONTENT = "{\"format_version\": 1}\n".getBytes(UTF_8);
 
   private final BlobStore store;
@@ -50,9 +52,19 @@ public final class EndpointMarkers {
       throw new IOException("No endpoint of the bucket has lost its objects");
     }
     for (int index : indexes) {
-      writeMarker(index);
+      acceptEndpointLoss(index);
     }
     return indexes;
+  }
+
+  /** Returns whether an operator has ever accepted a loss of this bucket. */
+  public boolean hasAcceptedLoss() throws IOException {
+    return store.head(ACCEPTED_LOSS_KEY).isPresent();
+  }
+
+  void acceptEndpointLoss(int endpointIndex) throws IOException {
+    store.put(ACCEPTED_LOSS_KEY, CONTENT);
+    writeMarker(endpointIndex);
   }
 
   /** Requires that every endpoint has received a marker. */

@@ -111,6 +111,11 @@ public final class StateRestorer {
   private void readWitnesses(List<TableWitness> witnesses) {
     for (TableWitness witness : witnesses) {
       WitnessedTable table = new WitnessedTable(witness, routing, epochMillis);
+      if (table.inferDrop()) {
+        warnings.accept(
+            "Table %s counts as dropped, because the servers' routing lacks it and is newer than the bucket's records. Repeat any purge of it"
+                .formatted(table.name));
+      }
       witness.records().forEach(table::addRecord);
       tables.put(table.name, table);
     }

@@ -3,7 +3,9 @@ package io.flipstore.reconciler;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
+import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
@@ -66,6 +68,25 @@ final class WitnessedTable {
         addPublication(publication.withBuild(completeBuild(publication.build())));
       }
     }
+  }
+
+  /**
+   * Marks the history's versions as dropped if it has a live one that a newer routing lacks with
+   * all others, which only a drop causes. Returns whether the bucket lacked that drop.
+   */
+  boolean inferDrop() {
+    TableRouting routed = routing.tables().get(name);
+    if (getHistoryRevision() >= routing.revision()
+        || (routed != null && routed.hasPublishedVersion())
+        || storedVersions.values().stream()
+            .noneMatch(version ->
+                version.stage() == VersionState.ACTIVE
+                    && version.outcome() == SwapOutcome.LIVE
+                    && version.publication().version() > droppedVersion)) {
+      return false;
+    }
+    droppedVersion = Collections.max(storedVersions.keySet());
+    return true;
   }
 
   /** Adds the version of a publish record of any table in the dataset, unless it is known. */

@@ -139,6 +139,22 @@ class RestoredFactsScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void tableThatANewerRoutingLacksStaysDropped() {
+    swapToSmallBuild();
+    cluster.blobStore.isDown = true;
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(3_000);
+    cluster.blobStore.isDown = false;
+
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    assertThat(cluster.committedRouting.tables()).isEmpty();
+    assertThat(getTableStatus().isDropped()).isTrue();
+    assertThat(cluster.restoreWarnings).anyMatch(text -> text.contains("counts as dropped"));
+  }
+
+  @Test
   void requestWhoseEffectIsLostCanBeAppliedAgain() {
     swapToSmallBuild();
     Snapshot<TableRecord> unfrozenTable = cluster.blobStore.tableSnapshots.get(TABLE);

@@ -6,6 +6,7 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.reconciler.Reconciler;
+import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
@@ -60,8 +61,7 @@ public final class BucketCleaner {
       // A state that is older than the bucket's records does not know which builds are in use.
       isStateChecked = isStateChecked || tryStep(this::checkState);
       if (isStateChecked) {
-        isMarkerWritten =
-            isMarkerWritten || tryStep(() -> witness.writeMarker(loop.getCommittedZxid()));
+        isMarkerWritten = isMarkerWritten || tryStep(this::writeMarker);
         if (System.nanoTime() - nextScanNanos >= 0) {
           boolean isScanned = tryStep(() -> deleteUnpublishedBuilds(unpublishedRetention));
           nextScanNanos = System.nanoTime() + (isScanned ? scanInterval : shortDelay).toNanos();
@@ -80,6 +80,11 @@ public final class BucketCleaner {
     loop.checkRecordedVersions(recorded.tables());
   }
 
+  private Instant writeMarker() throws IOException {
+    witness.checkForLoss(loop.getCommittedState());
+    return witness.writeMarker(loop.getCommittedZxid());
+  }
+
   /** Runs {@code step}, and returns false after logging its failure. */
   private boolean tryStep(BucketStep step) {
     try {
@@ -94,7 +99,7 @@ public final class BucketCleaner {
   }
 
   void deleteUnpublishedBuilds(Duration retention) throws IOException {
-    Instant now = witness.writeMarker(loop.getCommittedZxid());
+    Instant now = writeMarker();
     BucketStep.runAllSteps(
         repository.listTables().stream()
             .<BucketStep>map(table -> () -> deleteUnpublishedBuilds(table, retention, now))
@@ -115,9 +120,23 @@ public final class BucketCleaner {
             build.lastModified().plus(retention).isBefore(now)
                 || (!newestBuilds.contains(build)
                     && build.lastModified().plus(MIN_AGE_FOR_COUNT_LIMIT).isBefore(now));
+    // A build whose manifest is on a lost endpoint looks unfinished.
+    witness.checkForLoss(loop.getCommittedState());
     deleter.deleteBuilds(
         table,
         builds,
-        build -> !build.isInProgress(now) && (!build.hasManifest() || isOld.test(build)));
+        build ->
+            !build.isInProgress(now)
+                && (!build.hasManifest() || isOld.test(build) || isPurged(table, build)));
+  }
+
+  /** A purged build can return with a backup of the bucket. */
+  private boolean isPurged(String table, StoredBuild build) {
+    return loop.getCommittedState().tables().stream()
+        .filter(known -> known.name().equals(table))
+        .flatMap(known -> known.versions().stream())
+        .anyMatch(version ->
+            version.publication().build().buildId().equals(build.buildId())
+                && version.flags().contains(VersionRecord.Flag.PURGED));
   }
 }

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  * newest records and all markers must exist.
  *
  * <p>A request can be retried across a restart of the store. So callers check after a write or a
- * deletion, and before they acknowledge it.
+ * deletion, and before they acknowledge it. They also check before a write that names a
+ * transaction, which would make a restore take an empty mount point for the bucket.
  */
 final class BucketLossDetector {
   /** The minimum number of checked records, and the limit on concurrent requests. */
@@ -82,12 +83,16 @@ final class BucketLossDetector {
     }
     Publication lost = newest.get(index);
     if (store.head(BucketLayout.getAcceptedLossKey(lost.table(), lost.version())).isEmpty()) {
-      throw new IOException(
-          ("The bucket has lost the publish record %s. Check that its disk is mounted and that"
-                  + " blob_store is unchanged. If the loss is permanent, run"
-                  + " 'flipstore coordinator accept-bucket-loss %s %d'")
-              .formatted(getKey(lost), lost.table(), lost.version()));
+      throw createRecordLossError(lost.table(), lost.version());
     }
+  }
+
+  static IOException createRecordLossError(String table, long version) {
+    return new IOException(
+        ("The bucket has lost the publish record %s. Check that its disk is mounted and that"
+                + " blob_store is unchanged. If the loss is permanent, run"
+                + " 'flipstore coordinator accept-bucket-loss %s %d'")
+            .formatted(BucketLayout.getPublishRecordKey(table, version), table, version));
   }
 
   /**

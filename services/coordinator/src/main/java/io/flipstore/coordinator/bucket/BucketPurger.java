@@ -66,6 +66,7 @@ public final class BucketPurger {
   }
 
   private PurgeResult deleteOldBuilds(String table) throws IOException {
+    witness.checkForLoss(loop.getCommittedState());
     deleter.deleteExpiredBuilds(table::equals);
     Instant now = witness.writeMarker(loop.getCommittedZxid());
     List<StoredBuild> builds = repository.listBuilds(table);
@@ -75,6 +76,8 @@ public final class BucketPurger {
     for (StoredBuild build : builds) {
       creationTimes.put(build.buildId(), repository.readCreationTime(table, build));
     }
+    // A build whose manifest is on a lost endpoint looks unfinished.
+    witness.checkForLoss(loop.getCommittedState());
     // An unpublished build that is newer than every served one is about to be published.
     PurgeCutoff cutoff =
         PurgeCutoff.computeCutoff(

@@ -13,10 +13,12 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.DropRecord;
+import io.flipstore.objectstore.EndpointMarkers;
 import io.flipstore.objectstore.RecordStore;
 import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.StateRestorer;
@@ -32,6 +34,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -120,12 +123,19 @@ public final class BucketWitness {
             .filter(table -> table.highestVersion() > 0)
             .map(TableWitness::table)
             .collect(Collectors.toSet());
-    boolean hasUnrecordedTable =
+    Optional<TableRouting> unrecordedTable =
         routing.tables().values().stream()
-            .anyMatch(table ->
-                !table.activeVersions().isEmpty() && !recordedTables.contains(table.name()));
-    if (highestZxid == 0 || hasUnrecordedTable) {
+            .filter(table ->
+                !table.activeVersions().isEmpty() && !recordedTables.contains(table.name()))
+            .findFirst();
+    if (highestZxid == 0 || unrecordedTable.isPresent()) {
       BucketLossDetector.checkMarkers(store, /* wereMarkersWritten= */ true);
+    }
+    // Coordinators without state may have taken the empty mount point for a new bucket.
+    if (unrecordedTable.isPresent() && !new EndpointMarkers(store).hasAcceptedLoss()) {
+      TableRouting table = unrecordedTable.get();
+      throw BucketLossDetector.createRecordLossError(
+          table.name(), Collections.max(table.activeVersions().values()));
     }
   }
 
@@ -181,6 +191,10 @@ public final class BucketWitness {
       settings.writeTable(commit, table);
     }
     writeServers(commit, FleetRecord.fromState(state));
+  }
+
+  boolean hasServerSnapshot(CommitId commit) throws IOException {
+    return serverSnapshots.hasSnapshot(commit);
   }
 
   void writeServers(CommitId commit, FleetRecord fleet) throws IOException {

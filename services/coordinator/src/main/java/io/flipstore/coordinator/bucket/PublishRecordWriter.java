@@ -54,6 +54,7 @@ public final class PublishRecordWriter implements LeaderLoop.CommitListener, Aut
         continue;
       }
       try {
+        bucket.checkForLoss(loop.getCommittedState());
         BuildId storedBuildId = bucket.writePublishRecord(record, zxid);
         bucket.checkForLoss(loop.getCommittedState());
         loop.runCommand(

@@ -55,6 +55,10 @@ final class SnapshotStore<T> {
     }
   }
 
+  boolean hasSnapshot(CommitId commit) throws IOException {
+    return store.head(getKey(commit)).isPresent();
+  }
+
   CommitId readNewestCommit() throws IOException {
     return listCommits().stream().findFirst().orElse(CommitId.NONE);
   }

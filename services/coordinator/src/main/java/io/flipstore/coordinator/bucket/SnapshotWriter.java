@@ -21,11 +21,15 @@ final class SnapshotWriter<T> {
   }
 
   private final WriteAction<T> action;
+  private final BucketFunction<CommitId, Boolean> presenceCheck;
   private final UnaryOperator<T> requestIdRemover;
   private final RepeatedErrorLog errorLog;
 
   /** Null while unknown: a write that has failed may still arrive. */
   private @Nullable T recordedValue;
+
+  /** The commit in the key of the snapshot that has {@link #recordedValue}. */
+  private @Nullable CommitId writtenCommit;
 
   private long recordedZxid;
   private boolean isWriting;
@@ -37,9 +41,13 @@ final class SnapshotWriter<T> {
    * without an effect matters only after a later change, whose snapshot has it.
    */
   SnapshotWriter(
-      WriteAction<T> action, UnaryOperator<T> requestIdRemover, RepeatedErrorLog errorLog) {
+      WriteAction<T> action,
+      BucketFunction<CommitId, Boolean> presenceCheck,
+      UnaryOperator<T> requestIdRemover,
+      RepeatedErrorLog errorLog) {
     this.requestIdRemover = requestIdRemover;
     this.action = action;
+    this.presenceCheck = presenceCheck;
     this.errorLog = errorLog;
   }
 
@@ -56,6 +64,7 @@ final class SnapshotWriter<T> {
     }
     isWriting = true;
     recordedValue = null;
+    writtenCommit = null;
     failure = null;
     Thread.ofVirtual().name("snapshot-write").start(() -> writeValue(commit, value));
   }
@@ -73,6 +82,31 @@ final class SnapshotWriter<T> {
   /** Lets the next {@link #offerValue} retry without a delay. */
   synchronized void clearFailure() {
     failure = null;
+  }
+
+  /** Makes the next {@link #offerValue} write if the bucket has lost the last snapshot. Blocks. */
+  void verifySnapshot() {
+    CommitId commit = findWrittenCommit();
+    try {
+      if (commit != null && !presenceCheck.apply(commit)) {
+        forgetSnapshot(commit);
+      }
+    } catch (IOException | RuntimeException e) {
+      errorLog.warn("Cannot check that the bucket still has a snapshot: " + Errors.describe(e));
+    }
+  }
+
+  private synchronized @Nullable CommitId findWrittenCommit() {
+    return writtenCommit;
+  }
+
+  private synchronized void forgetSnapshot(CommitId commit) {
+    if (commit.equals(writtenCommit)) {
+      errorLog.warn("The bucket has lost a snapshot, which will be written again");
+      writtenCommit = null;
+      recordedValue = null;
+      recordedZxid = 0;
+    }
   }
 
   private void writeValue(CommitId commit, T value) {
@@ -95,6 +129,7 @@ final class SnapshotWriter<T> {
     failureNanos = System.nanoTime();
     if (error == null) {
       recordedValue = requestIdRemover.apply(value);
+      writtenCommit = commit;
       recordedZxid = commit.zxid();
     }
   }

@@ -26,6 +26,9 @@ public final class TableRecorder {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration CONFIRMATION_POLL_INTERVAL = Duration.ofMillis(2);
 
+  private static final Duration VERIFICATION_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration VERIFICATION_TIMEOUT = Duration.ofMillis(500);
+
   /** Below the request timeout of {@code CoordinatorClient}, which repeats the request. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -48,13 +51,27 @@ public final class TableRecorder {
     this.loop = loop;
     this.witness = witness;
     serverWriter =
-        new SnapshotWriter<>(this::recordServers, FleetRecord::withoutRequestIds, errorLog);
+        new SnapshotWriter<>(
+            this::recordServers,
+            witness::hasServerSnapshot,
+            FleetRecord::withoutRequestIds,
+            errorLog);
   }
 
   public void runUntilTermEnds() {
+    Thread.ofVirtual().name("snapshot-verification").start(this::verifyUntilTermEnds);
     while (!loop.isEnded()) {
       startWrites();
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** A backup of the bucket can have every publish record, but older snapshots. */
+  private void verifyUntilTermEnds() {
+    while (!loop.isEnded()) {
+      LockSupport.parkNanos(VERIFICATION_INTERVAL.toNanos());
+      serverWriter.verifySnapshot();
+      writersByTable.values().forEach(SnapshotWriter::verifySnapshot);
     }
   }
 
@@ -84,6 +101,10 @@ public final class TableRecorder {
   private void waitUntilRecorded(SnapshotWriter<?> writer, long zxid, String failureSummary) {
     long startNanos = System.nanoTime();
     writer.clearFailure();
+    startWrites();
+    if (writer.isRecorded(zxid)) {
+      verifyWithTimeout(writer);
+    }
     for (startWrites(); !writer.isRecorded(zxid); startWrites()) {
       String failure = writer.findFailure();
       if (failure != null) {
@@ -102,6 +123,18 @@ public final class TableRecorder {
             .orElseGet(() -> new AdminException(AdminException.Code.UNAVAILABLE, failureSummary));
       }
       LockSupport.parkNanos(CONFIRMATION_POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** A command without an effect relies on an earlier write, also if the bucket does not answer. */
+  private static void verifyWithTimeout(SnapshotWriter<?> writer) {
+    try {
+      Thread.ofVirtual()
+          .name("snapshot-verification")
+          .start(writer::verifySnapshot)
+          .join(VERIFICATION_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -127,7 +160,12 @@ public final class TableRecorder {
   private SnapshotWriter<TableRecord> getWriter(String table) {
     return writersByTable.computeIfAbsent(
         table,
-        _ -> new SnapshotWriter<>(this::recordTable, TableRecord::withoutRequestIds, errorLog));
+        _ ->
+            new SnapshotWriter<>(
+                this::recordTable,
+                commit -> witness.settings.hasSnapshot(table, commit),
+                TableRecord::withoutRequestIds,
+                errorLog));
   }
 
   private void recordTable(CommitId commit, TableRecord table) throws IOException {

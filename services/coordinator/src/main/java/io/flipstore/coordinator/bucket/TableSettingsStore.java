@@ -91,6 +91,10 @@ final class TableSettingsStore {
         : new CommitId(Math.max(newest.zxid(), stored.value().zxid()), newest.revision());
   }
 
+  boolean hasSnapshot(String table, CommitId commit) throws IOException {
+    return getSnapshots(table).hasSnapshot(commit);
+  }
+
   void writeTable(CommitId commit, TableRecord table) throws IOException {
     TableSettings settings = TableSettings.fromRecord(table);
     getSnapshots(table.name())

@@ -211,6 +211,20 @@ class BucketCleanerTest {
   }
 
   @Test
+  void deletesPurgedBuildThatABackupHasReturned() throws IOException {
+    try (RunningLoop term = new RunningLoop(createStateWithExpiredVersion(writeBuild(1)))) {
+      BuildDeleter termDeleter = new BuildDeleter(term.loop, store);
+      term.loop.runCommand(reconciler -> reconciler.purgeTable(TABLE, /* isForced= */ true));
+      termDeleter.deleteExpiredBuilds(_ -> true);
+      writeBuild(1);
+
+      new BucketCleaner(term.loop, store, witness, termDeleter).deleteUnpublishedBuilds(RETENTION);
+    }
+
+    assertThat(listBuilds()).isEmpty();
+  }
+
+  @Test
   void purgeDeletesNothingUntilTheStateIsComparedWithTheBucket() throws IOException {
     BuildId buildId = writeBuild(1);
 

@@ -9,7 +9,8 @@
 **Fix and cost.** If that listing is empty, the store lists the bucket's uploads and filters them, at the cost of one request per deleted
 build. Against a real MinIO, the second listing returned the upload, but no longer after MinIO had restarted. It then lists
 an upload only for its exact key. So a builder writes an empty `FILE.upload` before each multipart upload, and the deletion of a build aborts the uploads
-of each such `FILE`. Builders and leaders of earlier releases do not. The rest
+of each such `FILE`. Against MinIO 2025-01-20 after a restart, a deletion left the part without that object, and removed it with it.
+Builders and leaders of earlier releases neither write nor read it. The rest
 of K45 is unchanged: a server's read and network buffers, the short delay before its cache is overwritten, and a killed builder's temporary
 files. No lookup can reach them, and the manual names them.
 

@@ -12,10 +12,9 @@ The sampler also divided its keys among all swapping tables, idle and unchanged 
 count toward the minimum. The sampler skips unchanged builds and divides its keys among the tables with lookups.
 
 A model testing this fix showed three gaps (`swaps2-1` to `swaps2-3`). A later zone was not waited for once an earlier one had passed, nor was a growing sample below 50 keys;
-one rule now applies to each zone. A batch always gave its first 32 keys; the sample is now uniform within each round, and has 256 keys after a pause in the traffic.
-A contiguous range at a random offset, which was tried first, rolled back a good build on a sorted batch, and polling defeated it (`swaps3-1`, `swaps3-2`).
+one rule now applies to each zone. A batch always gave its first 32 keys; [the sample](canary-sample-was-biased.md) now covers all requested keys.
 
 **Cost.** A table whose sample gives no verdict can wait up to the soak time and ten seconds after each flip.
 
 **Tests.** `CanaryScenarioTest.polledKeysOfAnEarlierZoneDoNotEndTheCheck`, `checkWaitsWhileTheHitsOfASlowSampleAccumulate`, `lookupsOfAllZonesCountTowardTheMinimum` `laterZoneIsJudgedAfterAnEarlierOneHasPassed` and `checkWaitsWhileFewKeysAmongManyLookupsAccumulate`.
-`CanarySamplerTest`, `KeySamplerTest` and `SampleWindowTest` test new code, so the reports' scripts are the evidence that the sampler failed before.
+`CanarySamplerTest` tests new code, so the reports' scripts are the evidence that the sampler failed before.

@@ -1,7 +1,6 @@
 package io.flipstore.server.canary;
 
 import io.flipstore.adminapi.heartbeat.CanaryReport;
-import io.flipstore.protocol.KeyHasher;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.TableRouting;
@@ -22,11 +21,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,29 +35,20 @@ public final class CanarySampler implements AutoCloseable {
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(200);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
 
-  /**
-   * Shared by the tables with lookups. It bounds the extra reads, and the weight of one large
-   * batch.
-   */
+  /** Shared by the tables with keys to probe. It bounds the extra reads. */
   private static final int KEYS_PER_ROUND = 32;
 
-  /** No results are reported until this many rounds after the first key, to outlast a burst. */
-  private static final int MIN_ROUND_COUNT = 10;
-
-  private static final int MAX_KEY_COUNT = 10_000;
-
   record VersionPair(String table, VersionRouting baseline, VersionRouting version) {}
-
-  /** {@code keyHashes} has each counted key, so that none counts twice. Only the loop uses it. */
-  private record Comparison(
-      CanaryReport report, int roundCount, Set<Long> keyHashes, SampleWindow window) {}
 
   private final ServingState state;
   private final LookupServer lookupServer;
   private final ServiceClient peerClient;
   private final ReplicaProber prober = new ReplicaProber(this::sendRequest);
   private final BackgroundLoop loop;
-  private volatile Map<VersionTraffic, Comparison> comparisons = Map.of();
+  private volatile Map<VersionTraffic, CanaryReport> reports = Map.of();
+
+  /** Only the loop uses it. */
+  private Map<VersionTraffic, KeyComparison> comparisons = Map.of();
 
   public CanarySampler(ServingState state, LookupServer lookupServer, ServiceClient peerClient) {
     this.state = state;
@@ -85,8 +73,7 @@ public final class CanarySampler implements AutoCloseable {
 
   /** Returns the results for the version that {@code traffic} belongs to, or null if none yet. */
   public @Nullable CanaryReport findReport(VersionTraffic traffic) {
-    Comparison comparison = comparisons.get(traffic);
-    return comparison == null || comparison.roundCount < MIN_ROUND_COUNT ? null : comparison.report;
+    return reports.get(traffic);
   }
 
   @Override
@@ -98,65 +85,73 @@ public final class CanarySampler implements AutoCloseable {
     ServerAssignment assignment = state.getView().assignment();
     ServerInfo self = assignment.getSelf();
     List<VersionPair> pairs = findPairs(assignment.getRouting());
+    discardUnusedSamples(assignment.getRouting(), pairs);
     if (self == null || pairs.isEmpty()) {
       comparisons = Map.of();
+      reports = Map.of();
       return IDLE_INTERVAL;
     }
     int busyCount =
         Math.toIntExact(
             pairs.stream()
                 .map(pair -> getTraffic(pair.table, pair.version))
-                .filter(this::hasNewLookups)
+                .filter(this::hasWork)
                 .count());
     int sharedKeyCount = Math.ceilDiv(KEYS_PER_ROUND, Math.max(1, busyCount));
-    Map<VersionTraffic, Comparison> next = new HashMap<>();
+    Map<VersionTraffic, KeyComparison> nextComparisons = new HashMap<>();
+    Map<VersionTraffic, CanaryReport> nextReports = new HashMap<>();
     for (VersionPair pair : pairs) {
       VersionTraffic traffic = getTraffic(pair.table, pair.version);
-      Comparison previous = comparisons.get(traffic);
-      if (previous == null || previous.report.baselineVersion() != pair.baseline.version()) {
-        previous =
-            new Comparison(
-                CanaryReport.createEmpty(pair.baseline.version()),
-                0,
-                new HashSet<>(),
-                new SampleWindow());
+      KeyComparison comparison = comparisons.get(traffic);
+      if (comparison == null || comparison.getBaselineVersion() != pair.baseline.version()) {
+        comparison = new KeyComparison(pair.baseline.version());
       }
-      CanaryReport report = previous.report;
-      Set<Long> keyHashes = previous.keyHashes;
-      KeyHasher hasher = new KeyHasher(pair.version.hashSeed());
-      SampleWindow window = previous.window;
-      window.recordRound(
-          traffic.getLookupCount() + getTraffic(pair.table, pair.baseline).getLookupCount());
-      List<byte[]> keys =
-          traffic.requestedKeys.takeUniformSample(
-              keyHashes.size() < MAX_KEY_COUNT ? window.getKeyCount(sharedKeyCount) : 0);
-
-      keys.removeIf(key -> keyHashes.contains(hasher.hashKey(key)));
-      report =
-          report.addCounts(
-              compareVersions(
-                  assignment.getRouting(),
-                  self,
-                  pair,
-                  keys,
-                  key -> keyHashes.add(hasher.hashKey(key)),
-                  traffic.getLookupCount() - report.lookupCount()));
-      next.put(
-          traffic,
-          new Comparison(
-              report, report.keyCount() == 0 ? 0 : previous.roundCount + 1, keyHashes, window));
+      if (comparison.isComplete()) {
+        traffic.discardRequestedKeys();
+      } else {
+        comparison.runRound(
+            traffic.getRequestedKeys(),
+            traffic.getLookupCount(),
+            sharedKeyCount,
+            keys -> compareVersions(assignment.getRouting(), self, pair, keys));
+      }
+      nextComparisons.put(traffic, comparison);
+      CanaryReport report = comparison.findReport();
+      if (report != null) {
+        nextReports.put(traffic, report);
+      }
     }
-    comparisons = next;
+    comparisons = nextComparisons;
+    reports = nextReports;
     return ROUND_INTERVAL;
+  }
+
+  /**
+   * A version that is still downloading keeps its sample, so that it includes its first lookups.
+   */
+  private void discardUnusedSamples(Routing routing, List<VersionPair> pairs) {
+    for (TableRouting table : routing.tables().values()) {
+      for (VersionRouting version : table.versions()) {
+        if (version.phase() != VersionPhase.DOWNLOADING
+            && pairs.stream()
+                .noneMatch(pair ->
+                    pair.table.equals(table.name())
+                        && pair.version.version() == version.version())) {
+          getTraffic(table.name(), version).discardRequestedKeys();
+        }
+      }
+    }
   }
 
   private VersionTraffic getTraffic(String table, VersionRouting version) {
     return lookupServer.getTraffic(table, version.version(), version.buildId());
   }
 
-  private boolean hasNewLookups(VersionTraffic traffic) {
-    Comparison previous = comparisons.get(traffic);
-    return traffic.getLookupCount() > (previous == null ? 0 : previous.report.lookupCount());
+  private boolean hasWork(VersionTraffic traffic) {
+    KeyComparison comparison = comparisons.get(traffic);
+    return comparison == null
+        ? traffic.getLookupCount() > 0
+        : comparison.hasWork(traffic.getLookupCount());
   }
 
   /** Returns the two newest activated versions of each table, if their builds differ. */
@@ -177,34 +172,15 @@ public final class CanarySampler implements AutoCloseable {
     return pairs;
   }
 
-  private CanaryReport compareVersions(
-      Routing routing,
-      ServerInfo self,
-      VersionPair pair,
-      List<byte[]> keys,
-      Predicate<byte[]> isFirstResult,
-      long lookupCount) {
+  private List<KeyComparison.KeyResult> compareVersions(
+      Routing routing, ServerInfo self, VersionPair pair, List<byte[]> keys) {
     List<ProbeResult> baselineResults =
         prober.probeKeys(routing, self, pair.table, pair.baseline, keys);
     List<ProbeResult> results = prober.probeKeys(routing, self, pair.table, pair.version, keys);
-    int keyCount = 0;
-    int baselineHitCount = 0;
-    int hitCount = 0;
-    int errorCount = 0;
-    for (int index = 0; index < keys.size(); index++) {
-      ProbeResult baselineResult = baselineResults.get(index);
-      ProbeResult result = results.get(index);
-      if (baselineResult.isAnswer()
-          && result != ProbeResult.NOT_HELD
-          && isFirstResult.test(keys.get(index))) {
-        keyCount++;
-        baselineHitCount += baselineResult == ProbeResult.PRESENT && result.isAnswer() ? 1 : 0;
-        hitCount += result == ProbeResult.PRESENT ? 1 : 0;
-        errorCount += result == ProbeResult.FAILED ? 1 : 0;
-      }
-    }
-    return new CanaryReport(
-        pair.baseline.version(), lookupCount, keyCount, baselineHitCount, hitCount, errorCount);
+    return IntStream.range(0, keys.size())
+        .mapToObj(
+            index -> new KeyComparison.KeyResult(baselineResults.get(index), results.get(index)))
+        .toList();
   }
 
   private List<ProbeResult> sendRequest(ServerInfo server, ProbeRequest request)

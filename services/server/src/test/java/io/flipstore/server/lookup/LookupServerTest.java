@@ -144,16 +144,17 @@ class LookupServerTest {
   }
 
   @Test
-  void samplesOnlyTheRequestedNumberOfKeys() throws IOException {
+  void samplesRequestedKeysUntilTheSampleIsDiscarded() throws IOException {
     VersionTraffic traffic = server.getTraffic("table", 1, BUILD_ID);
-    lookUpKey("key-1");
-    assertThat(traffic.requestedKeys.takeSample(2)).isEmpty();
-    for (String key : List.of("key-1", "absent", "key-3")) {
+    for (String key : List.of("key-1", "absent", "key-1")) {
       lookUpKey(key);
     }
-    assertThat(traffic.requestedKeys.takeSample(0))
+    assertThat(traffic.getRequestedKeys().getKeysByHash().values())
         .map(key -> new String(key, UTF_8))
-        .containsExactly("key-1", "absent");
+        .containsExactlyInAnyOrder("key-1", "absent");
+    traffic.discardRequestedKeys();
+    lookUpKey("key-3");
+    assertThat(traffic.getRequestedKeys().getKeysByHash()).isEmpty();
   }
 
   @Test

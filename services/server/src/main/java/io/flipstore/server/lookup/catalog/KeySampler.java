@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class KeySampler {
   private final AtomicInteger remainingCount = new AtomicInteger();
   private final Queue<byte[]> sampledKeys = new ConcurrentLinkedQueue<>();
-  private volatile KeyReservoir reservoir = new KeyReservoir(0);
 
   /** Returns the keys sampled since the last call, and samples the next {@code nextKeyCount}. */
   public List<byte[]> takeSample(int nextKeyCount) {
@@ -25,18 +24,7 @@ public final class KeySampler {
     return keys;
   }
 
-  /**
-   * Like {@link #takeSample}, but each key until the next call has the same chance. One consumer
-   * only.
-   */
-  public List<byte[]> takeUniformSample(int nextKeyCount) {
-    KeyReservoir previous = reservoir;
-    reservoir = new KeyReservoir(nextKeyCount);
-    return previous.getKeys();
-  }
-
   void offerKey(byte[] key, int keyOffset, int keyLength) {
-    reservoir.offerKey(key, keyOffset, keyLength);
     if (remainingCount.get() > 0 && remainingCount.getAndDecrement() > 0) {
       sampledKeys.add(Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength));
     }

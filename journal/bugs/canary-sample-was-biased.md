@@ -1,0 +1,18 @@
+# The canary check judged a biased sample of the requested keys
+
+**Found by** two models testing swaps (`swaps3-1`, `swaps3-2`, `core4-1` to `core4-3`), and a model reading the sampler (`lead-1`).
+
+**How it showed.** Without any fault, a good build was rolled back when the start of a sorted scan, or 3% of single lookups beside batches, had expired keys. A build without hits went live when a health check
+ran beside a batch every three seconds.
+
+**Cause.** Each round of 50 ms gave at most 32 keys, however many lookups it had, and the rest were forgotten. So a key's chance depended on the traffic around it.
+Three repairs within a round failed: a range at a random offset, a reservoir, and a larger reservoir after a pause or under light traffic.
+
+**Fix.** One sample covers the whole check. From a version's first lookup, a server keeps the distinct keys with the lowest hashes, under a random seed. It probes them in hash order at the same 32 keys per round,
+and reports only the keys before the first unprobed one. That prefix is a uniform sample of all distinct keys, and a rare batch is worked through in the rounds after it.
+The leader adds the servers' reports without weights, so a server reports a large batch only after ten rounds; its first 32 keys had been outweighed by another server's older report.
+
+**Cost.** Until the previous version retires, each lookup hashes its key once more, and a table holds up to 2 MiB of keys. One large batch of removed keys now has the weight of its keys, so it can fail the check of a table with little other traffic.
+
+**Tests.** `CanaryTest.batchesWithFewHitsAreJudgedBesidePolledKeys` fails without the fix. `KeyComparisonTest` has the other traffic patterns.
+`LookupServerTest.samplesRequestedKeysUntilTheSampleIsDiscarded` replaces the test of the sample that was removed.

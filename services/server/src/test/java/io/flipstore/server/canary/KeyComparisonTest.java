@@ -1,0 +1,135 @@
+package io.flipstore.server.canary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.server.lookup.cache.ProbeResult;
+import io.flipstore.server.lookup.catalog.DistinctKeySample;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** The hash seed is random. Each tolerance is above seven standard deviations. */
+class KeyComparisonTest {
+  private static final int KEYS_PER_ROUND = 32;
+
+  private final DistinctKeySample sample = new DistinctKeySample();
+  private final KeyComparison comparison = new KeyComparison(1);
+  private long lookupCount;
+
+  @Test
+  void startOfASortedScanHasNoExtraWeight() {
+    for (int round = 0; round < 60; round++) {
+      if (round % 30 < 10) {
+        requestKeys(round % 30 * 500, 500);
+      }
+      runRound(key -> key < 1_000 ? ProbeResult.ABSENT : ProbeResult.PRESENT);
+    }
+
+    assertThat(getHitRate()).isCloseTo(0.8, within(0.1));
+  }
+
+  @Test
+  void singleLookupsHaveNoExtraWeightBesideABatch() {
+    for (int round = 0; round < 60; round++) {
+      requestKeys(10_000 + 8 * round, 8);
+      if (round == 30) {
+        requestKeys(0, 5_000);
+      }
+      runRound(key -> key >= 10_000 ? ProbeResult.ABSENT : ProbeResult.PRESENT);
+    }
+
+    assertThat(getHitRate()).isCloseTo(5_000.0 / 5_480, within(0.08));
+  }
+
+  @Test
+  void probesEveryKeyOfARareBatchBesideAPolledKey() {
+    requestKeys(0, 400);
+    for (int round = 0; round < 13; round++) {
+      requestKeys(0, 1);
+      runRound(_ -> ProbeResult.ABSENT);
+    }
+
+    assertThat(comparison.findReport()).isEqualTo(new CanaryReport(1, 413, 400, 400, 0, 0));
+    assertThat(comparison.hasWork(lookupCount)).isFalse();
+  }
+
+  @Test
+  void reportsALargeBatchOnlyWithManyOfItsKeys() {
+    requestKeys(0, 60);
+    for (int round = 0; round < 10; round++) {
+      runRound(_ -> ProbeResult.ABSENT);
+    }
+    requestKeys(60, 5_000);
+    for (int round = 0; round < 10; round++) {
+      assertThat(comparison.findReport()).isEqualTo(new CanaryReport(1, 60, 60, 60, 0, 0));
+      runRound(_ -> ProbeResult.PRESENT);
+    }
+
+    assertThat(comparison.findReport().hitCount()).isEqualTo(320);
+  }
+
+  @Test
+  void sampleGrowsUnderTrafficThatOverflowsItsMemory() {
+    for (int round = 0; round < 60; round++) {
+      requestKeys(5_000 * round, 5_000);
+      runRound(key -> key < 150_000 ? ProbeResult.ABSENT : ProbeResult.PRESENT);
+    }
+
+    assertThat(sample.getKeysByHash()).hasSize(8_192);
+    assertThat(comparison.findReport().keyCount()).isGreaterThan(700);
+    assertThat(getHitRate()).isCloseTo(0.5, within(0.14));
+  }
+
+  @Test
+  void keysWithoutAResultBlockNoOthersAndAreProbedAgain() {
+    requestKeys(0, 200);
+    for (int round = 0; round < 15; round++) {
+      runRound(key -> key < 100 ? ProbeResult.NOT_HELD : ProbeResult.PRESENT);
+    }
+    assertThat(comparison.findReport()).isEqualTo(new CanaryReport(1, 200, 100, 100, 100, 0));
+
+    for (int round = 0; round < 20; round++) {
+      runRound(_ -> ProbeResult.FAILED);
+    }
+    assertThat(comparison.findReport()).isEqualTo(new CanaryReport(1, 200, 200, 100, 100, 100));
+  }
+
+  @Test
+  void longKeysShrinkTheSample() {
+    for (int key = 0; key < 2_000; key++) {
+      sample.offerKey(ByteBuffer.allocate(4_096).putInt(key).array(), 0, 4_096);
+    }
+
+    assertThat(sample.getKeysByHash()).hasSize(512);
+  }
+
+  private void requestKeys(int firstKey, int keyCount) {
+    for (int key = firstKey; key < firstKey + keyCount; key++) {
+      sample.offerKey(ByteBuffer.allocate(Integer.BYTES).putInt(key).array(), 0, Integer.BYTES);
+    }
+    lookupCount += keyCount;
+  }
+
+  /** The baseline has every key. */
+  private void runRound(IntFunction<ProbeResult> newVersion) {
+    comparison.runRound(
+        sample,
+        lookupCount,
+        KEYS_PER_ROUND,
+        keys -> {
+          assertThat(keys).hasSizeLessThanOrEqualTo(KEYS_PER_ROUND);
+          return keys.stream()
+              .map(key ->
+                  new KeyComparison.KeyResult(
+                      ProbeResult.PRESENT, newVersion.apply(ByteBuffer.wrap(key).getInt())))
+              .toList();
+        });
+  }
+
+  private double getHitRate() {
+    CanaryReport report = comparison.findReport();
+    return (double) report.hitCount() / report.baselineHitCount();
+  }
+}

@@ -16,6 +16,8 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -23,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The PEM files of the {@code tls} section. Clients need only {@code caFile}. */
 public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable Path keyFile) {
+  private static final Pattern KEY_BLOCK =
+      Pattern.compile(
+          "-+BEGIN\\s[^-]*PRIVATE\\s+KEY[^-]*-+[^-]*-+END\\s[^-]*-+", Pattern.CASE_INSENSITIVE);
+
   /**
    * The contents of the files at one time.
    *
@@ -33,7 +39,8 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
   public Contents readContents() {
     try {
       return new Contents(
-          readText(caFile), readText(requireKeyFile()) + "\n" + readText(requireCertificateFile()));
+          readText(caFile),
+          readKeyBlock(requireKeyFile()) + "\n" + readText(requireCertificateFile()));
     } catch (IOException e) {
       throw new ConfigurationException("Invalid tls settings: " + Errors.describe(e), e);
     }
@@ -120,6 +127,15 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
     } catch (GeneralSecurityException e) {
       return false; // Successive CAs often have the same name.
     }
+  }
+
+  /** Omits any certificate in {@code file}, which would precede the chain in the identity. */
+  private static String readKeyBlock(Path file) throws IOException {
+    Matcher block = KEY_BLOCK.matcher(readText(file));
+    if (!block.find()) {
+      throw new IOException(file + " contains no unencrypted PKCS #8 key in PEM format");
+    }
+    return block.group();
   }
 
   /** Text outside the PEM blocks may have any encoding. */

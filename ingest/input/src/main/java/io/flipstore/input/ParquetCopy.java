@@ -13,17 +13,43 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.io.output.ProxyOutputStream;
 
 /** A temporary Parquet file. It is unlinked once it is open, so a killed build leaves nothing. */
-record ParquetCopy(String name, FileChannel channel) implements dev.hardwood.InputFile {
+record ParquetCopy(String name, Path directory, FileChannel channel)
+    implements dev.hardwood.InputFile {
   static ParquetCopy createFile(String name, Path directory) throws IOException {
-    Path path = Files.createTempFile(directory, "flipstore-", ".parquet");
-    return new ParquetCopy(name, FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
+    try {
+      Path path = Files.createTempFile(directory, "flipstore-", ".parquet");
+      return new ParquetCopy(name, directory, FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
+    } catch (IOException e) {
+      throw describeWriteFailure(name, directory, e);
+    }
   }
 
   /** The caller flushes the stream, and does not close it. */
   OutputStream openOutput() {
-    return new BufferedOutputStream(Channels.newOutputStream(channel));
+    return new BufferedOutputStream(
+        new ProxyOutputStream(Channels.newOutputStream(channel)) {
+          @Override
+          protected void handleIOException(IOException failure) throws IOException {
+            throw describeWriteFailure(name, directory, failure);
+          }
+        });
+  }
+
+  /** Any other type of exception would be reported as a failure to read the input. */
+  private static InputException describeWriteFailure(
+      String name, Path directory, IOException failure) {
+    return new InputException(
+        "Cannot write the temporary, uncompressed copy of "
+            + name
+            + " in "
+            + directory
+            + ": "
+            + failure.getMessage()
+            + ". Select another directory with --temp-dir",
+        failure);
   }
 
   @Override

@@ -31,6 +31,9 @@ public interface BlobStore extends AutoCloseable {
     return this;
   }
 
+  /** Makes later reads and listings retry transient errors for minutes. For a long job's input. */
+  default void enableLongRetries() {}
+
   void put(String key, byte[] content) throws IOException;
 
   /** As {@link #put}, but retries transient errors for minutes. For the result of a long job. */

@@ -43,6 +43,11 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
+  public void enableLongRetries() {
+    bucket.enableLongRetries();
+  }
+
+  @Override
   public void put(String key, byte[] content) throws IOException {
     bucket
         .locateObject(key)

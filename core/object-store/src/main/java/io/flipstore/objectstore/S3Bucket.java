@@ -40,6 +40,7 @@ final class S3Bucket implements AutoCloseable {
   private final String prefix;
   private final List<String> endpoints;
   private final S3Client client;
+  private volatile boolean hasLongRetries;
 
   S3Bucket(BlobStoreSettings settings) throws IOException {
     this(settings, 0);
@@ -64,6 +65,10 @@ final class S3Bucket implements AutoCloseable {
     prefix = trimmedPrefix.isEmpty() ? "" : trimmedPrefix + "/";
     endpoints = settings.endpoints();
     client = S3ClientFactory.createClient(settings, receiveBufferBytes);
+  }
+
+  void enableLongRetries() {
+    hasLongRetries = true;
   }
 
   S3Location locateObject(String key) {
@@ -130,7 +135,7 @@ final class S3Bucket implements AutoCloseable {
   }
 
   private S3Location createLocation(@Nullable String endpoint, String key) {
-    return new S3Location(client, endpoint, name, prefix + key);
+    return new S3Location(client, endpoint, name, prefix + key, hasLongRetries);
   }
 
   @Override

@@ -55,7 +55,11 @@ final class S3Download extends BlobDownload {
             .range(
                 "bytes=" + offset + "-" + (isOpenEnded ? "" : Long.toString(offset + length - 1)))
             .overrideConfiguration(
-                location.createOverrides().toBuilder().apiCallTimeout(progressTimeout).build())
+                location.hasLongRetriesByDefault()
+                    ? location.createOverrides()
+                    : location.createOverrides().toBuilder()
+                        .apiCallTimeout(progressTimeout)
+                        .build())
             .build();
     ResponseInputStream<GetObjectResponse> body =
         location.sendRequest("read", client -> client.getObject(request));

@@ -25,8 +25,14 @@ import software.amazon.awssdk.services.s3.model.PutObjectResponse;
  * The target of a request: a full object key or key prefix on one server.
  *
  * @param endpoint null for AWS
+ * @param hasLongRetriesByDefault whether {@link #createOverrides()} selects long retries
  */
-record S3Location(S3Client client, @Nullable String endpoint, String bucket, String key) {
+record S3Location(
+    S3Client client,
+    @Nullable String endpoint,
+    String bucket,
+    String key,
+    boolean hasLongRetriesByDefault) {
   private static final Duration BASE_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024;
   // A long build should outlast an outage of the store. The later delays average 10 s.
@@ -55,7 +61,7 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
   }
 
   AwsRequestOverrideConfiguration createOverrides() {
-    return createOverrides(0, /* hasLongRetries= */ false);
+    return createOverrides(0, hasLongRetriesByDefault);
   }
 
   /** Selects the server, and bounds each attempt because a socket write has no timeout. */
@@ -120,7 +126,7 @@ record S3Location(S3Client client, @Nullable String endpoint, String bucket, Str
   }
 
   S3Location withKey(String fullKey) {
-    return new S3Location(client, endpoint, bucket, fullKey);
+    return new S3Location(client, endpoint, bucket, fullKey, hasLongRetriesByDefault);
   }
 
   @Override

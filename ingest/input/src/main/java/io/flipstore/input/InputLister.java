@@ -76,6 +76,8 @@ final class InputLister implements AutoCloseable {
         allFiles.keySet().stream().map(InputFile::name).collect(Collectors.toSet());
     ExportMetadata.findNamedMetadata(namedFiles.keySet(), allPaths, createOpener(namedFiles))
         .forEach(path -> allFiles.remove(namedFiles.get(path)));
+    // Not before the first listing, which must report a wrong endpoint at once.
+    storesByBucket.values().forEach(BlobStore::enableLongRetries);
     return allFiles;
   }
 

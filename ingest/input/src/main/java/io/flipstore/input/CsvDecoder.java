@@ -22,6 +22,7 @@ final class CsvDecoder extends TextDecoder {
   private volatile @Nullable TotalsRow totalsRow;
   private boolean hasTrailingDelimiter;
   private @Nullable RepeatedHeader repeatedHeader;
+  private SqlClientLines sqlClientLines;
   private volatile ColumnType columnType = ColumnType.UNKNOWN;
 
   CsvDecoder(FileContent content, InputSettings settings, CsvSyntax syntax, BufferPool buffers)
@@ -32,6 +33,7 @@ final class CsvDecoder extends TextDecoder {
     this.buffers = buffers;
     file = content.getFile();
     hasHeaderRow = settings.csv().columnNames().isEmpty();
+    sqlClientLines = new SqlClientLines(settings.skippedLineCount() + 1L, List.of());
     if (settings.csv().replacesHeader()) {
       readHeader();
     }
@@ -86,7 +88,10 @@ final class CsvDecoder extends TextDecoder {
       String problem =
           repeatedHeader != null && repeatedHeader.matchesRow(tokenizer, keyIndex)
               ? RepeatedHeader.PROBLEM
-              : parser.parseRow();
+              : sqlClientLines.findProblem(tokenizer);
+      if (problem == null) {
+        problem = parser.parseRow();
+      }
       if (problem == null) {
         output.emitRow(tokenizer.getLine());
         if (totals != null) {
@@ -149,7 +154,11 @@ final class CsvDecoder extends TextDecoder {
         List<String> names = tokenizer.getFieldStrings();
         CsvHeaderChecks.checkDialect(new Header(getFileName(), names, ""), settings.csv(), syntax);
         repeatedHeader = settings.csv().allowsHeaderRows() ? null : new RepeatedHeader(tokenizer);
-        pushBackSplit(tokenizer.getRemainder());
+        TextSplit remainder = tokenizer.getRemainder();
+        sqlClientLines =
+            new SqlClientLines(
+                remainder.firstLine(), settings.csv().allowsHeaderRows() ? List.of() : names);
+        pushBackSplit(remainder);
         return new Header(
             getFileName(), names.stream().map(String::strip).toList(), CsvHeaderChecks.HINT);
       }

@@ -103,6 +103,10 @@ final class CsvTokenizer {
             expected.length);
   }
 
+  boolean startsWith(int index, char asciiCharacter) {
+    return !isFieldEmpty(index) && text[fieldStarts[index]] == asciiCharacter;
+  }
+
   boolean containsDelimiter(int index) {
     int fieldEnd = fieldStarts[index] + fieldLengths[index];
     return ByteSearch.findByte(syntax.delimiter(), text, fieldStarts[index], fieldEnd) < fieldEnd;

@@ -10,6 +10,16 @@ import java.nio.charset.CharsetDecoder;
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record TextSplit(byte[] text, int start, int end, long firstLine) {
   private static final int DECODE_BUFFER_CHARACTERS = 4096;
+  private static final byte CTRL_Z = 0x1a;
+
+  /** Removes the Ctrl-Z that DOS tools append, if it is the whole last line of this last split. */
+  TextSplit removeEndOfFileMarker() {
+    boolean hasMarker =
+        end > start
+            && text[end - 1] == CTRL_Z
+            && (end - 1 == start || text[end - 2] == '\n' || text[end - 2] == '\r');
+    return hasMarker ? new TextSplit(text, start, end - 1, firstLine) : this;
+  }
 
   void checkUtf8(String fileName) throws InputException {
     CharsetDecoder decoder = UTF_8.newDecoder();

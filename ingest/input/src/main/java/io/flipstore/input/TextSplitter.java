@@ -134,7 +134,7 @@ final class TextSplitter {
     if (isLast) {
       TextSplit lastSplit = prependRecord(previousHandoff.join(), buffer, length);
       ZeroFill.checkLastSplit(file.name(), lastSplit);
-      return lastSplit;
+      return lastSplit.removeEndOfFileMarker();
     }
     int firstLineBreak = Lines.findLineBreak(buffer, HEADROOM_BYTES, bufferEnd);
     int assumedStart = Lines.skipLineBreak(buffer, firstLineBreak, bufferEnd);

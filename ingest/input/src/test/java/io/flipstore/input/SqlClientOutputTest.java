@@ -1,0 +1,102 @@
+package io.flipstore.input;
+
+import static io.flipstore.input.Inputs.assertRefused;
+import static io.flipstore.input.Inputs.readPairs;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests the lines that SQL clients and DOS tools add to the rows of a file. */
+class SqlClientOutputTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\r\n---,-----\r\na,1\r\n",
+        "key,value\n----------,----------\na,1\n",
+        "key\n---\na\n",
+        " key \n-----\n a\n"
+      })
+  void refusesHeaderUnderline(String text) throws Exception {
+    assertRefused(writeFile(text), ":2: the row underlines the header", "--skip-lines");
+  }
+
+  @Test
+  void readsUnderlinedFileWithNamedColumns() throws Exception {
+    Path file = writeFile("key,value\n---,-----\na,1\n");
+
+    assertThat(readPairs(file, createSettings(2, "key", "value"))).containsExactly("a=1");
+    assertThat(readPairs(file, createSettings(1, "key", "value"))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\n-,-\na,1\n",
+        "key,value\n---,O\na,1\n",
+        "key,value\n---,\na,1\n",
+        "key,value\n\"---\",\"-----\"\na,1\n",
+        "key,value\na,1\n---,-----\n",
+        "key\n--\na\n",
+        "key\n-----\na\n",
+        "key\na\n(2 rows)\n",
+        "key\na\n\"(1 row)\"\n",
+        "key,value\na,1\n(1 row),2\n"
+      })
+  void keepsSimilarRows(String text) throws Exception {
+    assertThat(readPairs(writeFile(text))).hasSize(2);
+  }
+
+  @Test
+  void keepsSingleDashesBelowOneLetterNames() throws Exception {
+    assertThat(readPairs(writeFile("k,v\n-,-\n"), Inputs.selectColumns("k")))
+        .containsExactly("-=-");
+  }
+
+  @Test
+  void refusesRowCountInSingleColumn() throws Exception {
+    assertRefused(writeFile("key\na\n(1 row)\n"), ":3: the row is a SQL client's row count");
+    assertRefused(writeFile("key\n(0 rows)\n"), ":2: the row is a SQL client's row count");
+    assertRefused(writeFile("key\n" + "a\n".repeat(900) + "(900 rows)\n"), ":902:");
+    assertRefused(
+        writeFile("key\r\n---\r\na\r\nb\r\n\r\n(2 rows affected)\r\n"),
+        createSettings(2, "key"),
+        ":6: the row is a SQL client's row count");
+  }
+
+  @Test
+  void ignoresCtrlZOnLastLineAtEverySplitOffset() throws Exception {
+    for (int length = Inputs.SPLIT_BYTES - 12; length <= Inputs.SPLIT_BYTES; length++) {
+      String key = "a".repeat(length);
+      assertThat(readPairs(writeFile("key\r\n" + key + "\r\n\032"))).containsExactly(key + "=");
+    }
+    assertThat(readPairs(writeFile("key,value\na,1\n\032"))).containsExactly("a=1");
+    assertThat(readPairs(Files.writeString(directory.resolve("a.jsonl"), "{\"key\":\"a\"}\n\032")))
+        .containsExactly("a=");
+  }
+
+  /** Mainframe exports substitute this character for those that they cannot convert. */
+  @Test
+  void keepsCtrlZInField() throws Exception {
+    assertThat(readPairs(writeFile("key,value\n\032,1\nb,caf\032")))
+        .containsExactly("\032=1", "b=caf\032");
+  }
+
+  private static InputSettings createSettings(int skippedLineCount, String... columnNames) {
+    CsvSettings csv = new CsvSettings(null, true, false, List.of(columnNames));
+    return new InputSettings(null, List.of(), null, UTF_8, skippedLineCount, csv);
+  }
+
+  private Path writeFile(String text) throws IOException {
+    return Files.writeString(directory.resolve("a.csv"), text);
+  }
+}

@@ -14,5 +14,6 @@ The leader adds the servers' reports without weights, so a server reports a larg
 
 **Cost.** Until the previous version retires, each lookup hashes its key once more, and a table holds up to 2 MiB of keys. One large batch of removed keys now has the weight of its keys, so it can fail the check of a table with little other traffic.
 
-**Tests.** `CanaryTest.batchesWithFewHitsAreJudgedBesidePolledKeys` fails without the fix. `KeyComparisonTest` has the other traffic patterns.
+**Tests.** `CanaryReportTest` fails without the fix, which forgot keys. `KeyComparisonTest` has the traffic patterns, on the new classes. Tests on a real cluster were dropped, because a slow machine spreads a batch over
+many rounds, so they passed without the fix; the five scripts of the reports failed before it and pass with it.
 `LookupServerTest.samplesRequestedKeysUntilTheSampleIsDiscarded` replaces the test of the sample that was removed.

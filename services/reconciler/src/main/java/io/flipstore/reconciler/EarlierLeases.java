@@ -95,15 +95,18 @@ public final class EarlierLeases {
     });
     if (mayBeRunning()
         && (cluster.nowMillis > getEndMillis()
-            || cluster.fleet.getServers().stream().allMatch(this::hasReported))) {
-
+            || (cluster.fleet.getServers().stream().allMatch(this::hasReported)
+                && cluster.removedServers.getRoutingRevisions().allMatch(this::isOfThisLeader)))) {
       maxLeaseMillis = cluster.timing.leaseMillis;
       cluster.events.addRecovery("The shortened swap.deadline now applies to new swaps");
     }
   }
 
   private boolean hasReported(Server server) {
-    long firstRevision = Routing.createRevision(Routing.getEpoch(cluster.revision), 0);
-    return server.getAcknowledgedRevision() > firstRevision;
+    return isOfThisLeader(server.getAcknowledgedRevision());
+  }
+
+  private boolean isOfThisLeader(long revision) {
+    return revision > Routing.createRevision(Routing.getEpoch(cluster.revision), 0);
   }
 }

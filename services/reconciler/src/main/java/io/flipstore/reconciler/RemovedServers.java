@@ -5,6 +5,7 @@ import io.flipstore.reconciler.rollout.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The decommissioned servers that may not know it, and so may still serve under a lease. */
@@ -35,6 +36,10 @@ public final class RemovedServers {
         .removeIf(report ->
             cluster.nowMillis - report.heartbeatMillis()
                 > cluster.earlierLeases.getMaxLeaseMillis());
+  }
+
+  LongStream getRoutingRevisions() {
+    return reportsById.values().stream().mapToLong(LastReport::routingRevision);
   }
 
   List<String> getIds() {

@@ -94,23 +94,6 @@ class CanaryTest {
   }
 
   @Test
-  @SuppressWarnings("FutureReturnValueIgnored") // The tasks end with the executor.
-  void batchesWithFewHitsAreJudgedBesidePolledKeys() throws Exception {
-    List<String> keys =
-        IntStream.range(0, 1_000)
-            .mapToObj(index -> (index % 12 == 1 ? "key-" : "absent-") + index)
-            .toList();
-    List<String> polledKeys = IntStream.range(0, 16).mapToObj(index -> "health-" + index).toList();
-    executor.scheduleWithFixedDelay(
-        () -> client.getAllAsync(table, polledKeys), 0, 20, TimeUnit.MILLISECONDS);
-    executor.scheduleWithFixedDelay(() -> client.getAllAsync(table, keys), 0, 2, TimeUnit.SECONDS);
-
-    JsonNode result = startPush(KEY_COUNT, 4).waitForResult().assertExitCode(1).parseJson();
-
-    assertThat(result.get("reason").asText()).contains("hit rate fell");
-  }
-
-  @Test
   void damagedFilesOfOneServerDoNotRollBackAGoodBuild() throws Exception {
     List<Path> oldFiles = listPartitionFiles();
     startTraffic(800);

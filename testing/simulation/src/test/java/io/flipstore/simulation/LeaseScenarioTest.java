@@ -3,6 +3,7 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.reconciler.SwapSettings;
@@ -198,6 +199,65 @@ class LeaseScenarioTest extends ScenarioFixture {
     cluster.scheduler.runFor(MINUTE_MILLIS);
     SimulatedServer drained = servers.get(1);
     drained.dropsRequests = isCutOff;
+    getReconciler().decommissionServer(drained.id);
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(5_000);
+
+    assertThat(getReconciler().getDropPendingServerIds(TABLE))
+        .isEqualTo(isCutOff ? List.of(drained.id) : List.of());
+  }
+
+  @Test
+  void dropNamesADecommissionedServerWithALongerLease() {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    shortenDeadline();
+    getReconciler().decommissionServer(isolated.id);
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(10 * MINUTE_MILLIS);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
+
+    cluster.scheduler.runFor(21 * MINUTE_MILLIS);
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropNamesADrainedServerOnlyIfItMissedTheHandover(boolean isCutOff) {
+    cluster.addServers(List.of("a"), 4);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    swapTo(createSmallBuild());
+    SimulatedServer drained = getServersOfZone("a").getFirst();
+    getReconciler().drainServer(drained.id);
+    cluster.scheduler.runUntil(
+        () -> {
+          drained.dropsRequests =
+              isCutOff
+                  && !cluster
+                      .committedRouting
+                      .tables()
+                      .get(TABLE)
+                      .findVersion(1)
+                      .partitions()
+                      .stream()
+                      .flatMap(List::stream)
+                      .anyMatch(replica ->
+                          replica.isReady()
+                              && cluster
+                                  .committedRouting
+                                  .servers()
+                                  .get(replica.serverNumber())
+                                  .id()
+                                  .equals(drained.id));
+          return getReconciler().getServerStatus(drained.id).health() == ServerHealth.DRAINED;
+        },
+        MINUTE_MILLIS,
+        1);
+    if (!isCutOff) {
+      cluster.scheduler.runFor(5_000);
+      drained.killProcess();
+    }
     getReconciler().decommissionServer(drained.id);
     getReconciler().dropTable(TABLE);
     cluster.scheduler.runFor(5_000);

@@ -79,7 +79,7 @@ public final class ServerOperations {
           "Server '%s' is running but receives no heartbeat responses or has an expired certificate, so it would keep its leases; stop it first"
               .formatted(id));
     }
-    if (isUnresponsive || !server.allocations.getAll().isEmpty()) {
+    if (isUnresponsive || mayHavePartitions(server)) {
       cluster.removedServers.addServer(server);
     }
     List.copyOf(server.allocations.getAll()).forEach(this::reassignAllocation);
@@ -108,6 +108,14 @@ public final class ServerOperations {
         }
       }
     }
+  }
+
+  /** A handover ends without the acknowledgement of the server that gives up the partition. */
+  private static boolean mayHavePartitions(Server server) {
+    return !server.allocations.getAll().isEmpty()
+        || server.getRecord().hasPredecessor()
+        || server.heartbeat == null
+        || !server.heartbeat.builds().isEmpty();
   }
 
   /** A drain that starts now has no candidates yet, so it cannot be complete. */

@@ -7,6 +7,6 @@
 **Cause.** ZooKeeper reads the key and the chain from one file, which was the whole key file followed by the certificate file. It takes the first certificate as its own.
 All other ports, and the checks of a renewal, read only the key from the key file.
 
-**Fix.** Only the key's PEM block is copied.
+**Fix.** Only the key's PEM block is copied. The report's script passes.
 
 **Test.** `MemberIdentityTest`.

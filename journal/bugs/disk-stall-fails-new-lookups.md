@@ -19,12 +19,14 @@
 
 ## A queued duplicate failed its lookup
 
-**Found by** a model that ran the report's script on 96963290. It still failed 606, 45, 0 and 26 lookups in four runs, all of them in the third or fourth stall.
+**Found by** a model that ran the report's script on 96963290. It still failed 606, 45, 0 and 26 lookups in four runs, all of them in the third or fourth stall. A model testing the client found the same (`client4-2`).
 
 **Cause.** The model had no cache and only one stall. On real servers, earlier stalls shrink the send windows, and cached keys are answered during a stall, so other lookups count as lost and their duplicates wait at a full window.
 Once the replicas that such a lookup had not tried were unresponsive, it failed as having no replica, although its first attempt was in flight at a responsive server. While it waited, it also caused no ping.
 
 **Fix.** Such a lookup leaves the window and waits for its attempts, under the same rules as any other lookup in flight. The script then failed no lookup in six runs.
+The script of `client4-2` had no `UnavailableException` in two runs of ten stalls. In the first three stalls of one, on an overloaded machine, 668 lookups failed with `OverloadedException`.
+That was not traced. It began 234 ms into the first stall, before any server can count as unresponsive.
 
 These are the failed lookups of the model in 60 stalls after pauses, with a tenth of the keys cached:
 

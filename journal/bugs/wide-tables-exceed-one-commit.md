@@ -11,6 +11,10 @@ Tables with up to 4 KiB of names are exempt, so that wide tables block no narrow
 
 Spreading the change over several transactions was rejected. A crash between them would leave tables, servers and request ids from different commits.
 
-**Cost.** A member of release 0.3.0 still refuses a transaction above 64 MiB, so such a commit needs a majority of upgraded coordinators. The first term of the reported cluster began 3.5 s after the start gate.
+**Cost.** A member of release 0.3.0 still cannot lead a commit above 64 MiB, or follow one above 128 MiB. The first term of the reported cluster began 3.5 s after the start gate.
+
+**With followers of 0.3.0.** The reported scenario ran with an upgraded leader and one such follower as its majority. The term began, and lookups continued. ZooKeeper allows a peer twice its limit:
+that release's reader accepted 127 MiB and refused 129 MiB. A larger commit needs a majority of upgraded coordinators, which was not run; a cluster of 0.3.0 could not commit it either.
+The other old member could not rejoin with this state until it was upgraded, because 0.3.0 limits the size of the state that it copies.
 
 **Tests.** `ZooKeeperStateStoreTest.storesACommitOfOver64Mebibytes` and `WideTableScenarioTest.tableWhoseColumnsWouldNotFitBesideTheOtherTablesIsRefused`.

@@ -277,9 +277,21 @@ public final class Endpoint {
             "no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms", false);
     if (!current.isHostReachable() || replyWaitNanos > MAX_STALL_NANOS) {
       current.close(lastFailure.reason());
+      closeSilentLargeValueConnection(nowNanos);
     } else if (current.isEstablished() && nowNanos - lastProbeNanos > pool.replyTimeoutNanos / 2) {
       lastProbeNanos = nowNanos;
       current.writePing(nowNanos);
+    }
+  }
+
+  /**
+   * A fault that drops one flow usually drops both. The connection for large values gets requests
+   * only after a reply on the main connection, so its own reply timeout would start only then.
+   */
+  private void closeSilentLargeValueConnection(long nowNanos) {
+    Connection current = largeValueEndpoint == null ? null : largeValueEndpoint.connection;
+    if (current != null && current.getNanosSinceInput(nowNanos) > pool.replyTimeoutNanos / 2) {
+      current.close("the main connection to the server has stalled");
     }
   }
 

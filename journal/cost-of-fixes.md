@@ -18,7 +18,20 @@ The cluster was `local start --zones 1 --coordinators 1`. Figures are medians wi
 Lookups are `bench load --keys 100000 --clients-per-zone 8 --rate 20000`, for 4 s after 4 s of warm-up. The closed loop has 50 clients and 800 lookups in flight, for 4 s after 2 s.
 
 The ranges overlap in every row. On fcefa828, the publish had taken about 0.2 s longer in each pair of runs, and the closed loop had answered 2 to 12% fewer lookups; neither repeated.
-The runs are short and the data fits in memory. Spark builds, Parquet input, large values and lookups during a canary check were not timed.
+The runs are short and the data fits in memory. Spark builds, Parquet input and large values were not timed.
+
+Commit c99df932 adds the canary's new sample and the servers' ledger. It was timed in the same way, without the gateway:
+
+| Measure | 0.3.0 | c99df932 |
+|---|---|---|
+| `build`, s | 3.39 (3.19 to 5.18) | 3.23 (3.21 to 4.18) |
+| `publish`, s | 2.36 (2.22 to 2.59) | 2.61 (2.16 to 2.97) |
+| Java client, p50, ms | 0.217 (0.214 to 0.228) | 0.222 (0.216 to 0.236) |
+| The same, p99 | 1.28 (1.15 to 1.66) | 1.34 (1.27 to 1.38) |
+| Ten seconds with a swap and `--soak-time 8s`, p90 | 0.515 (0.483 to 0.595) | 0.663 (0.643 to 0.675) |
+| The same, p99 | 1.98 (1.82 to 2.13) | 2.62 (2.46 to 2.72) |
+
+Only the ranges during the swap do not overlap. The runs do not show which fix causes that.
 
 On 6b86b41f, 600 clients behind a link with 50% spare capacity recovered from a one-second dip in three of three runs. No lookup failed from 5 s after the dip.
 Before that, 0, 7 and 11 of about 75,000 failed, against 3, 4 and 8 with 0.3.0.

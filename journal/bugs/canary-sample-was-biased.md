@@ -8,11 +8,13 @@ ran beside a batch every three seconds.
 **Cause.** Each round of 50 ms gave at most 32 keys, however many lookups it had, and the rest were forgotten. So a key's chance depended on the traffic around it.
 Three repairs within a round failed: a range at a random offset, a reservoir, and a larger reservoir after a pause or under light traffic.
 
-**Fix.** One sample covers the whole check. From a version's first lookup, a server keeps the distinct keys with the lowest hashes, under a random seed. It probes them in hash order at the same 32 keys per round,
-and reports only the keys before the first unprobed one. That prefix is a uniform sample of all distinct keys, and a rare batch is worked through in the rounds after it.
+**Fix.** One sample covers the whole check. From a version's first lookup, a server gives each lookup a random rank, and keeps each key at its lowest rank. It probes them in that order at the same 32 keys per round,
+and reports only the keys before the first unprobed one. That prefix is a uniform sample of all lookups, and a rare batch is worked through in the rounds after it.
+The first form ranked keys by their hash, so that a hot key had no better chance than any other. A model testing it hid 120 hot keys among absent ones that never repeat, and a bad build went live (`swaps5-1`).
+
 The leader adds the servers' reports without weights, so a server reports a large batch only after ten rounds; its first 32 keys had been outweighed by another server's older report.
 
-**Cost.** Until the previous version retires, each lookup hashes its key once more, and a table holds up to 2 MiB of keys. One large batch of removed keys now has the weight of its keys, so it can fail the check of a table with little other traffic.
+**Cost.** Until the previous version retires, each lookup draws a random number and may hash its key once more, and a table holds up to 2 MiB of keys. One large batch of removed keys now has the weight of its keys, so it can fail the check of a table with little other traffic.
 
 **Tests.** `CanaryReportTest` fails without the fix, which forgot keys. `KeyComparisonTest` has the traffic patterns, on the new classes. Tests on a real cluster were dropped, because a slow machine spreads a batch over
 many rounds, so they passed without the fix; the five scripts of the reports failed before it and pass with it.

@@ -3,12 +3,13 @@ package io.flipstore.server.canary;
 import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.DistinctKeySample;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,17 +77,17 @@ final class KeyComparison {
   void runRound(DistinctKeySample sample, long lookupCount, int maxKeyCount, Prober prober) {
     round++;
     retryRoundsByHash.values().removeIf(retryRound -> retryRound <= round);
-    List<Long> prefixHashes = new ArrayList<>();
+    Set<Long> prefixHashes = new HashSet<>();
     Map<Long, byte[]> newKeys = new LinkedHashMap<>();
     hasUnprobedKeys = false;
-    for (Map.Entry<Long, byte[]> entry : sample.getKeysByHash().entrySet()) {
-      Long hash = entry.getKey();
+    for (DistinctKeySample.SampledKey key : sample.getKeys()) {
+      Long hash = key.hash;
       if (!resultsByHash.containsKey(hash) && !retryRoundsByHash.containsKey(hash)) {
         if (newKeys.size() == maxKeyCount) {
           hasUnprobedKeys = true;
           break;
         }
-        newKeys.put(hash, entry.getValue());
+        newKeys.put(hash, key.bytes);
       }
       prefixHashes.add(hash);
     }
@@ -107,7 +108,7 @@ final class KeyComparison {
     }
   }
 
-  private CanaryReport countResults(List<Long> hashes, long lookupCount) {
+  private CanaryReport countResults(Set<Long> hashes, long lookupCount) {
     int keyCount = 0;
     int baselineHitCount = 0;
     int hitCount = 0;

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
-/** The hash seed is random. Each tolerance is above seven standard deviations. */
+/** The ranks are random. Each tolerance is above seven standard deviations. */
 class KeyComparisonTest {
   private static final int KEYS_PER_ROUND = 32;
 
@@ -77,9 +77,20 @@ class KeyComparisonTest {
       runRound(key -> key < 150_000 ? ProbeResult.ABSENT : ProbeResult.PRESENT);
     }
 
-    assertThat(sample.getKeysByHash()).hasSize(8_192);
+    assertThat(sample.getKeys()).hasSize(8_192);
     assertThat(comparison.findReport().keyCount()).isGreaterThan(700);
     assertThat(getHitRate()).isCloseTo(0.5, within(0.14));
+  }
+
+  @Test
+  void repeatedKeysAreSampledAmongManyThatNeverRepeat() {
+    for (int round = 0; round < 60; round++) {
+      requestKeys(0, 120);
+      requestKeys(1_000 + 380 * round, 380);
+      runRound(key -> key < 120 ? ProbeResult.PRESENT : ProbeResult.ABSENT);
+    }
+
+    assertThat(comparison.findReport().hitCount()).isBetween(90L, 120L);
   }
 
   @Test
@@ -102,7 +113,7 @@ class KeyComparisonTest {
       sample.offerKey(ByteBuffer.allocate(4_096).putInt(key).array(), 0, 4_096);
     }
 
-    assertThat(sample.getKeysByHash()).hasSize(512);
+    assertThat(sample.getKeys()).hasSize(512);
   }
 
   private void requestKeys(int firstKey, int keyCount) {

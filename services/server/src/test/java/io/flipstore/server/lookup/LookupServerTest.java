@@ -149,12 +149,12 @@ class LookupServerTest {
     for (String key : List.of("key-1", "absent", "key-1")) {
       lookUpKey(key);
     }
-    assertThat(traffic.getRequestedKeys().getKeysByHash().values())
-        .map(key -> new String(key, UTF_8))
+    assertThat(traffic.getRequestedKeys().getKeys())
+        .map(key -> new String(key.bytes, UTF_8))
         .containsExactlyInAnyOrder("key-1", "absent");
     traffic.discardRequestedKeys();
     lookUpKey("key-3");
-    assertThat(traffic.getRequestedKeys().getKeysByHash()).isEmpty();
+    assertThat(traffic.getRequestedKeys().getKeys()).isEmpty();
   }
 
   @Test

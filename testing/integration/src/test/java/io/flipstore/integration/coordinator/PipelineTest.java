@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.integration.support.CommandResult;
 import io.flipstore.integration.support.Commands;
-import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import io.flipstore.integration.support.TestPaths;
 import io.flipstore.localcluster.Installation;
@@ -109,23 +108,17 @@ class PipelineTest {
     runCommand("rollback both --to 1");
   }
 
-  private static CommandResult runRefresh(Path config, String runId, Path cookies, Path segments)
+  static CommandResult runRefresh(Path config, String runId, Path cookies, Path segments)
       throws Exception {
-    return startRefresh(config, runId, cookies, segments).waitForResult();
-  }
-
-  static RunningCommand startRefresh(Path config, String runId, Path cookies, Path segments)
-      throws IOException {
     TestPaths.requireProgram("jq");
-    return new RunningCommand(
-        new ProcessBuilder(
-            "env",
-            "FLIPSTORE_CONFIG=" + config,
-            "PATH=" + Installation.getCurrent().home().resolve("bin") + ":" + System.getenv("PATH"),
-            TestPaths.PROJECT_DIRECTORY.resolve("examples/identity/refresh.sh").toString(),
-            runId,
-            cookies.toString(),
-            segments.toString()));
+    return Commands.runProgram(
+        "env",
+        "FLIPSTORE_CONFIG=" + config,
+        "PATH=" + Installation.getCurrent().home().resolve("bin") + ":" + System.getenv("PATH"),
+        TestPaths.PROJECT_DIRECTORY.resolve("examples/identity/refresh.sh"),
+        runId,
+        cookies,
+        segments);
   }
 
   /** Returns a configuration file whose token has only {@code right} on {@code tables}. */

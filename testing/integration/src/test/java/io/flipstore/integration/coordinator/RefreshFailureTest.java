@@ -1,11 +1,10 @@
 package io.flipstore.integration.coordinator;
 
-import static io.flipstore.integration.coordinator.PipelineTest.startRefresh;
+import static io.flipstore.integration.coordinator.PipelineTest.runRefresh;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.flipstore.integration.support.CommandResult;
-import io.flipstore.integration.support.RunningCommand;
 import io.flipstore.integration.support.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,13 +46,6 @@ class RefreshFailureTest {
     runRefresh(config, "run-2", cookies, segments).assertSuccess();
 
     assertNothingStagedAndVersionLive(2);
-  }
-
-  /** A failing run starts up to nine JVMs. */
-  private static CommandResult runRefresh(Path config, String runId, Path cookies, Path segments)
-      throws Exception {
-    return startRefresh(config, runId, cookies, segments)
-        .waitForResult(RunningCommand.DEFAULT_TIMEOUT.multipliedBy(2));
   }
 
   private static void assertNothingStagedAndVersionLive(int expectedVersion) throws IOException {

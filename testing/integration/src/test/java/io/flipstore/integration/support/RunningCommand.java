@@ -3,7 +3,6 @@ package io.flipstore.integration.support;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -14,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * A process whose output is captured. It is killed by {@link #close} or when the test JVM exits.
  */
 public final class RunningCommand implements AutoCloseable {
-  public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final long TIMEOUT_MINUTES = 5;
 
   private final List<String> command;
   private final Process process;
@@ -35,12 +34,8 @@ public final class RunningCommand implements AutoCloseable {
   }
 
   public CommandResult waitForResult() throws IOException, InterruptedException {
-    return waitForResult(DEFAULT_TIMEOUT);
-  }
-
-  public CommandResult waitForResult(Duration timeout) throws IOException, InterruptedException {
     try {
-      if (!process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
         close();
         throw new AssertionError("Timeout of " + command + "\nstderr: " + stderr.get());
       }

@@ -10,6 +10,8 @@ but a handover ends without that server's acknowledgement.
 
 **Fix.** Longer leases also wait for the removed servers. A removed server is remembered unless its own last heartbeat reports no build, and no earlier process with its id may still run.
 
+A model testing this fix showed that the heartbeat of a decommissioned replacement ended the wait for its predecessor (`swaps5-2`). Such an id now waits until its lease has ended or its disk is reported as erased.
+
 **Cost.** A shortened deadline waits for a stopped, decommissioned server until its lease has ended or its disk is reported as erased.
 
-**Tests.** `LeaseScenarioTest.dropNamesADecommissionedServerWithALongerLease` and `dropNamesADrainedServerOnlyIfItMissedTheHandover`.
+**Tests.** `LeaseScenarioTest.dropNamesADecommissionedServerWithALongerLease`, `dropNamesAServerWhoseReplacementWasDecommissioned` and `dropNamesADrainedServerOnlyIfItMissedTheHandover`.

@@ -42,7 +42,7 @@ public final class RemovedServers {
     return reportsById.values().stream().mapToLong(LastReport::routingRevision);
   }
 
-  List<String> getIds() {
+  public List<String> getIds() {
     return List.copyOf(reportsById.keySet());
   }
 

@@ -142,6 +142,7 @@ public final class HeartbeatProcessor {
     ServerIdentity identity = heartbeat.identity();
     ServerRecord removed = cluster.fleet.findDecommissionedRecord(identity.id());
     if (removed != null
+        && !removed.hasPredecessor()
         && (isSameDirectory(removed, heartbeat)
             || removed.lookupAddress().equals(identity.lookupAddress()))
         && heartbeat.versions().stream().allMatch(report -> report.leaseRemainingMillis() <= 0)) {

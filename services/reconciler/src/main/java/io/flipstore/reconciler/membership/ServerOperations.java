@@ -79,6 +79,9 @@ public final class ServerOperations {
           "Server '%s' is running but receives no heartbeat responses or has an expired certificate, so it would keep its leases; stop it first"
               .formatted(id));
     }
+    if (cluster.removedServers.getIds().contains(id)) {
+      server.recordPredecessor();
+    }
     if (isUnresponsive || mayHavePartitions(server)) {
       cluster.removedServers.addServer(server);
     }

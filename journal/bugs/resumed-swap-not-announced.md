@@ -12,4 +12,4 @@ and the restore had lost the announcement of the version that it replaces.
 **Tests.** `FaultSimulationTest.resumedSwapInheritsTheAnnouncementOfTheVersionThatARestoreEnded`.
 
 **Later seeds.** Of 100,000 new seeds on c4ee37b1, one fails: 4,908,996. Two processes have one server id, and the simulated operator decommissions that id and stops the wrong one.
-The other is cut off and keeps running, which the guarantees exclude from P2. The simulated operator now stops both, as the guarantees require (`FaultSimulationTest.decommissionStopsEveryProcessOfTheServer`).
+The other is cut off and keeps running, which the guarantees exclude from P2. The simulated operator now also stops a duplicate that is cut off or paused, as the guarantees require (`FaultSimulationTest.decommissionStopsEveryProcessOfTheServer`).

@@ -5,7 +5,7 @@
 | Test | Cause | Fix |
 |---|---|---|
 | `LeaderCrashTest` | Its wait for a full quorum used the probes of `status`, which report a reply that takes a second as unreachable, and needed three fast ones at once | The wait asks each coordinator with a timeout of 30 s. Its limit of two minutes is unchanged |
-| `RefreshFailureTest` | A script that starts up to nine JVMs had the five minutes of one command | This test, which is new, gives the script ten minutes. Every other command keeps its five |
+| `RefreshFailureTest` | A script that starts up to nine JVMs had the five minutes of one command | None. A limit of ten minutes was undone, because a review found it less strict. The three runs together take about three minutes in CI |
 | `IsolatedServerTest` | Two real downloads had to fit a deadline of 15 s, and missing it correctly fails a swap | The first build, which is only setup, is staged. Staging the second was undone, because a review found it less strict |
 | `FailoverTest.stopsFailingOverWhenEveryServerAnswersLate` | It allowed four hedges under real 5 ms timers, but a real pause justifies a hedge | `FailoverDelayTest` has the same delays and lookups on the queueing model's clock, and allows none |
 | `StandaloneCluster` | It probed random ports and bound them later, so another test could take them | `PortReservation`, like the other clusters |

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Set {@code simulation.firstSeed} and {@code simulation.seedCount} to run other seeds. */
 class FaultSimulationTest {
@@ -40,6 +41,12 @@ class FaultSimulationTest {
   @Test
   void keepsEveryInvariantWithTheBucketOfAnEarlierRelease() {
     assertNoViolation(FaultSimulation.FIRST_RELEASED_BUCKET_SEED, 500);
+  }
+
+  @Test
+  @ExpectedToFail("A publish is judged by the last disk report of an unreachable zone")
+  void fullDiskOfADeadServerRefusesNoPublish() {
+    assertThat(new FaultSimulation().apply(3_509_434)).isEmpty();
   }
 
   @Test
@@ -113,6 +120,11 @@ class FaultSimulationTest {
   void swapAfterARestoreHasTheDeadlineOfTheVersionThatAZoneStillServes() {
     assertThat(LongStream.of(300_394, 3_209_035).mapToObj(new FaultSimulation()))
         .containsOnly(Optional.empty());
+  }
+
+  @Test
+  void rollbackSkipsAVersionThatWasRolledBackBeforeARestore() {
+    assertThat(new FaultSimulation().apply(3_202_190)).isEmpty();
   }
 
   @Test

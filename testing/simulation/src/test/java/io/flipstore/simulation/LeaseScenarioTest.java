@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the leader concludes from leases that it cannot revoke. */
 class LeaseScenarioTest extends ScenarioFixture {
@@ -111,10 +112,29 @@ class LeaseScenarioTest extends ScenarioFixture {
     cluster.startSwap(TABLE, createSmallBuild());
     cluster.scheduler.runFor(20 * MINUTE_MILLIS);
     assertThat(getServersOfZone("a")).allMatch(SimulatedServer::hasLease);
+    cluster.scheduler.runUntil(
+        () -> getServersOfZone("a").stream().noneMatch(SimulatedServer::hasLease),
+        10 * MINUTE_MILLIS,
+        50);
     assertThat(getTableStatus().activeVersions().values()).containsOnly(1L);
     cluster.isolatedZones.clear();
     cluster.scheduler.runFor(MINUTE_MILLIS);
     assertThat(getTableStatus().activeVersions().values()).allMatch(version -> version > 1);
+  }
+
+  @Test
+  @ExpectedToFail("Neither the state of release 0.3.0 nor a restarted server knows the duration")
+  void leaderKnowsLongerLeasesThatNoServerReports() {
+    swapTo(createSmallBuild());
+    cluster.isolatedZones.addAll(List.of("a", "b"));
+    getServersOfZone("c").forEach(SimulatedServer::killProcess);
+    getServersOfZone("c").forEach(SimulatedServer::startProcess);
+    ClusterState state = cluster.committedState;
+    cluster.committedState = new ClusterState(state.servers(), state.tables(), state.placements());
+    cluster.leader.isStopped = true;
+    shortenDeadline();
+    waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
+    assertThat(getServersOfZone("a")).noneMatch(SimulatedServer::hasLease);
   }
 
   @Test
@@ -205,6 +225,28 @@ class LeaseScenarioTest extends ScenarioFixture {
 
     assertThat(getReconciler().getDropPendingServerIds(TABLE))
         .isEqualTo(isCutOff ? List.of(drained.id) : List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropNamesAServerWhoseReplacementWasDecommissioned(boolean wasDecommissioned) {
+    swapTo(createSmallBuild());
+    SimulatedServer isolated = cluster.servers.getFirst();
+    isolated.dropsRequests = true;
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    if (wasDecommissioned) {
+      getReconciler().decommissionServer(isolated.id);
+    }
+    cluster.addServer(isolated.id, isolated.zone);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    getReconciler().drainServer(isolated.id);
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    getReconciler().decommissionServer(isolated.id);
+    cluster.scheduler.runFor(5_000);
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(5_000);
+
+    assertThat(getReconciler().getDropPendingServerIds(TABLE)).containsExactly(isolated.id);
   }
 
   @Test

@@ -127,9 +127,13 @@ final class RandomOperator {
                   && cluster.getReconciler().getServerStatus(server.id).health()
                       == ServerHealth.DRAINED) {
                 cluster.getReconciler().decommissionServer(server.id);
-                // The guarantees require that no process with this id keeps running.
+                // The guarantees require that no process with this id keeps running cut off.
                 cluster.servers.stream()
                     .filter(process -> process.id.equals(server.id) && process.isUp)
+                    .filter(process ->
+                        process.equals(server)
+                            || !process.canReachCoordinators()
+                            || process.dropsResponses)
                     .forEach(SimulatedServer::killProcess);
               } else {
                 cluster.getReconciler().undrainServer(server.id);

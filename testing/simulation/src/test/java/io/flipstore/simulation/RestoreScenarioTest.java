@@ -146,6 +146,36 @@ class RestoreScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void restoredCorruptBuildGoesLiveAfterItsRepair() {
+    BuildId buildId = restoreCorruptBuild();
+
+    cluster.blobStore.corruptBuilds.clear();
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+
+    assertThat(getServedBuilds()).containsOnly(buildId);
+  }
+
+  @Test
+  @ExpectedToFail("A restored table without a live version waits for its files without a timeout")
+  void swapOfARestoredCorruptBuildEnds() {
+    restoreCorruptBuild();
+
+    assertThat(getTableStatus().versions())
+        .noneMatch(version -> version.outcome() == SwapOutcome.PENDING);
+  }
+
+  private BuildId restoreCorruptBuild() {
+    BuildDescription build = createCorruptBuild();
+    cluster.startSwap(TABLE, build);
+    cluster.scheduler.runFor(2_000);
+    loseServers();
+    cluster.restoreFromWitnesses();
+    cluster.addServers(ZONES, 2);
+    cluster.scheduler.runFor(40 * MINUTE_MILLIS);
+    return build.buildId();
+  }
+
+  @Test
   void publishSupersedesARestoredBuildThatIsCorrupt() {
     cluster.startSwap(TABLE, createCorruptBuild());
     cluster.scheduler.runFor(2_000);

@@ -7,7 +7,6 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +34,9 @@ final class RollbackInvariantChecker {
    */
   private final Set<String> interruptedVersions = new HashSet<>();
 
+  /** The versions that were cancelled before a restore. */
+  private final Set<String> cancelledVersions = new HashSet<>();
+
   private record CanaryResult(SimulatedServer server, long version) {}
 
   RollbackInvariantChecker(SimulatedCluster cluster, String trafficTable, Set<BuildId> badBuilds) {
@@ -46,6 +48,10 @@ final class RollbackInvariantChecker {
 
   private void checkCommit() {
     if (restoreCount != cluster.restoreCount) {
+      previousTables.values().stream()
+          .flatMap(table -> table.versions().stream())
+          .filter(RollbackInvariantChecker::isCancelled)
+          .forEach(version -> cancelledVersions.add(getName(version)));
       previousTables.values().stream()
           .flatMap(table -> table.versions().stream())
           .filter(version ->
@@ -98,7 +104,11 @@ final class RollbackInvariantChecker {
   private void checkRollbackTarget(TableRecord table, VersionRecord rollback) {
     for (VersionRecord older : getActivatedVersionsBefore(table, rollback)) {
       if (getBuildId(older).equals(getBuildId(rollback))) {
-        if (!isCancelled(older) || !hasActivePredecessor(table, older)) {
+        boolean wasCancelled =
+            isCancelled(older)
+                || (older.stage() == VersionState.REMOVED
+                    && cancelledVersions.contains(getName(older)));
+        if (!wasCancelled || !hasActivePredecessor(table, older)) {
           return;
         }
       } else if (older.outcome() != SwapOutcome.ROLLED_BACK
@@ -160,7 +170,6 @@ final class RollbackInvariantChecker {
     long servedNumber =
         activated.stream()
             .filter(older -> !isCancelled(older))
-            .sorted(Comparator.comparing(older -> older.stage() != VersionState.ACTIVE))
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);

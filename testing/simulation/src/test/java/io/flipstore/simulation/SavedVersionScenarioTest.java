@@ -142,7 +142,10 @@ class SavedVersionScenarioTest extends ScenarioFixture {
 
   @Test
   void zoneWithOnlyDrainedServersDoesNotFailTheSwap() {
-    assertOutcome(startSwapBesideDrainedServers(), SwapOutcome.LIVE);
+    long version = startSwapBesideDrainedServers();
+
+    waitUntilActive("c", version);
+    assertOutcome(version, SwapOutcome.LIVE);
   }
 
   private long startSwapBesideDrainedServers() {

@@ -92,7 +92,7 @@ class WideTableScenarioTest extends ScenarioFixture {
             cluster
                 .publishBuilds(new DatasetPublishRequest("features", builds, true, "all", null))
                 .reason())
-        .contains("column names");
+        .contains("column names", "may take 12582912 bytes");
 
     builds.keySet().retainAll(tables.subList(0, 3));
     cluster.waitForOutcome(
@@ -139,6 +139,14 @@ class WideTableScenarioTest extends ScenarioFixture {
     assertThat(requestPublish("narrow", createWideBuild(100, "string")).version()).isEqualTo(1);
     cluster.waitForOutcome("wide0", 1);
     assertThat(requestPublish("wide0", createBuild(names, "string")).version()).isEqualTo(2);
+  }
+
+  @Test
+  void tableWithOver24MebibytesOfCompressibleNamesIsRefused() {
+    List<String> names = IntStream.range(0, COLUMN_COUNT).mapToObj("%01537d"::formatted).toList();
+
+    assertThat(requestPublish(TABLE, createBuild(names, "string")).reason())
+        .contains("may take 25165824 bytes");
   }
 
   private void swapToWideBuild() {

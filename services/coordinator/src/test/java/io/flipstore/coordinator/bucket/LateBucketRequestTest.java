@@ -24,7 +24,9 @@ import io.flipstore.reconciler.state.FleetRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +37,7 @@ class LateBucketRequestTest {
   private static final String TABLE = "table";
 
   /** Fails the first DELETE of a manifest, which can still arrive later. */
-  private static final class DelayingBlobStore extends InMemoryBlobStore {
+  private static class DelayingBlobStore extends InMemoryBlobStore {
     private boolean hasDelayedDelete;
 
     @Override
@@ -73,6 +75,41 @@ class LateBucketRequestTest {
           assertThat(result.reason()).contains("is being deleted");
         }
       }
+    }
+  }
+
+  @Test
+  void buildWhoseDeletionStartsDuringItsCheckCannotBePublished() throws IOException {
+    AtomicReference<Runnable> manifestReadHook = new AtomicReference<>(() -> {});
+    InMemoryBlobStore store =
+        new DelayingBlobStore() {
+          @Override
+          public Optional<byte[]> get(String key, int maxBytes) throws IOException {
+            if (key.endsWith(BucketLayout.MANIFEST_FILE_NAME)) {
+              manifestReadHook.getAndSet(() -> {}).run();
+            }
+            return super.get(key, maxBytes);
+          }
+        };
+    BuildId buildId = BucketLossTest.createVersion(store, 1).publication().build().buildId();
+    List<StoredBuild> builds = new BuildRepository(store).listBuilds(TABLE);
+    try (RunningLoop term = new RunningLoop()) {
+      term.loop.checkRecordedVersions(List.of());
+      BuildDeleter deleter = new BuildDeleter(term.loop, store);
+      PublishService service = new PublishService(term.loop, store, deleter);
+      DatasetPublishRequest request = PublishRequest.create(TABLE, buildId).toDatasetRequest();
+      manifestReadHook.set(() ->
+          assertThatThrownBy(() -> deleter.deleteBuilds(TABLE, builds, _ -> true))
+              .hasMessageContaining("timed out"));
+
+      PublishResult result =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () -> service.publishBuilds(request),
+                  polled -> !String.valueOf(polled.reason()).contains("checked"));
+
+      assertThat(result.reason()).contains("is being deleted");
     }
   }
 

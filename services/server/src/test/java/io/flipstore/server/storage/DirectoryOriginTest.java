@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which copies of a data directory are detected, and which original their marker names. */
 class DirectoryOriginTest {
@@ -55,6 +56,12 @@ class DirectoryOriginTest {
     DataDirectory opened = openDirectory(copy);
     assertThat(opened.getMarkers().hasMarkerForAllBuilds()).isTrue();
     assertThat(opened.getCopyIds()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.2.0 has no write probe, and cp -R resets the modification times")
+  void copyOfDirectoryOfRelease020WithNewTimesIsMarked() throws Exception {
+    copyOfDirectoryOfEarlierReleaseIsMarked("0.2.0", "-R");
   }
 
   @ParameterizedTest

@@ -127,8 +127,9 @@ public final class DiskRegistry {
       disk.replaceDiskId();
     }
     long diskId = disk.initializeDirectory();
-    putEntry(new Entry(path, diskId, mountPoint, false));
-    return diskId;
+    return putEntry(new Entry(path, diskId, mountPoint, false), known)
+        ? diskId
+        : registerDisk(disk);
   }
 
   String describeRemedy(Path diskPath) {
@@ -174,7 +175,17 @@ public final class DiskRegistry {
     }
   }
 
-  private synchronized void putEntry(Entry entry) throws IOException {
+  /**
+   * Returns false, without a change, if another path has registered the disk id of {@code entry}
+   * since the snapshot {@code checkedEntries}. The caller must then repeat its duplicate check.
+   */
+  private synchronized boolean putEntry(Entry entry, List<Entry> checkedEntries)
+      throws IOException {
+    if (entries.stream()
+        .anyMatch(other ->
+            Objects.equals(other.diskId(), entry.diskId()) && !checkedEntries.contains(other))) {
+      return false;
+    }
     // Read again, because forgetDisk runs in another process.
     List<Entry> stored =
         new ArrayList<>(
@@ -192,6 +203,7 @@ public final class DiskRegistry {
       writeEntries(dataDirectory, stored);
     }
     entries = List.copyOf(stored);
+    return true;
   }
 
   /**

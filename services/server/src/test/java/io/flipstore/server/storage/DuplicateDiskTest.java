@@ -55,6 +55,31 @@ class DuplicateDiskTest {
   }
 
   @Test
+  void concurrentlyRegisteredCopiesOfAnUnlistedDiskGetDifferentIds() throws Exception {
+    copyDirectory("disk");
+    Path secondRoot = parent.resolve("second");
+    DirectoryOriginTest.copyDirectory("-a", disk.getRoot(), secondRoot);
+    DiskRegistry registry = new DiskRegistry(primary, List.of(added.getRoot(), secondRoot));
+    // The first copy is registered between the second one's duplicate check and its entry.
+    DataDirectory second =
+        new DataDirectory(
+            secondRoot,
+            "cluster",
+            "server",
+            directory -> {
+              registry.registerDisk(added);
+              return DataDirectory.listEntries(directory);
+            });
+
+    long secondId = registry.registerDisk(second);
+
+    assertThat(secondId).isNotEqualTo(diskId).isEqualTo(second.readDiskId());
+    assertThat(openRegistry(added).getUnerasedDisks())
+        .map(DiskRegistry.Entry::diskId)
+        .containsExactly(diskId, secondId);
+  }
+
+  @Test
   void secondPathOfOneDirectoryKeepsTheId() throws Exception {
     Files.createSymbolicLink(added.getRoot(), disk.getRoot());
 

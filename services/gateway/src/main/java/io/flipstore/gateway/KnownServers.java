@@ -66,20 +66,29 @@ final class KnownServers {
   }
 
   void recordRouting(Routing routing) {
-    List<String> current =
+    List<String> serving =
         routing.servers().values().stream()
             .filter(server -> server.state() == ServerState.SERVING)
-            .sorted(Comparator.comparingInt(ServerInfo::number).reversed())
             .map(ServerInfo::lookupAddress)
             .toList();
     List<String> next =
-        Collections.disjoint(current, configuredAddresses)
-            ? current.stream().limit(MAX_ADDRESS_COUNT).toList()
-            : List.of();
-    if (!current.isEmpty() && !next.equals(addresses)) {
+        Collections.disjoint(serving, configuredAddresses) ? selectAddresses(routing) : List.of();
+    if (!serving.isEmpty() && !next.equals(addresses)) {
       addresses = next;
       writer.execute(this::writeAddresses);
     }
+  }
+
+  /** Prefers servers in rotation. The others are included because they may only be restarting. */
+  private static List<String> selectAddresses(Routing routing) {
+    return routing.servers().values().stream()
+        .sorted(
+            Comparator.comparing((ServerInfo server) -> server.state() == ServerState.SERVING)
+                .thenComparingInt(ServerInfo::number)
+                .reversed())
+        .limit(MAX_ADDRESS_COUNT)
+        .map(ServerInfo::lookupAddress)
+        .toList();
   }
 
   private synchronized void writeAddresses() {

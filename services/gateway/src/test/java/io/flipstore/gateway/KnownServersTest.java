@@ -8,6 +8,7 @@ import io.flipstore.protocol.routing.ServerState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,23 @@ class KnownServersTest {
     openServers().recordRouting(new Routing("test", 1, servers, Map.of(), Map.of()));
 
     assertThat(openServers().getBootstrap()).containsExactly("old:7000", "new:7000");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DRAINING", "UNAVAILABLE"})
+  void serversOutOfRotationFillTheListAfterThoseInRotation(ServerState state) {
+    Map<Integer, ServerInfo> servers = new HashMap<>();
+    for (int number = 0; number < 20; number++) {
+      ServerState serverState = number == 0 ? ServerState.SERVING : state;
+      servers.put(
+          number,
+          new ServerInfo(number, "s" + number, "a", 0, "s" + number + ":7000", "", serverState));
+    }
+    openServers().recordRouting(new Routing("test", 1, servers, Map.of(), Map.of()));
+
+    assertThat(openServers().getBootstrap())
+        .hasSize(13)
+        .startsWith("old:7000", "s0:7000", "s19:7000");
   }
 
   @Test

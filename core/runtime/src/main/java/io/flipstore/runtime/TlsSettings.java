@@ -29,6 +29,11 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
       Pattern.compile(
           "-+BEGIN\\s[^-]*PRIVATE\\s+KEY[^-]*-+[^-]*-+END\\s[^-]*-+", Pattern.CASE_INSENSITIVE);
 
+  /** Group 1 is a block's header and Base64 text, and the remainder precedes its footer. */
+  private static final Pattern TEXT_BEFORE_FOOTER =
+      Pattern.compile(
+          "(-BEGIN\\s[^-]*+-++\\s++[a-z0-9+/=\\r\\n]++)[^-]++(?=-+END)", Pattern.CASE_INSENSITIVE);
+
   /**
    * The contents of the files at one time.
    *
@@ -138,9 +143,14 @@ public record TlsSettings(Path caFile, @Nullable Path certificateFile, @Nullable
     return block.group();
   }
 
-  /** Text outside the PEM blocks may have any encoding. */
+  /**
+   * Omits text between a PEM block's Base64 and its footer, such as a trailing space. Netty ignores
+   * that text, but ZooKeeper would ignore the block. Text outside the blocks may have any encoding.
+   */
   private static String readText(Path file) throws IOException {
-    return Files.readString(file, StandardCharsets.ISO_8859_1);
+    return TEXT_BEFORE_FOOTER
+        .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+        .replaceAll("$1\n");
   }
 
   private static Instant getExpiry(X509Certificate certificate) {

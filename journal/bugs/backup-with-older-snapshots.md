@@ -6,7 +6,7 @@
 
 **Cause.** The leader trusted its last snapshot for its whole term. The restore published a live version of an old snapshot again, although the servers' newer routing lacked the table.
 
-**Fix.** The leader checks that each last snapshot exists, every three seconds and for a command that changes nothing, and otherwise writes another. Treating it as a loss was rejected, because the leader has all that is missing. The cleanup deletes a returned build that the history marks as purged. A restore counts a live table that a newer routing lacks as dropped, and says so.
+**Fix.** The leader checks that each last snapshot exists, every three seconds and for a command that changes nothing, and otherwise writes another. Treating it as a loss was rejected, because the leader has all that is missing. The cleanup deletes a returned build that the history marks as purged. A restore counts a live table that a newer routing of the same leader lacks as dropped, and says so. [After a change of leader](restore-drops-table-after-stale-leader.md), it only leaves the table unserved.
 
 **Cost.** One `HEAD` request per table and one for the servers, one at a time, with three seconds between passes. In a bucket outage, a command that changes nothing takes up to 0.5 s longer.
 

@@ -115,6 +115,9 @@ final class DatasetRestorer {
   }
 
   private Map<String, WitnessedVersion> selectSources() {
+    if (reportPossibleDrops()) {
+      return Map.of();
+    }
     Map<String, WitnessedVersion> newest = findNewestVersions(WitnessedVersion::mayBePublished);
     boolean isComplete = true;
     for (WitnessedTable table : tables) {
@@ -126,6 +129,28 @@ final class DatasetRestorer {
       return findNewestVersions(version -> version.state == VersionState.ACTIVE);
     }
     return newest;
+  }
+
+  /** Returns true, after a warning, if no table is routed and some may have been dropped. */
+  private boolean reportPossibleDrops() {
+    if (tables.stream().anyMatch(table -> table.getRouting().hasPublishedVersion())) {
+      return false;
+    }
+    boolean hasPossibleDrop = false;
+    for (WitnessedTable table : tables) {
+      Publication live = table.findPossiblyDroppedVersion();
+      if (live != null) {
+        hasPossibleDrop = true;
+        failuresByTable.put(
+            table.name,
+            new PublishRejection(
+                live.build().buildId(), TableRecord.POSSIBLE_DROP_REASON, epochMillis));
+        warnings.accept(
+            "Table %1$s is kept but not served, because the servers' newer routing lacks it: either the bucket lacks its drop, or the last leader had an old disk. Serve it with 'flipstore rollback %1$s --to %2$d', or repeat its drop"
+                .formatted(table.name, live.version()));
+      }
+    }
+    return hasPossibleDrop;
   }
 
   /** Returns false, after a warning, if the newest build of {@code table} cannot be served. */

@@ -3,6 +3,7 @@ package io.flipstore.reconciler;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
@@ -17,9 +18,11 @@ import io.flipstore.reconciler.state.BuildSummary;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.StagedBuildRecord;
 import io.flipstore.reconciler.state.TableHistory;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,22 +74,46 @@ final class WitnessedTable {
   }
 
   /**
-   * Marks the history's versions as dropped if it has a live one that a newer routing lacks with
-   * all others, which only a drop causes. Returns whether the bucket lacked that drop.
+   * Marks the history's versions as dropped if the leader that recorded a live one has since
+   * removed the table from its routing. Returns whether the bucket lacked that drop.
    */
   boolean inferDrop() {
-    TableRouting routed = routing.tables().get(name);
-    if (getHistoryRevision() >= routing.revision()
-        || (routed != null && routed.hasPublishedVersion())
-        || storedVersions.values().stream()
-            .noneMatch(version ->
-                version.stage() == VersionState.ACTIVE
-                    && version.outcome() == SwapOutcome.LIVE
-                    && version.publication().version() > droppedVersion)) {
+    if (!isMissingFromNewerRouting()
+        || Routing.getEpoch(getHistoryRevision()) != Routing.getEpoch(routing.revision())) {
       return false;
     }
     droppedVersion = Collections.max(storedVersions.keySet());
     return true;
+  }
+
+  /**
+   * Returns the last live version if a later leader's routing lacks the table. Either the bucket
+   * lacks a drop, or that leader started from a state that predates the table.
+   */
+  @Nullable Publication findPossiblyDroppedVersion() {
+    PublishRejection failure = witness.settings().failedPublish();
+    boolean isUnresolved =
+        failure != null && failure.reason().equals(TableRecord.POSSIBLE_DROP_REASON);
+    return isUnresolved || isMissingFromNewerRouting()
+        ? getLiveVersions()
+            .map(VersionRecord::publication)
+            .max(Comparator.comparingLong(Publication::version))
+            .orElse(null)
+        : null;
+  }
+
+  private boolean isMissingFromNewerRouting() {
+    TableRouting routed = routing.tables().get(name);
+    return getHistoryRevision() < routing.revision()
+        && (routed == null || !routed.hasPublishedVersion())
+        && getLiveVersions().anyMatch(version -> version.stage() == VersionState.ACTIVE);
+  }
+
+  private Stream<VersionRecord> getLiveVersions() {
+    return storedVersions.values().stream()
+        .filter(version ->
+            version.outcome() == SwapOutcome.LIVE
+                && version.publication().version() > droppedVersion);
   }
 
   /** Adds the version of a publish record of any table in the dataset, unless it is known. */

@@ -52,6 +52,14 @@ public final class Retention {
         Optional.ofNullable(target.getBuilds().get(tableName)).ifPresent(builds::add);
       }
     }
+    // A restore can leave the last live version unserved, and so without a placement.
+    if (table.findNewest(VersionState.ACTIVE) == null) {
+      table.getVersions().reversed().stream()
+          .filter(version -> version.toRecord().outcome() == SwapOutcome.LIVE)
+          .findFirst()
+          .filter(version -> !version.isDropped() && !version.hasFlag(Flag.PURGED))
+          .ifPresent(version -> builds.add(version.buildId));
+    }
 
     TablePolicy policy = table.getPolicy();
     table.getVersions().reversed().stream()

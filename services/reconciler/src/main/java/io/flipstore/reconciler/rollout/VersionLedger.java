@@ -79,7 +79,8 @@ public final class VersionLedger {
       boolean isRepaired =
           version.kind == VersionKind.ROLLBACK
               && rejection != null
-              && rejection.reason().equals(TableRecord.MISSING_MANIFEST_REASON);
+              && (rejection.reason().equals(TableRecord.MISSING_MANIFEST_REASON)
+                  || rejection.reason().equals(TableRecord.POSSIBLE_DROP_REASON));
       if ((isNamed && !version.isWaitingRetry()) || isRepaired) {
         tableVersion.table.setLastRejection(null);
       }

@@ -48,6 +48,10 @@ public record TableRecord(
   /** The reason of a {@code lastRejection} that a restore sets, and that a rollback clears. */
   public static final String MISSING_MANIFEST_REASON = "a restore found no manifest";
 
+  /** Like {@link #MISSING_MANIFEST_REASON}, for a live table that a newer routing lacked. */
+  public static final String POSSIBLE_DROP_REASON =
+      "a restore could not determine whether the table was dropped";
+
   public TableRecord {
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
     historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.

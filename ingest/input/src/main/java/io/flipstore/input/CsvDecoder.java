@@ -33,7 +33,7 @@ final class CsvDecoder extends TextDecoder {
     this.buffers = buffers;
     file = content.getFile();
     hasHeaderRow = settings.csv().columnNames().isEmpty();
-    sqlClientLines = new SqlClientLines(settings.skippedLineCount() + 1L, List.of());
+    sqlClientLines = new SqlClientLines(settings.skippedLineCount() + 1L, List.of(), 0);
     if (settings.csv().replacesHeader()) {
       readHeader();
     }
@@ -157,7 +157,9 @@ final class CsvDecoder extends TextDecoder {
         TextSplit remainder = tokenizer.getRemainder();
         sqlClientLines =
             new SqlClientLines(
-                remainder.firstLine(), settings.csv().allowsHeaderRows() ? List.of() : names);
+                remainder.firstLine(),
+                settings.csv().allowsHeaderRows() ? List.of() : names,
+                syntax.isTrimming() ? tokenizer.getRecordBytes() : 0);
         pushBackSplit(remainder);
         return new Header(
             getFileName(), names.stream().map(String::strip).toList(), CsvHeaderChecks.HINT);

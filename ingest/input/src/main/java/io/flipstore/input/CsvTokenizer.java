@@ -34,6 +34,7 @@ final class CsvTokenizer {
   private int[] fieldLengths = new int[16];
   private FieldForm[] fieldForms = new FieldForm[16];
   private int fieldCount;
+  private int recordBytes;
   private boolean hasBackslashQuote;
   private boolean isBlank;
   private @Nullable String problem;
@@ -50,6 +51,7 @@ final class CsvTokenizer {
   boolean readRecord() {
     while (position < end) {
       position = CsvSyntax.skipByteOrderMarks(text, position, end);
+      int recordStart = position;
       line = nextLine++;
       fieldCount = 0;
       isBlank = true;
@@ -60,6 +62,7 @@ final class CsvTokenizer {
         position++;
         readField();
       }
+      recordBytes = position - recordStart;
       position = Lines.skipLineBreak(text, position, end);
       if (!isBlank) {
         return true;
@@ -71,6 +74,11 @@ final class CsvTokenizer {
   /** Returns the line on which the record starts. */
   long getLine() {
     return line;
+  }
+
+  /** Returns the length of the record as it was written, without its line break. */
+  int getRecordBytes() {
+    return recordBytes;
   }
 
   /** Returns why the record's quoting is invalid, or null. */

@@ -149,7 +149,7 @@ final class InputLister implements AutoCloseable {
     if (isPartPrefix && !files.isEmpty()) {
       checkSiblings(input, bucket, key, files.keySet(), ancestorChecks);
     } else if (!files.isEmpty()) {
-      ancestorChecks.checkManifests(input, "/" + key, files.keySet());
+      ancestorChecks.checkManifests(input, "/" + key, files.keySet(), files.keySet());
     }
     return files;
   }
@@ -191,8 +191,11 @@ final class InputLister implements AutoCloseable {
         files.put(name, createRemoteFile(store, bucket, object));
       }
     }
-    checks.checkCommittedFiles(selectedNames);
-    ExportMetadata.checkSelectedFiles(input, files.keySet(), selectedNames, createOpener(files));
+    ExportMetadata.Selection selection =
+        ExportMetadata.checkSelectedFiles(
+            input, files.keySet(), selectedNames, createOpener(files));
+    checks.checkCommittedFiles(selectedNames, selection.manifestNames());
+    ancestorChecks.checkManifests(input, "/" + directory, files.keySet(), selectedNames);
   }
 
   private static void retainDataFiles(String input, Map<String, InputFile> files)
@@ -256,7 +259,8 @@ final class InputLister implements AutoCloseable {
       checks.checkEntries(files.keySet());
       localAncestorChecks.checkAncestors(input, root.toRealPath().toString(), checks.getDataTime());
       if (Files.isDirectory(root)) {
-        localAncestorChecks.checkManifests(input, root.toRealPath().toString(), files.keySet());
+        localAncestorChecks.checkManifests(
+            input, root.toRealPath().toString(), files.keySet(), files.keySet());
       }
     } catch (NoSuchFileException e) {
       throw new InputException(e.getFile() + ": no such file or directory", e);

@@ -109,7 +109,7 @@ final class ParquetDecoder implements FileDecoder {
     heapBytes =
         DECODER_HEAP_BYTES
             + 2 * metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).max().orElse(0);
-    columnSchemas = reader.getFileSchema().getRootNode().children();
+    columnSchemas = ParquetTypes.readSchema(reader).getRootNode().children();
     header = new Header(file.name(), columnSchemas.stream().map(SchemaNode::name).toList(), "");
   }
 

@@ -51,7 +51,7 @@ final class ParquetValues {
   }
 
   private ParquetColumn captureBytes(BinaryValues values, PrimitiveNode schema) {
-    if (isText(schema)) {
+    if (isText(schema.logicalType())) {
       return (index, target) ->
           target.setText(values.buffer(index), values.start(index), values.length(index));
     }
@@ -67,8 +67,7 @@ final class ParquetValues {
         target.setObject(convertPrimitive(physicalValues.apply(index), schema));
   }
 
-  static boolean isText(PrimitiveNode schema) {
-    LogicalType type = schema.logicalType();
+  static boolean isText(@Nullable LogicalType type) {
     return type instanceof LogicalType.StringType
         || type instanceof LogicalType.EnumType
         || type instanceof LogicalType.JsonType;

@@ -4,13 +4,16 @@ import io.flipstore.objectstore.BlobDownload;
 import io.flipstore.objectstore.BlobStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** An object in a bucket. Its streams resume after a broken or stalled connection. */
 record RemoteFile(BlobStore store, String name, String key, long sizeBytes, String entityTag)
     implements InputFile {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 3;
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
+  private static final long MIN_RETRY_DELAY_MILLIS = 100;
+  private static final long MAX_RETRY_DELAY_MILLIS = 10_000;
 
   @Override
   public InputStream openRange(long offset, long length) throws IOException {
@@ -30,16 +33,21 @@ record RemoteFile(BlobStore store, String name, String key, long sizeBytes, Stri
 
     @Override
     public int read(byte[] target, int targetOffset, int length) throws IOException {
-      for (int attempt = 1; ; attempt++) {
+      long startNanos = System.nanoTime();
+      for (long delayMillis = 0;
+          ;
+          delayMillis =
+              Math.min(2 * delayMillis + MIN_RETRY_DELAY_MILLIS, MAX_RETRY_DELAY_MILLIS)) {
         try {
           int count = download.read(target, targetOffset, length);
           offset += Math.max(count, 0);
           return count;
         } catch (IOException e) {
-          if (attempt == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
+          if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
             throw e;
           }
           download.close();
+          delayRetry(delayMillis);
           download = openRemainder();
         }
       }
@@ -48,6 +56,15 @@ record RemoteFile(BlobStore store, String name, String key, long sizeBytes, Stri
     @Override
     public void close() {
       download.close();
+    }
+
+    private void delayRetry(long delayMillis) throws InterruptedIOException {
+      try {
+        Thread.sleep(delayMillis);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("Interrupted while reading " + name);
+      }
     }
 
     private BlobDownload openRemainder() throws IOException {

@@ -14,12 +14,15 @@ final class SqlClientLines {
 
   private final long firstRowLine;
   private final List<String> headerFields;
+  private final int headerLineBytes;
 
   /**
    * @param firstRowLine the line after the header and the skipped lines
-   * @param headerFields the header's fields with their padding, or empty to accept an underline
+   * @param headerFields the header's fields, or empty to accept an underline
+   * @param headerLineBytes the length of the header's line if its padding is trimmed, or else 0
    */
-  SqlClientLines(long firstRowLine, List<String> headerFields) {
+  SqlClientLines(long firstRowLine, List<String> headerFields, int headerLineBytes) {
+    this.headerLineBytes = headerLineBytes;
     this.firstRowLine = firstRowLine;
     this.headerFields = headerFields;
   }
@@ -45,7 +48,7 @@ final class SqlClientLines {
       int length = row.getFieldLength(column);
       int nameLength = headerFields.get(column).length();
       if (length < nameLength
-          || (headerFields.size() == 1 && length > nameLength)
+          || (headerFields.size() == 1 && length > nameLength && length != headerLineBytes)
           || !row.isUnquotedText(column, "-".repeat(length).getBytes(UTF_8))) {
         return false;
       }

@@ -24,6 +24,7 @@ class InputRetryTest {
   private static final byte[] CONTENT = "key,value\na,1\n".getBytes(UTF_8);
 
   private final AtomicInteger remainingErrorCount = new AtomicInteger();
+  private final AtomicInteger remainingTruncationCount = new AtomicInteger();
   private volatile String failingMethod = "HEAD";
   private HttpServer server;
 
@@ -55,6 +56,16 @@ class InputRetryTest {
   }
 
   @Test
+  void retriesRepliesThatEndAfterTheirHeaders() throws Exception {
+    FileSource source = openSource();
+    remainingTruncationCount.set(DEFAULT_ATTEMPT_COUNT);
+
+    assertThat(Inputs.readRows(source, 1))
+        .containsExactly(new Inputs.Row("s3://bucket/a.csv", 2, "a", "1"));
+    assertThat(remainingTruncationCount).hasValueLessThan(0);
+  }
+
+  @Test
   void firstListingFailsAfterDefaultAttemptCount() {
     remainingErrorCount.set(DEFAULT_ATTEMPT_COUNT);
 
@@ -83,6 +94,12 @@ class InputRetryTest {
       exchange
           .getResponseHeaders()
           .add("Content-Range", "bytes 0-%d/%d".formatted(CONTENT.length - 1, CONTENT.length));
+      if (remainingTruncationCount.getAndDecrement() > 0) {
+        exchange.sendResponseHeaders(206, CONTENT.length);
+        exchange.getResponseBody().flush();
+        // The server closes the connection if its handler fails.
+        throw new IOException("injected failure after the headers");
+      }
       sendBody(exchange, 206, CONTENT);
     }
   }

@@ -32,6 +32,12 @@ class ParquetDecoderTest {
   }
 
   @Test
+  void readsFixedLengthTextOfFastparquet() throws Exception {
+    assertThat(readPairs(RESOURCES.resolve("fixed-length-text.parquet")))
+        .contains("a={\"country\":\"US\",\"score\":1}");
+  }
+
+  @Test
   void readsUnsignedAndLogicalTypes() throws Exception {
     String first =
         """

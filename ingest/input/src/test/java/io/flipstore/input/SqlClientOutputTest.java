@@ -31,6 +31,17 @@ class SqlClientOutputTest {
   }
 
   @Test
+  void refusesUnderlineOfPaddedHeaderWithTrimming() throws Exception {
+    CsvSettings csv = new CsvSettings(null, true, /* isTrimming= */ true, List.of());
+    InputSettings settings = new InputSettings(null, List.of(), null, UTF_8, 0, csv);
+
+    for (String text : List.of(" key \n-----\n a\n(1 row)\n", "key   \r\n------\r\na     \r\n")) {
+      assertRefused(writeFile(text), settings, ":2: the row underlines the header");
+    }
+    assertThat(readPairs(writeFile("key\n-----\na\n"), settings)).hasSize(2);
+  }
+
+  @Test
   void readsUnderlinedFileWithNamedColumns() throws Exception {
     Path file = writeFile("key,value\n---,-----\na,1\n");
 

@@ -221,7 +221,18 @@ class WholeExportTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"ipv4_%d.csv", "v2-%04d.csv.gz", "users_20270108_%d.csv", "sha256-%05d-of-00003"})
+      strings = {
+        "ipv4_%d.csv",
+        "v2-%04d.csv.gz",
+        "users_20270108_%d.csv",
+        "sha256-%05d-of-00003",
+        "ipv4_part%d.csv",
+        "ipv4.%d.csv.bz2",
+        "store1234_%02d.csv",
+        "users_2027_%04d.csv",
+        "users_20270108_part%02d.csv",
+        "ipv4_%d.20270108.csv"
+      })
   void refusesStalePartAfterPrefixWithDigits(String nameFormat) throws IOException {
     createFiles(today, "a/" + nameFormat.formatted(0), "a/" + nameFormat.formatted(1));
     createFiles(yesterday, "a/" + nameFormat.formatted(2));
@@ -237,7 +248,15 @@ class WholeExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2027-01-08_%02d.csv", "log_20270108_%02d00.csv", "20270108-%02d0000"})
+  @ValueSource(
+      strings = {
+        "2027-01-08_%02d.csv",
+        "log_20270108_%02d00.csv",
+        "20270108-%02d0000",
+        "20270108T%02d.csv",
+        "2027-01-08_h%02d.csv",
+        "08Jan2027_%02d.csv"
+      })
   void acceptsRewrittenFirstHourOfDay(String nameFormat) throws IOException {
     createFiles(today, "a/" + nameFormat.formatted(0));
     createFiles(yesterday, "a/" + nameFormat.formatted(1));
@@ -312,6 +331,58 @@ class WholeExportTest {
     assertFileCount("a/day=1/h=0/", 1);
     assertRefused("a/day=2", "0001_part_00, which is missing");
     assertRefused("a/day=2/h=0/", "0001_part_00, which is missing");
+  }
+
+  @Test
+  void partitionRefusesFileThatTheManifestAboveItOmits() throws IOException {
+    createFiles(today, "a/day=1/0000_part_00", "a/day=1/0003_part_00", "a/day=2/0000_part_00");
+    createManifest(today, "a/manifest", "day=1/0000_part_00");
+
+    assertRefused("a/day=1", "does not list 0003_part_00");
+    assertPrefixRefused("a/day=1/000", "does not list 0003_part_00");
+    assertFileCount("a/day=2", 1);
+  }
+
+  @Test
+  void partPrefixNeedsItsFilesOfTheManifestAboveIt() throws IOException {
+    createFiles(today, "a/day=1/0000_part_00");
+    createManifest(today, "a/manifest", "day=1/0000_part_00", "day=1/0010_part_00");
+    assertPrefixRefused("a/day=1/000", "0010_part_00, which is missing");
+
+    createFiles(today, "a/day=1/0010_part_00");
+    assertThat(listFiles("s3://bucket/a/day=1/000")).hasSize(1);
+  }
+
+  @Test
+  void partitionIgnoresManifestOfDeletedExportIfAnotherListsItsFiles() throws IOException {
+    createFiles(today, "a/day=1/run2_0000_part_00");
+    createManifest(yesterday, "a/run1_manifest", "day=1/run1_0000_part_00");
+    assertRefused("a/day=1", "run1_0000_part_00, which is missing");
+
+    createManifest(today, "a/run2_manifest", "day=1/run2_0000_part_00");
+    assertFileCount("a/day=1", 1);
+  }
+
+  @Test
+  void completePartPrefixIgnoresUncommittedOutputOfAnotherJob() throws IOException {
+    createFiles(today, "a/users-00000-of-00002", "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
+    createFiles(today, "a/venue_0000_part_00", "a/_temporary/0/part-00000");
+    assertThat(listFiles("s3://bucket/a/users-")).hasSize(2);
+    assertPrefixRefused("a/venue_", "failed or is still running");
+
+    createManifest(today, "a/venue_manifest", "venue_0000_part_00");
+    assertThat(listFiles("s3://bucket/a/venue_")).hasSize(1);
+
+    createFiles(today, "b/day=1/users-00000-of-00002", "b/day=1/.temp-beam-1/0a1b");
+    assertPrefixRefused("b/day=1/users-", "failed or is still running");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".lz4", ".csv.bz2", ".2"})
+  void numberInExtensionIsNotPartNumber(String extension) throws IOException {
+    createFiles(today, "a/part-00000" + extension, "a/part-00001" + extension);
+
+    assertFileCount("a", 2);
   }
 
   @Test

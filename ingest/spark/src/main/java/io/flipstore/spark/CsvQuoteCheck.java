@@ -55,7 +55,11 @@ final class CsvQuoteCheck implements Serializable {
     String suffix = settings.getFormat().getDelimiterString() + SENTINEL;
     CsvParser parser = new CsvParser(settings);
     long lastValidLine = 0;
-    try (SuffixedReader text = new SuffixedReader(TextChecks.openReader(file, encoding), suffix)) {
+    // Without multiLine, Spark splits a file at every CR, LF and CR LF before it parses the lines.
+    boolean hasAnyLineEnding = !isMultiLine && !options.containsKey("lineSep");
+    try (Reader content = TextChecks.openReader(file, encoding);
+        SuffixedReader text =
+            new SuffixedReader(hasAnyLineEnding ? new LineFeedReader(content) : content, suffix)) {
       parser.beginParsing(text);
       CsvRowCheck rowCheck =
           new CsvRowCheck(settings, new String(parser.getContext().lineSeparator()));
@@ -71,6 +75,11 @@ final class CsvQuoteCheck implements Serializable {
                 file, lastValidLine, " on its line; for quoted line breaks, omit multiLine=false");
           }
           if (rowCheck.hasUnescapedQuote(rowText)) {
+            if (rowText.indexOf(settings.getFormat().getQuote()) < 0) {
+              throw new InputException(
+                  describePosition(file, lastValidLine)
+                      + ", the line ending changes, and Spark would merge rows; use one line ending in the whole file");
+            }
             throw createError(
                 file,
                 lastValidLine,
@@ -120,6 +129,38 @@ final class CsvQuoteCheck implements Serializable {
 
   private static final class RowLengthException extends RuntimeException {
     private static final long serialVersionUID = 1L;
+  }
+
+  /** Replaces each CR and each CR LF with LF. */
+  private static final class LineFeedReader extends Reader {
+    private final Reader text;
+    private boolean isAfterCarriageReturn;
+
+    LineFeedReader(Reader text) {
+      this.text = text;
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int count = text.read(buffer, offset, length);
+      int end = offset;
+      for (int index = offset; index < offset + count; index++) {
+        char character = buffer[index];
+        if (character != '\n' || !isAfterCarriageReturn) {
+          buffer[end++] = character == '\r' ? '\n' : character;
+        }
+        isAfterCarriageReturn = character == '\r';
+      }
+      if (count <= 0) {
+        return count;
+      }
+      return end > offset ? end - offset : read(buffer, offset, length);
+    }
+
+    @Override
+    public void close() throws IOException {
+      text.close();
+    }
   }
 
   /** Appends a suffix to a text, and bounds the memory of the parser's current row. */

@@ -260,7 +260,7 @@ final class SparkListing {
         checks.checkEntries(dataPaths);
       }
       if (match.isDirectory()) {
-        ancestorChecks.checkManifests(input, path.toUri().getPath(), dataPaths);
+        ancestorChecks.checkManifests(input, path.toUri().getPath(), dataPaths, dataPaths);
       }
       if (files.keySet().retainAll(dataPaths)) {
         metadataDirectories.add(path);
@@ -359,13 +359,13 @@ final class SparkListing {
           selectedNames.add(name);
         }
       }
-      checks.checkCommittedFiles(selectedNames);
       ExportMetadata.Selection selection =
           ExportMetadata.checkSelectedFiles(
               glob,
               fileNames,
               selectedNames,
               name -> fileSystem.open(new Path(directory.getKey(), name)));
+      checks.checkCommittedFiles(selectedNames, selection.manifestNames());
       checks.checkSelectedParts(selectedNames, selection.manifestNames());
       selectedNames.removeAll(selection.dataNames());
       selectedNames.forEach(name -> metadataFiles.add(new Path(directory.getKey(), name)));

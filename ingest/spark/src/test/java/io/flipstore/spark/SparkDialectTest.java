@@ -71,6 +71,22 @@ class SparkDialectTest {
         .containsExactlyInAnyOrder("a=5\" disk", "b=1\n\"2\"", "c=x\"y");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"key,value\r\na,1\r\nb,2\nc,\"3\"\nd,4\n", "key,value\na,1\rb,2\r\nc,3\rd,4"})
+  void readsMixedLineEndingsWithoutMultiLine(String text) throws IOException {
+    assertThat(readCsv("comment=# multiLine=false", text))
+        .containsExactlyInAnyOrder("a=1", "b=2", "c=3", "d=4");
+    assertThatThrownBy(() -> readCsv("comment=# multiLine=false", text + "\r\ne,\"5\r\nf,6\"\n"))
+        .hasMessageContaining("a quote is not closed on its line");
+  }
+
+  @Test
+  void namesMixedLineEndingsAsCauseOfMergedRows() {
+    assertThatThrownBy(() -> readCsv("comment=#", "key,value\r\na,1\r\nb,2\nc,3\nd,4\n"))
+        .hasMessageContainingAll("after line 2", "line ending");
+  }
+
   @Test
   void refusesCarriageReturnOfMixedLineEndings() throws IOException {
     String text = "key,value\na,1\r\nb,2\n";

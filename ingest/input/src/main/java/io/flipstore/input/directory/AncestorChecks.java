@@ -5,12 +5,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Refuses an input that is a part of a directory that {@link DirectoryChecks} would refuse. */
 public final class AncestorChecks {
@@ -39,6 +42,8 @@ public final class AncestorChecks {
 
   /** The temporary name of a job in a directory, and the time of that directory's marker. */
   private record UncommittedOutput(String temporaryName, Optional<Instant> successTime) {}
+
+  private record ListedFile(String manifestPath, String url, String relativePath) {}
 
   private final String urlPrefix;
   private final NameLister lister;
@@ -84,12 +89,41 @@ public final class AncestorChecks {
   }
 
   /**
-   * Fails if a name=value directory lacks a file that a manifest above it lists for that directory.
+   * Fails if the manifests above a name=value directory list files for it, but not exactly its
+   * files.
    *
    * @param dataPaths the files below {@code absoluteDirectory}, relative to it
+   * @param selectedPaths the {@code dataPaths} that the build reads
    */
-  public void checkManifests(String input, String absoluteDirectory, Set<String> dataPaths)
+  public void checkManifests(
+      String input, String absoluteDirectory, Set<String> dataPaths, Set<String> selectedPaths)
       throws IOException {
+    List<ListedFile> listedFiles = findListedFiles(absoluteDirectory);
+    Set<String> manifestPaths =
+        listedFiles.stream()
+            .filter(file -> selectedPaths.contains(file.relativePath()))
+            .map(ListedFile::manifestPath)
+            .collect(Collectors.toSet());
+    // A manifest that lists no selected file belongs to another export, if there can be one.
+    if (!manifestPaths.isEmpty() || !selectedPaths.containsAll(dataPaths)) {
+      listedFiles.removeIf(file -> !manifestPaths.contains(file.manifestPath()));
+    }
+    Set<String> unlistedPaths = new TreeSet<>(selectedPaths);
+    for (ListedFile file : listedFiles) {
+      if (!dataPaths.contains(file.relativePath())) {
+        throw ExportMetadata.createMissingFileError(
+            input, urlPrefix + file.manifestPath(), file.url());
+      }
+      unlistedPaths.remove(file.relativePath());
+    }
+    if (!listedFiles.isEmpty() && !unlistedPaths.isEmpty()) {
+      throw ExportMetadata.createUnlistedFileError(input, unlistedPaths.iterator().next());
+    }
+  }
+
+  /** Returns the files that the manifests above a name=value directory list for it. */
+  private List<ListedFile> findListedFiles(String absoluteDirectory) throws IOException {
+    List<ListedFile> files = new ArrayList<>();
     String path = absoluteDirectory.replaceFirst("/$", "");
     for (String parent = path; parent.substring(parent.lastIndexOf('/') + 1).contains("="); ) {
       parent = parent.substring(0, parent.lastIndexOf('/'));
@@ -97,12 +131,14 @@ public final class AncestorChecks {
       for (Map.Entry<String, List<String>> manifest : readManifests(parent + "/").entrySet()) {
         for (String url : manifest.getValue()) {
           int index = url.lastIndexOf(partition);
-          if (index >= 0 && !dataPaths.contains(url.substring(index + partition.length()))) {
-            throw ExportMetadata.createMissingFileError(input, urlPrefix + manifest.getKey(), url);
+          if (index >= 0) {
+            files.add(
+                new ListedFile(manifest.getKey(), url, url.substring(index + partition.length())));
           }
         }
       }
     }
+    return files;
   }
 
   /** Returns the URLs that each manifest in {@code directory} lists, by its path. */

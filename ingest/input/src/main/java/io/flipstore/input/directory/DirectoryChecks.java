@@ -114,9 +114,18 @@ public final class DirectoryChecks {
         .checkParts();
   }
 
-  /** Fails if a job has not committed {@code selectedNames}, some files of the input directory. */
-  public void checkCommittedFiles(Set<String> selectedNames) throws InputException {
-    checkCommitted(root, selectedNames);
+  /**
+   * Fails if a job has not committed {@code selectedNames}, some files of the input directory. If a
+   * manifest or a part count shows that they are complete, a temporary directory is another job's.
+   *
+   * @param manifestNames the manifests that list the selected files
+   */
+  public void checkCommittedFiles(Set<String> selectedNames, Set<String> manifestNames)
+      throws InputException {
+    if ((manifestNames.isEmpty() && !PartNumberChecks.hasAllCountedParts(selectedNames))
+        || selectedNames.stream().anyMatch(TEMPORARY_NAME.asMatchPredicate())) {
+      checkCommitted(root, selectedNames);
+    }
     checkTransactions(root, selectedNames);
   }
 

@@ -157,12 +157,16 @@ public final class ExportMetadata {
       }
     }
     if (!unlistedPaths.isEmpty()) {
-      throw new InputException(
-          input
-              + ": the export's manifest does not list "
-              + unlistedPaths.iterator().next()
-              + ", which may be left from an earlier export. Delete that file, or name only the data files as inputs");
+      throw createUnlistedFileError(input, unlistedPaths.iterator().next());
     }
+  }
+
+  static InputException createUnlistedFileError(String input, String path) {
+    return new InputException(
+        input
+            + ": the export's manifest does not list "
+            + path
+            + ", which may be left from an earlier export. Delete that file, or name only the data files as inputs");
   }
 
   /** Matches the longest suffix of {@code url}, because the export may have been copied. */

@@ -31,11 +31,17 @@ final class PartNumberChecks {
   private static final Pattern WAREHOUSE_NUMBERS =
       Pattern.compile(
           "((_(0|[1-9]\\d{0,8})){3}|\\d{4}_part_\\d{2,9}|(?<!\\d)0{6}\\d{6})(?=(\\.\\w+)*$)");
-  // The part number after a prefix with digits, such as ipv4_ or users_20270108_.
-  private static final Pattern LAST_NUMBER =
-      Pattern.compile("(?<=[-_])\\d{1,18}(?=(-of-\\d{5})?(\\.\\w+)*$)");
+  // The part number after a prefix with digits: ipv4_2.20270108.csv, ipv4_part2.csv, ipv4.2.csv.
+  private static final List<Pattern> LAST_NUMBERS =
+      List.of(
+          Pattern.compile("(?<=[-_])\\d{1,18}(?=(-of-\\d{5})?(\\.\\w+)*$)"),
+          Pattern.compile("(?<!\\d)\\d{1,18}(?=(-of-\\d{5})?(\\.\\p{Alpha}\\w*)*$)"));
+  // At least six digits, or a year and a day around the name of a month.
+  private static final String DATE =
+      "((\\d[-_.]?){5}\\d|\\d{4}[-_]?[a-z]{3,9}[-_]?\\d\\d|\\d\\d[-_]?[a-z]{3,9}[-_]?\\d{4})";
   // The first hour of a date is not part 0.
-  private static final Pattern MIDNIGHT = Pattern.compile("\\d{4}.*[-_](00){1,3}(\\.\\w+)*$");
+  private static final Pattern MIDNIGHT =
+      Pattern.compile("(?i)" + DATE + ".*([-_.:= ]|(?<![a-z])(t|h|hr|hour))(00){1,3}(\\.\\w+)*$");
   private static final Pattern PART_NUMBER_AND_COUNT =
       Pattern.compile("\\d{5}-of-(\\d{5})(?=(\\.\\w+)*$)");
   private static final Pattern NUMBER = Pattern.compile("\\d+");
@@ -88,9 +94,15 @@ final class PartNumberChecks {
       if (match.matches()) {
         addPart(name, match.start(2), match.end(2), time);
       }
-      Matcher lastNumber = LAST_NUMBER.matcher(name);
-      if (lastNumber.find() && !MIDNIGHT.matcher(name).find() && !JOB_ID.matcher(name).find()) {
-        addPart(name, lastNumber.start(), lastNumber.end(), time);
+      if (!MIDNIGHT.matcher(name).find()
+          && !JOB_ID.matcher(name).find()
+          && !HADOOP_NAME.matcher(name).matches()) {
+        for (Pattern pattern : LAST_NUMBERS) {
+          Matcher lastNumber = pattern.matcher(name);
+          if (lastNumber.find()) {
+            addPart(name, lastNumber.start(), lastNumber.end(), time);
+          }
+        }
       }
       Matcher numbers = WAREHOUSE_NUMBERS.matcher(name);
       if (numbers.find()) {
@@ -139,6 +151,23 @@ final class PartNumberChecks {
         checkNoGap(series);
       }
     }
+  }
+
+  /** Returns whether every name has a part count, and its series has that many {@code names}. */
+  static boolean hasAllCountedParts(Set<String> names) {
+    Map<String, Integer> missingCountsByTemplate = new HashMap<>();
+    for (String name : names) {
+      Matcher match = PART_NUMBER_AND_COUNT.matcher(name);
+      if (!match.find()) {
+        return false;
+      }
+      String template = name.substring(0, match.start()) + "/" + name.substring(match.start(1));
+      int missingCount =
+          missingCountsByTemplate.getOrDefault(template, Integer.parseInt(match.group(1)));
+      missingCountsByTemplate.put(template, missingCount - 1);
+    }
+    return !names.isEmpty()
+        && missingCountsByTemplate.values().stream().allMatch(count -> count == 0);
   }
 
   /** A rerun with another number of parts overwrites no file of the earlier export. */

@@ -185,7 +185,7 @@ final class DownloadScheduler {
               file,
               build.getPartitionInfo(partition),
               sources.locateFile(file),
-              sources.findPatch(requireNonNull(build.manifest), partition),
+              sources.findPatch(requireNonNull(build.manifest).layout, partition),
               volume,
               context.statistics(),
               opener);
@@ -244,7 +244,7 @@ final class DownloadScheduler {
     for (UnreadableFile file : build.unreadableFiles.values()) {
       int partition = file.key.partition();
       if (file.key.isManifest()
-          || partition >= requireNonNull(build.manifest).getPartitionCount()
+          || partition >= requireNonNull(build.manifest).layout.getPartitionCount()
           || build.downloads.containsKey(partition)
           || !targets.contains(file.volume)) {
         continue;

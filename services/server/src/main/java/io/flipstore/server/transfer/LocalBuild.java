@@ -1,6 +1,5 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
@@ -66,7 +65,7 @@ final class LocalBuild implements BuildProgress {
   final Set<Volume> volumes = new HashSet<>();
 
   final Map<Volume, Future<?>> directoryRemovals = new HashMap<>();
-  @Nullable Manifest manifest;
+  @Nullable CompactManifest manifest;
   @Nullable ManifestDownload manifestDownload;
 
   /** The number of download attempts that have failed since a file was last completed. */
@@ -97,7 +96,7 @@ final class LocalBuild implements BuildProgress {
 
   @Override
   public @Nullable BuildIdentity findIdentity() {
-    return manifest == null ? null : BuildIdentity.fromManifest(manifest);
+    return manifest == null ? null : BuildIdentity.fromManifest(manifest.layout);
   }
 
   @Override
@@ -115,7 +114,7 @@ final class LocalBuild implements BuildProgress {
     return sumBytes(downloads.values(), PartitionDownload::getWrittenBytes);
   }
 
-  void setManifest(Manifest stored, long storedAtMillis) {
+  void setManifest(CompactManifest stored, long storedAtMillis) {
     manifest = stored;
     manifestStoredAtMillis = storedAtMillis;
   }
@@ -164,7 +163,7 @@ final class LocalBuild implements BuildProgress {
 
   /** Returns the manifest's entry for {@code partition}. The manifest must be present. */
   PartitionInfo getPartitionInfo(int partition) {
-    return Objects.requireNonNull(manifest).partitions().get(partition);
+    return Objects.requireNonNull(manifest).layout.partitions().get(partition);
   }
 
   /** Returns whether {@code file} is the open file of its partition, not an earlier one. */

@@ -32,7 +32,7 @@ final class ManifestDownload extends Transfer {
   private final FileSources.RemoteFile remoteFile;
   private final Volume volume;
   private final Supplier<ClusterView> view;
-  private @Nullable Manifest result;
+  private @Nullable CompactManifest result;
   private long storedAtMillis;
 
   ManifestDownload(BuildKey build, FileSources sources, Volume volume, Supplier<ClusterView> view) {
@@ -43,16 +43,16 @@ final class ManifestDownload extends Transfer {
   }
 
   /** Verifies that {@code content} is the manifest named by {@code file}. */
-  static Manifest decodeManifest(byte[] content, FileKey file) throws IOException {
+  static CompactManifest decodeManifest(byte[] content, FileKey file) throws IOException {
     Manifest manifest = ManifestCodec.decode(content, file.toString());
     BuildKey actual = new BuildKey(manifest.table(), manifest.buildId());
     if (!actual.equals(file.build())) {
       throw new CorruptFileException(file.toString(), "it describes build " + actual);
     }
-    return manifest;
+    return new CompactManifest(manifest, content);
   }
 
-  Manifest getResult() {
+  CompactManifest getResult() {
     return Objects.requireNonNull(result);
   }
 
@@ -73,7 +73,7 @@ final class ManifestDownload extends Transfer {
           }
           if (view.get()
               .assignment()
-              .namesOtherBuild(file.build(), BuildIdentity.fromManifest(result))) {
+              .namesOtherBuild(file.build(), BuildIdentity.fromManifest(result.layout))) {
             throw new SourceException("the manifest is of another build with the same id");
           }
           storeManifest(content);

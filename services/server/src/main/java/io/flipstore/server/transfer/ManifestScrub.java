@@ -1,7 +1,5 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.format.Manifest;
-import io.flipstore.format.ManifestCodec;
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.lookup.disk.OpenPartition;
@@ -47,7 +45,7 @@ final class ManifestScrub {
     }
     startedAtNanos = nowNanos;
     for (LocalBuild build : files.getBuilds().values()) {
-      Manifest manifest = build.manifest;
+      CompactManifest manifest = build.manifest;
       if (manifest != null) {
         FileKey file = new FileKey(build.key, FileKey.MANIFEST);
         long storedAtMillis = build.getManifestStoredAtMillis();
@@ -57,7 +55,7 @@ final class ManifestScrub {
     }
   }
 
-  private void checkManifest(FileKey file, Manifest manifest, long storedAtMillis)
+  private void checkManifest(FileKey file, CompactManifest manifest, long storedAtMillis)
       throws IOException {
     Path path = volume.getDirectory().getFile(file);
     try {
@@ -67,7 +65,7 @@ final class ManifestScrub {
         ERRORS.warn("Rewriting a damaged manifest of table " + file.build().table(), e);
         context.statistics().damagedFiles.increment();
         volume.getDirectory().createBuildDirectory(file.build());
-        AtomicFiles.write(path, ManifestCodec.encode(manifest));
+        AtomicFiles.write(path, manifest.getContent());
         // Partition files that are older than their manifest would count as unverified.
         Files.setLastModifiedTime(path, FileTime.fromMillis(storedAtMillis));
       }

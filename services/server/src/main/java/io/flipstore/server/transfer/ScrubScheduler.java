@@ -88,7 +88,7 @@ final class ScrubScheduler {
       if (build.manifest != null
           && held != null
           && held.verifiedAtMillis() <= oldestMillis
-          && held.getPartition() < build.manifest.getPartitionCount()) {
+          && held.getPartition() < build.manifest.layout.getPartitionCount()) {
         oldestMillis = held.verifiedAtMillis();
         oldest = Map.entry(build, held);
       }

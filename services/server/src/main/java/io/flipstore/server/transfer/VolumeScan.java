@@ -1,6 +1,5 @@
 package io.flipstore.server.transfer;
 
-import io.flipstore.format.Manifest;
 import io.flipstore.runtime.FilePermissions;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.storage.BuildKey;
@@ -40,7 +39,7 @@ final class VolumeScan extends Transfer {
       @Nullable FileKey key,
       long sizeBytes,
       long modifiedAtMillis,
-      @Nullable Manifest manifest,
+      @Nullable CompactManifest manifest,
       @Nullable OpenPartition partition,
       @Nullable IOException damage) {}
 
@@ -93,7 +92,7 @@ final class VolumeScan extends Transfer {
     FileKey key = FileKey.parseFileName(build, path.getFileName().toString());
     long sizeBytes = 0;
     long modifiedAtMillis = 0;
-    Manifest manifest = null;
+    CompactManifest manifest = null;
     OpenPartition partition = null;
     IOException damage = null;
     try (var _ = volume.getHealth().beginRead()) {

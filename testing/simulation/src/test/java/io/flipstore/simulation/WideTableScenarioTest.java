@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.PublishRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.state.ColumnSummary;
@@ -139,6 +141,27 @@ class WideTableScenarioTest extends ScenarioFixture {
     assertThat(requestPublish("narrow", createWideBuild(100, "string")).version()).isEqualTo(1);
     cluster.waitForOutcome("wide0", 1);
     assertThat(requestPublish("wide0", createBuild(names, "string")).version()).isEqualTo(2);
+  }
+
+  @Test
+  void moreColumnsWithShorterNamesCountAsGrowth() {
+    List<String> names = IntStream.range(0, COLUMN_COUNT).mapToObj(index -> "f" + index).toList();
+    List<String> longNames = IntStream.range(0, 500).mapToObj("%0500d"::formatted).toList();
+    cluster.waitForOutcome(
+        TABLE, requestPublish(TABLE, createBuild(longNames, "string")).version());
+    for (int index = 0; index < 40; index++) {
+      assertThat(
+              requestPublish(
+                      "wide" + index, createBuild(names.subList(0, COLUMN_COUNT - 20), "string"))
+                  .version())
+          .isEqualTo(1);
+    }
+
+    PublishResult result =
+        cluster.publishBuild(
+            new PublishRequest(TABLE, createBuild(names, "string").buildId(), true, "key", null));
+
+    assertThat(result.reason()).contains("all tables may have 655360 value columns");
   }
 
   @Test

@@ -62,11 +62,8 @@ final class ColumnLimit {
             cluster, dataset == null ? newBuilds.keySet() : dataset.getTableNames(), newBuilds);
     boolean isGrowing =
         newBuilds.entrySet().stream()
-            .anyMatch(build ->
-                countBytes(build.getValue().valueColumns())
-                    > Math.max(
-                        NARROW_TABLE_BYTES,
-                        countBytes(findWidestColumns(cluster, build.getKey()))));
+            .anyMatch(build -> isGrowing(cluster, build.getKey(), build.getValue().valueColumns()));
+
     if (rejection != null || !isGrowing) {
       return rejection;
     }
@@ -75,7 +72,13 @@ final class ColumnLimit {
             .distinct()
             .toList();
     List<List<String>> columnsByTable = listColumns(cluster, tableNames, newBuilds);
-    long columnCount = countColumns(columnsByTable);
+    long columnCount =
+        tableNames.stream()
+            .mapToLong(name -> {
+              BuildDescription build = newBuilds.get(name);
+              return build != null ? build.valueColumns().size() : getMaxColumnCount(cluster, name);
+            })
+            .sum();
     return columnCount > MAX_CLUSTER_COLUMN_COUNT
         ? "all tables may have %d value columns, but would have %d; use fewer columns"
             .formatted(MAX_CLUSTER_COLUMN_COUNT, columnCount)
@@ -92,17 +95,33 @@ final class ColumnLimit {
         .toList();
   }
 
+  private static boolean isGrowing(Cluster cluster, String tableName, List<String> columns) {
+    long nameBytes = countBytes(columns);
+    return nameBytes > NARROW_TABLE_BYTES
+        && (nameBytes > countBytes(findWidestColumns(cluster, tableName))
+            || columns.size() > getMaxColumnCount(cluster, tableName));
+  }
+
+  private static int getMaxColumnCount(Cluster cluster, String tableName) {
+    return streamColumns(cluster, tableName).mapToInt(List::size).max().orElse(0);
+  }
+
   private static List<String> findWidestColumns(Cluster cluster, String tableName) {
+    return streamColumns(cluster, tableName)
+        .max(Comparator.comparingLong(ColumnLimit::countBytes))
+        .orElse(List.of());
+  }
+
+  /** Returns the columns of the table's staged build and of each placed version. */
+  private static Stream<List<String>> streamColumns(Cluster cluster, String tableName) {
     Table table = cluster.tables.get(tableName);
     if (table == null) {
-      return List.of();
+      return Stream.empty();
     }
     return Stream.concat(
             Stream.ofNullable(table.findStagedBuild()).map(StagedBuildRecord::build),
             table.getPlacedVersions().stream().map(version -> version.publication.build()))
-        .map(summary -> summary.valueColumns())
-        .max(Comparator.comparingLong(ColumnLimit::countBytes))
-        .orElse(List.of());
+        .map(summary -> summary.valueColumns());
   }
 
   private static @Nullable String findExcess(

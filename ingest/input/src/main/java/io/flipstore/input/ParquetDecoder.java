@@ -4,11 +4,14 @@ import dev.hardwood.HardwoodContext;
 import dev.hardwood.internal.reader.engine.ReadEngine;
 import dev.hardwood.internal.reader.fetch.CoalescingPolicy;
 import dev.hardwood.internal.reader.memory.WorkingSet;
+import dev.hardwood.internal.schema.LeafAnnotation;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
@@ -156,10 +159,33 @@ final class ParquetDecoder implements FileDecoder {
   public synchronized void selectColumns(ColumnMapping mapping) throws IOException {
     selectedSchemas = mapping.getSelectedIndexes(header).stream().map(columnSchemas::get).toList();
     if (metadata.numRows() > 0) {
+      checkDecimals();
       if (!metadata.rowGroups().isEmpty() && hasLargeLists()) {
         copyReader = copyWithSmallPages();
       }
       batchReader = openBatchReader(copyReader == null ? reader : copyReader);
+    }
+  }
+
+  /** Hardwood drops an invalid DECIMAL annotation, which would store the unscaled values. */
+  private void checkDecimals() throws InputException {
+    List<SchemaElement> leaves =
+        metadata.schema().stream().filter(SchemaElement::isPrimitive).toList();
+    Set<String> selectedNames = Set.copyOf(selectedSchemas.stream().map(SchemaNode::name).toList());
+    for (ColumnSchema column : reader.getFileSchema().getColumns()) {
+      SchemaElement leaf = leaves.get(column.columnIndex());
+      String name = column.fieldPath().topLevelName();
+      if (column.logicalType() == null
+          && selectedNames.contains(name)
+          && LeafAnnotation.effective(leaf) instanceof LogicalType.DecimalType) {
+        throw new InputException(
+            file.name()
+                + ": column "
+                + Header.quoteName(name)
+                + " has an invalid type: "
+                + LeafAnnotation.dropFault(leaf)
+                + ". Write the file again, or omit the column with --value");
+      }
     }
   }
 

@@ -6,14 +6,24 @@ import static io.flipstore.input.Inputs.readRows;
 import static io.flipstore.input.Inputs.selectColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hardwood.internal.thrift.FileMetaDataReader;
+import dev.hardwood.internal.thrift.FileMetaDataWriter;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.internal.thrift.ThriftCompactWriter;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.SchemaElement;
 import io.flipstore.input.Inputs.Row;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.InMemoryBlobStore;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +45,47 @@ class ParquetDecoderTest {
   void readsFixedLengthTextOfFastparquet() throws Exception {
     assertThat(readPairs(RESOURCES.resolve("fixed-length-text.parquet")))
         .contains("a={\"country\":\"US\",\"score\":1}");
+  }
+
+  @Test
+  void refusesSelectedDecimalWhosePrecisionExceedsItsPhysicalType(@TempDir Path directory)
+      throws Exception {
+    byte[] content = Files.readAllBytes(TYPES_FILE);
+    ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+    int footerOffset = content.length - 8 - buffer.getInt(content.length - 8);
+    FileMetaData metadata = FileMetaDataReader.read(new ThriftCompactReader(buffer, footerOffset));
+    List<SchemaElement> schema = new ArrayList<>(metadata.schema());
+    schema.replaceAll(element ->
+        element.name().equals("dec")
+            ? new SchemaElement(
+                "dec",
+                element.type(),
+                element.typeLength(),
+                element.repetitionType(),
+                null,
+                element.convertedType(),
+                2,
+                60,
+                null,
+                null)
+            : element);
+    ThriftCompactWriter writer = new ThriftCompactWriter();
+    FileMetaDataWriter.write(
+        writer,
+        new FileMetaData(
+            1, schema, metadata.numRows(), metadata.rowGroups(), Map.of(), null, List.of()));
+    byte[] footer = writer.toByteArray();
+    ByteBuffer output =
+        ByteBuffer.allocate(footerOffset + footer.length + 8).order(ByteOrder.LITTLE_ENDIAN);
+    output
+        .put(content, 0, footerOffset)
+        .put(footer)
+        .putInt(footer.length)
+        .put(content, content.length - 4, 4);
+    Path file = Files.write(directory.resolve("a.parquet"), output.array());
+
+    assertThat(readPairs(file, selectColumns("u8", "s"))).containsExactly("255=", "0=x");
+    assertRefused(file, selectColumns("u8", "dec"), "has an invalid type");
   }
 
   @Test

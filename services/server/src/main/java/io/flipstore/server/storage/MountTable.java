@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -52,18 +53,39 @@ record MountTable(Path declaredFile, Path unitDirectory, Path mountedFile) {
   private void checkMounted(Path path, List<String> mountPoints, Path sourceFile)
       throws IOException {
     List<String> pathTexts = List.of(path + "/", resolveLinks(path) + "/");
+    List<String> mounted = readMountPoints(mountedFile);
     for (String declared : mountPoints) {
+      String resolved = resolveMountPoint(declared, mounted);
       // Compared as text, because another entry may be no valid path in this locale.
       if (!declared.isEmpty()
-          && pathTexts.stream().anyMatch(text -> text.startsWith(declared + "/"))) {
+          && pathTexts.stream()
+              .anyMatch(
+                  text -> text.startsWith(declared + "/") || text.startsWith(resolved + "/"))) {
         Path mountPoint = Path.of(declared);
-        if (Files.notExists(mountPoint)
-            || !readMountPoints(mountedFile).contains(mountPoint.toRealPath().toString())) {
+        if (Files.notExists(mountPoint) || !mounted.contains(mountPoint.toRealPath().toString())) {
           throw new IOException(
               "no file system is mounted at %s. Mount it, or remove it from %s"
                   .formatted(mountPoint, sourceFile));
         }
       }
+    }
+  }
+
+  /**
+   * Returns {@code declared} without symbolic links, or unchanged if it cannot be resolved. Avoids
+   * accessing a mount point in {@code mounted}, whose file system may hang.
+   */
+  private static String resolveMountPoint(String declared, List<String> mounted) {
+    if (!declared.startsWith("/") || mounted.contains(declared)) {
+      return declared;
+    }
+    try {
+      Path path = Path.of(declared);
+      Path resolved =
+          resolveLinks(Objects.requireNonNull(path.getParent())).resolve(path.getFileName());
+      return (mounted.contains(resolved.toString()) ? resolved : resolveLinks(resolved)).toString();
+    } catch (IOException | InvalidPathException e) {
+      return declared;
     }
   }
 

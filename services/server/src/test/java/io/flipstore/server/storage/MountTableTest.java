@@ -77,6 +77,25 @@ class MountTableTest {
     assertThat(data.getIdentityFile()).exists();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"parent-link/disk", "link"})
+  void refusesMountPointThatIsDeclaredThroughLink(String declared, @TempDir Path directory)
+      throws IOException {
+    Path root = directory.toRealPath();
+    Path disk = Files.createDirectories(root.resolve("parent/disk"));
+    Files.createSymbolicLink(root.resolve("parent-link"), disk.getParent());
+    Files.createSymbolicLink(root.resolve("link"), disk);
+    Path mounts = Files.createFile(root.resolve("mounts"));
+    Path declaredFile =
+        Files.writeString(root.resolve("fstab"), "/dev/d " + root.resolve(declared));
+    MountTable table = new MountTable(declaredFile, root, mounts);
+
+    assertThatThrownBy(() -> table.checkMounted(disk.resolve("flipstore")))
+        .hasMessageContaining("no file system is mounted at " + root.resolve(declared) + ".");
+    Files.writeString(mounts, "/dev/d " + disk);
+    assertThatCode(() -> table.checkMounted(disk.resolve("flipstore"))).doesNotThrowAnyException();
+  }
+
   @Test
   @ExpectedToFail("An undeclared, empty mount point is indistinguishable from an empty directory")
   void refusesUnmountedDiskWithoutDeclaration(@TempDir Path directory) throws IOException {

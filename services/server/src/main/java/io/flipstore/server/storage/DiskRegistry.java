@@ -23,7 +23,8 @@ public final class DiskRegistry {
   /**
    * One disk.
    *
-   * @param diskId null, like {@code mountPoint}, if only a release without this file has used it
+   * @param diskId null until a copy has its own id, and, like {@code mountPoint}, if only a release
+   *     without this file has used the disk
    * @param isErased whether an operator has stated that it holds no data, so it may be replaced
    */
   record Entry(Path path, @Nullable Long diskId, @Nullable Path mountPoint, boolean isErased) {
@@ -124,7 +125,15 @@ public final class DiskRegistry {
       }
     }
     if (foundId != null && isDuplicate(path, foundId)) {
-      disk.replaceDiskId();
+      clearDiskId(path, foundId, mountPoint);
+      try {
+        disk.replaceDiskId();
+      } catch (IOException e) {
+        // A full disk must serve, so that its files can be deleted. The next start retries.
+        LoggerFactory.getLogger(DiskRegistry.class)
+            .warn("Cannot replace the disk id of {}: {}", path, Errors.describe(e));
+        return disk.initializeDirectory();
+      }
     }
     long diskId = disk.initializeDirectory();
     return putEntry(new Entry(path, diskId, mountPoint, false), known)
@@ -186,10 +195,7 @@ public final class DiskRegistry {
             Objects.equals(other.diskId(), entry.diskId()) && !checkedEntries.contains(other))) {
       return false;
     }
-    // Read again, because forgetDisk runs in another process.
-    List<Entry> stored =
-        new ArrayList<>(
-            Files.notExists(getFile(dataDirectory)) ? entries : readEntries(dataDirectory));
+    List<Entry> stored = reloadEntries();
     if (!stored.contains(entry)) {
       stored.stream()
           .filter(other -> Objects.equals(other.diskId(), entry.diskId()))
@@ -204,6 +210,28 @@ public final class DiskRegistry {
     }
     entries = List.copyOf(stored);
     return true;
+  }
+
+  /**
+   * Records {@code path} without an id, so that both {@code sharedId} and a new id are accepted.
+   */
+  private synchronized void clearDiskId(Path path, long sharedId, Path mountPoint)
+      throws IOException {
+    List<Entry> stored = reloadEntries();
+    Entry cleared = new Entry(path, null, mountPoint, false);
+    if (!stored.contains(cleared)) {
+      stored.removeIf(other ->
+          other.path().equals(path) && (other.diskId() == null || other.diskId() == sharedId));
+      stored.add(cleared);
+      writeEntries(dataDirectory, stored);
+    }
+    entries = List.copyOf(stored);
+  }
+
+  /** Returns a mutable list from the file, which {@link #forgetDisk} changes in another process. */
+  private List<Entry> reloadEntries() throws IOException {
+    return new ArrayList<>(
+        Files.notExists(getFile(dataDirectory)) ? entries : readEntries(dataDirectory));
   }
 
   /**

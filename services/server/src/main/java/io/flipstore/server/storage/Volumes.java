@@ -184,7 +184,7 @@ public final class Volumes implements AutoCloseable {
 
   private static boolean isVolumeOf(DiskRegistry.Entry entry, Volume volume) {
     Long diskId = volume.findDiskId();
-    return diskId != null
+    return (diskId != null && entry.diskId() != null)
         ? diskId.equals(entry.diskId())
         : volume.getDirectory().getRoot().equals(entry.path());
   }

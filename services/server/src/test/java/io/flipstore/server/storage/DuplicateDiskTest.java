@@ -1,7 +1,10 @@
 package io.flipstore.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.flipstore.runtime.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new path in {@code server.disks} has the identity of a directory that stays in service. */
 class DuplicateDiskTest {
@@ -84,6 +88,89 @@ class DuplicateDiskTest {
     Files.createSymbolicLink(added.getRoot(), disk.getRoot());
 
     assertThat(openRegistry(disk, added).registerDisk(added)).isEqualTo(diskId);
+  }
+
+  @Test
+  void copyWhoseIdCannotBeReplacedServesAndStaysRecorded() throws Exception {
+    copyDirectory("data");
+    DataDirectory full = moveToUnwritablePath(added);
+
+    assertThat(openRegistry(full).registerDisk(full)).isEqualTo(primary.readDiskId());
+
+    assertThat(openRegistry(disk).getUnerasedDisks())
+        .filteredOn(entry -> entry.diskId() == null)
+        .map(DiskRegistry.Entry::path)
+        .containsExactly(full.getRoot());
+  }
+
+  @Test
+  void recordedCopyIsAcceptedAfterAFailedWriteOfTheRegistry() throws Exception {
+    recordCopyOfDataDirectory();
+    DataDirectory full = moveToUnwritablePath(primary);
+    DiskRegistry registry = new DiskRegistry(full, List.of(added.getRoot()));
+    assertThatIOException().isThrownBy(() -> registry.registerDisk(added));
+    Files.move(full.getRoot(), primary.getRoot());
+
+    assertThat(openRegistry(added).registerDisk(added)).isNotEqualTo(primary.readDiskId());
+    assertThat(openRegistry(added).getUnerasedDisks())
+        .map(DiskRegistry.Entry::diskId)
+        .containsExactly(added.readDiskId());
+  }
+
+  @Test
+  @ExpectedToFail("A copy serves only after the registry has distinguished it from its original")
+  void recordedCopyServesWhileTheDataDirectoryIsFull() throws Exception {
+    recordCopyOfDataDirectory();
+    DiskRegistry registry =
+        new DiskRegistry(moveToUnwritablePath(primary), List.of(added.getRoot()));
+
+    assertThatCode(() -> registry.registerDisk(added)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail("The copy counts as its original after a move to another file system")
+  void unmountedOriginalStaysRecordedBesideItsCopy() throws Exception {
+    copyDirectory("disk");
+    Files.move(disk.getRoot(), parent.resolve("unmounted"));
+    DiskRegistry registry = openRegistry(disk, added);
+    registry.registerDisk(added);
+
+    assertThatIOException().isThrownBy(() -> registry.registerDisk(disk));
+  }
+
+  @Test
+  @ExpectedToFail("The directory at the recorded path keeps the id, even if it is the copy")
+  void copyAtThePathOfItsListedOriginalGetsNoMarker() throws Exception {
+    Files.move(disk.getRoot(), added.getRoot());
+    DirectoryOriginTest.copyDirectory("-a", added.getRoot(), disk.getRoot());
+    DiskRegistry registry = openRegistry(disk, added);
+    registry.registerDisk(disk);
+    registry.registerDisk(added);
+
+    assertThat(primary.getMarkers().findProblem()).isNull();
+  }
+
+  /** Records {@link #added} with the id of the data directory, as release 0.3.0 did. */
+  private void recordCopyOfDataDirectory() throws Exception {
+    copyDirectory("data");
+    DiskRegistry.Entry entry =
+        new DiskRegistry.Entry(added.getRoot(), primary.readDiskId(), null, false);
+    Files.write(
+        primary.getRoot().resolve("disks.json"),
+        Json.toBytes(new DiskRegistry.Content(1, List.of(entry))));
+  }
+
+  /**
+   * Simulates a full disk: the paths of existing files fit PATH_MAX, but no temporary file's does.
+   */
+  private DataDirectory moveToUnwritablePath(DataDirectory directory) throws Exception {
+    int rootLength = 4095 - "/identity.json".length();
+    Path ancestor = parent.toRealPath();
+    while (rootLength - ancestor.toString().length() > 250) {
+      ancestor = Files.createDirectory(ancestor.resolve("d".repeat(200)));
+    }
+    Path root = ancestor.resolve("d".repeat(rootLength - ancestor.toString().length() - 1));
+    return directory.withRoot(Files.move(directory.getRoot(), root));
   }
 
   private DiskRegistry openRegistry(DataDirectory... disks) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.client.LookupTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,26 @@ class SharedStallTest {
   @ExpectedToFail("A client counts as sparse for 32 lookups after each cached answer")
   void cachedAnswersSuppressNoPingInADiskStall() {
     assertNoFailureInDiskStallWithCache(/* serversPerZone= */ 3, /* lookupsPerSecond= */ 100);
+  }
+
+  @Test
+  @ExpectedToFail("After several stalls, one that is shorter than the timeout fails hundreds")
+  void busyClientFailsNoLookupInRepeatedDiskStallsOfLoadedServers() {
+    QueueingModel model = createModel(/* serversPerZone= */ 1, /* lookupsPerSecond= */ 500, 1);
+    Random random = new Random(1);
+    List<CompletableFuture<?>> lookups = runLookups(model, 500, 2000);
+    for (int stallIndex = 0; stallIndex < 10; stallIndex++) {
+      model.servers.forEach(
+          server -> server.diskBusyUntilNanos = model.nowNanos + 800 * MILLISECOND);
+      for (int millis = 0; millis < 1200; millis += 200) {
+        model.servers.forEach(
+            server -> server.pausedUntilNanos = model.nowNanos + random.nextInt(60) * MILLISECOND);
+        lookups.addAll(runLookups(model, 500, 200));
+      }
+    }
+
+    assertThat(lookups.stream().filter(CompletableFuture::isCompletedExceptionally).count())
+        .isZero();
   }
 
   @Test

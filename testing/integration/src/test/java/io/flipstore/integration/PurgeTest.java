@@ -15,6 +15,7 @@ import io.flipstore.integration.support.TestCluster;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.PushMarkers;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +33,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that {@code purge --wait} succeeds only when nothing of the old builds is left. */
 class PurgeTest {
@@ -130,6 +133,40 @@ class PurgeTest {
     CLUSTER.runInProcess("push stopped --wait", input).assertSuccess();
     CLUSTER.runInProcess("purge stopped --yes --wait").assertSuccess();
     assertThat(listBuildObjects("stopped")).noneMatch(key -> key.contains("/pushes/"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeUsesTheOutcomeOfAPushThatItWaitedFor(boolean isRejected) throws Exception {
+    String table = "awaited_" + isRejected;
+    String push = "push " + table + " --wait";
+    Path input = CLUSTER.writeCsv(Map.of("a", "1", "b", "2", "erased", "3"));
+    String firstBuildId =
+        CLUSTER.runInProcess(push + " --json", input).parseJson().get("build_id").asText();
+    String servedBuildId =
+        CLUSTER.runInProcess(push + " --json", input).parseJson().get("build_id").asText();
+    PushMarkers.Marker marker =
+        new PushMarkers.Marker(table, BuildId.createRandom(), System.currentTimeMillis());
+
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      new PushMarkers(store).writeMarker(marker);
+      try (RunningCommand purge = CLUSTER.startCommand("purge", table, "--yes", "--wait")) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> store.list(BucketLayout.getBuildsPrefix(table) + firstBuildId).isEmpty());
+        CLUSTER
+            .runInProcess(push, isRejected ? CLUSTER.writeCsv(Map.of("a", "1")) : input)
+            .assertExitCode(isRejected ? 1 : 0);
+        new PushMarkers(store).deleteMarker(marker);
+
+        if (isRejected) {
+          assertThat(purge.waitForResult().assertExitCode(1).stderr()).contains("is still served");
+        } else {
+          purge.waitForResult().assertSuccess();
+          assertThat(listBuildObjects(table)).noneMatch(key -> key.contains(servedBuildId));
+        }
+      }
+    }
   }
 
   @Test

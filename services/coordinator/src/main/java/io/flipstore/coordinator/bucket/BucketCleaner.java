@@ -6,7 +6,6 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.StoredBuild;
 import io.flipstore.reconciler.Reconciler;
-import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.RepeatedErrorLog;
 import java.io.IOException;
@@ -127,16 +126,6 @@ public final class BucketCleaner {
         builds,
         build ->
             !build.isInProgress(now)
-                && (!build.hasManifest() || isOld.test(build) || isPurged(table, build)));
-  }
-
-  /** A purged build can return with a backup of the bucket. */
-  private boolean isPurged(String table, StoredBuild build) {
-    return loop.getCommittedState().tables().stream()
-        .filter(known -> known.name().equals(table))
-        .flatMap(known -> known.versions().stream())
-        .anyMatch(version ->
-            version.publication().build().buildId().equals(build.buildId())
-                && version.flags().contains(VersionRecord.Flag.PURGED));
+                && (!build.hasManifest() || isOld.test(build) || deleter.isPurged(table, build)));
   }
 }

@@ -92,7 +92,10 @@ public final class BucketPurger {
             .toList();
     creationTimes.values().removeIf(time -> time.isAfter(cutoff.earliestTime()));
     Predicate<StoredBuild> isObsolete =
-        build -> !build.hasManifest() || creationTimes.containsKey(build.buildId());
+        build ->
+            !build.hasManifest()
+                || creationTimes.containsKey(build.buildId())
+                || deleter.isPurged(table, build);
     Predicate<StoredBuild> isUnfinished =
         build ->
             build.isInProgress(now, BuildMarker.PURGE_EXPIRY)

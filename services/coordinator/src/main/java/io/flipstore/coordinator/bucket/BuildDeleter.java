@@ -15,6 +15,7 @@ import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.state.BuildDeletion;
+import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -116,6 +117,16 @@ public final class BuildDeleter {
     } catch (CorruptFileException | UnsupportedFormatException | UnreadableRecordException e) {
       return Optional.empty();
     }
+  }
+
+  /** A purged build can return with a backup of the bucket. */
+  boolean isPurged(String table, StoredBuild build) {
+    return loop.getCommittedState().tables().stream()
+        .filter(known -> known.name().equals(table))
+        .flatMap(known -> known.versions().stream())
+        .anyMatch(version ->
+            version.publication().build().buildId().equals(build.buildId())
+                && version.flags().contains(VersionRecord.Flag.PURGED));
   }
 
   /** Deletes the builds that satisfy {@code isObsolete}, unless the cluster needs them. */

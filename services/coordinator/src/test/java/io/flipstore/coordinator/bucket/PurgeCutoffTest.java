@@ -21,10 +21,12 @@ import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.Publication;
 import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
+import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Which unpublished builds a purge deletes if the bucket has lost the live build. */
@@ -69,6 +71,31 @@ class PurgeCutoffTest {
     assertThat(repository.readManifest(TABLE, unordered)).isPresent();
   }
 
+  @Test
+  void deletesNewerPurgedBuildThatABackupHasReturned() throws IOException {
+    Publication live = writeBuild(1);
+    VersionRecord purged =
+        new VersionRecord(
+            writeBuild(2),
+            VersionState.REMOVED,
+            SwapOutcome.ROLLED_BACK,
+            null,
+            List.of(Flag.RECORDED, Flag.PURGED, Flag.BUILD_DELETED),
+            0L,
+            Map.of("a", 0L),
+            0L,
+            null);
+
+    repository.acceptRecordLoss(TABLE, live.version());
+    repository.acceptRecordLoss(TABLE, purged.publication().version());
+
+    purgeBucket(live, purged);
+
+    assertThat(repository.listBuilds(TABLE))
+        .extracting(StoredBuild::buildId)
+        .containsExactly(live.build().buildId());
+  }
+
   /** Returns what a restore makes of a build that is published now, and then lost. */
   private Publication loseBuildAndCreationTime(Publication original) throws IOException {
     BuildId buildId = original.build().buildId();
@@ -82,8 +109,8 @@ class PurgeCutoffTest {
         .copyToVersion(null, original.version(), VersionKind.RESTORE, "", nowMillis);
   }
 
-  private PurgeResult purgeBucket(Publication live) {
-    try (RunningLoop term = new RunningLoop(createState(live))) {
+  private PurgeResult purgeBucket(Publication live, VersionRecord... laterVersions) {
+    try (RunningLoop term = new RunningLoop(createState(live, laterVersions))) {
       term.loop.checkRecordedVersions(List.of());
       BucketPurger purger =
           new BucketPurger(
@@ -104,7 +131,7 @@ class PurgeCutoffTest {
     return publication;
   }
 
-  private static ClusterState createState(Publication live) {
+  private static ClusterState createState(Publication live, VersionRecord... laterVersions) {
     long nowMillis = System.currentTimeMillis();
     VersionRecord version =
         new VersionRecord(
@@ -112,7 +139,7 @@ class PurgeCutoffTest {
             VersionState.ACTIVE,
             SwapOutcome.LIVE,
             null,
-            List.of(VersionRecord.Flag.RECORDED),
+            List.of(Flag.RECORDED),
             nowMillis,
             Map.of("a", nowMillis),
             nowMillis,
@@ -120,12 +147,12 @@ class PurgeCutoffTest {
     TableRecord table =
         new TableRecord(
             TABLE,
-            live.version(),
+            live.version() + laterVersions.length,
             false,
             false,
             TablePolicy.DEFAULTS,
             Map.of("a", live.version()),
-            List.of(version));
+            Stream.concat(Stream.of(version), Stream.of(laterVersions)).toList());
     PlacementRecord placement =
         new PlacementRecord(
             TABLE, live.build().buildId(), Manifest.FORMAT_VERSION, List.of(4096L), List.of());

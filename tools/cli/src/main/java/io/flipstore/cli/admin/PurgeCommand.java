@@ -102,6 +102,11 @@ final class PurgeCommand extends TableOrDatasetCommand {
       // Without purgeVersions, the result may be that of an earlier command's run.
       bucket = purgeBucket(client, waiter, table, buildIds);
     }
+    if (isTableKnown && waitsForCompletion && bucket.isBucketPurged() && servedBuildIds.isEmpty()) {
+      // A push that ended during purgeBucket has either failed or replaced the served build.
+      servedBuildIds = purgeVersions(client, waiter, table, buildIds);
+      bucket = purgeBucket(client, waiter, table, buildIds);
+    }
     boolean isBucketPurged = bucket.isBucketPurged() && servedBuildIds.isEmpty();
     boolean hasBuilds =
         !buildIds.isEmpty()

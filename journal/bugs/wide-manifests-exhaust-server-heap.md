@@ -9,3 +9,5 @@
 **Fix.** It keeps the file's compressed bytes for that, and a manifest without the columns for everything else.
 
 **Test.** `CompactManifestTest`, which tests new code. The report's script is the evidence for the heap.
+
+**At a restart,** such a server still ran out of heap with 18 builds, because its scan decoded 16 manifests at once. Manifests above 256 KiB are now decoded one at a time, outside the time limit of a disk read. The evidence is the same script with a restart added.

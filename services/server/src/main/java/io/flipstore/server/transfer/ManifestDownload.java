@@ -28,6 +28,11 @@ final class ManifestDownload extends Transfer {
   private static final RepeatedErrorLog ERRORS =
       new RepeatedErrorLog(LoggerFactory.getLogger(ManifestDownload.class));
 
+  /** Decoding takes many times a manifest's size in heap, so larger ones are decoded serially. */
+  private static final int MAX_CONCURRENTLY_DECODED_BYTES = 256 << 10;
+
+  private static final Object LARGE_MANIFEST_LOCK = new Object();
+
   private final FileKey file;
   private final FileSources.RemoteFile remoteFile;
   private final Volume volume;
@@ -44,6 +49,15 @@ final class ManifestDownload extends Transfer {
 
   /** Verifies that {@code content} is the manifest named by {@code file}. */
   static CompactManifest decodeManifest(byte[] content, FileKey file) throws IOException {
+    if (content.length <= MAX_CONCURRENTLY_DECODED_BYTES) {
+      return decodeContent(content, file);
+    }
+    synchronized (LARGE_MANIFEST_LOCK) {
+      return decodeContent(content, file);
+    }
+  }
+
+  private static CompactManifest decodeContent(byte[] content, FileKey file) throws IOException {
     Manifest manifest = ManifestCodec.decode(content, file.toString());
     BuildKey actual = new BuildKey(manifest.table(), manifest.buildId());
     if (!actual.equals(file.build())) {

@@ -92,7 +92,7 @@ final class VolumeScan extends Transfer {
     FileKey key = FileKey.parseFileName(build, path.getFileName().toString());
     long sizeBytes = 0;
     long modifiedAtMillis = 0;
-    CompactManifest manifest = null;
+    byte[] manifestContent = null;
     OpenPartition partition = null;
     IOException damage = null;
     try (var _ = volume.getHealth().beginRead()) {
@@ -100,7 +100,7 @@ final class VolumeScan extends Transfer {
       sizeBytes = attributes.size();
       modifiedAtMillis = attributes.lastModifiedTime().toMillis();
       if (key != null && key.isManifest()) {
-        manifest = ManifestDownload.decodeManifest(Files.readAllBytes(path), key);
+        manifestContent = Files.readAllBytes(path);
       } else if (key != null) {
         FilePermissions.restrictAccess(path);
         partition = opener.openPartition(volume, key, path);
@@ -110,6 +110,18 @@ final class VolumeScan extends Transfer {
         throw e;
       }
       damage = e;
+    }
+    CompactManifest manifest = null;
+    if (key != null && manifestContent != null) {
+      // Decoding may wait for other manifests, which must not count as a slow read.
+      try {
+        manifest = ManifestDownload.decodeManifest(manifestContent, key);
+      } catch (IOException e) {
+        if (!OpenPartition.isDamage(e)) {
+          throw e;
+        }
+        damage = e;
+      }
     }
     return new FoundFile(path, key, sizeBytes, modifiedAtMillis, manifest, partition, damage);
   }

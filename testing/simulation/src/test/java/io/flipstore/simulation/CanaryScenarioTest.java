@@ -182,6 +182,13 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertVerdict(isBad);
   }
 
+  @Test
+  void checkWaitsWhileASampleThatABatchHasShrunkGrowsAgain() {
+    traffic.zones.retainAll(List.of("a"));
+    traffic.keyCountByRound = round -> round < 10 ? 20 : Math.min(100, (round - 10) * 2 / 3 + 1);
+    assertVerdict(true);
+  }
+
   /** Each zone has 20 lookups per second, so the minimum needs the soak time in all three. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

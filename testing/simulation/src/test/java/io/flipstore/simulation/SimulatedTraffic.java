@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /** Gives the servers lookups, and the canary results that the real sampler would report. */
 final class SimulatedTraffic {
@@ -32,6 +33,9 @@ final class SimulatedTraffic {
 
   /** The distinct keys that each sample adds to a server's results, up to 1000. */
   int sampledKeyCount = 1000;
+
+  /** If set, gives the size of a server's results from the number of its earlier samples. */
+  LongUnaryOperator keyCountByRound;
 
   /** The share of the requested keys that a good build has. */
   double hitRate = 0.9;
@@ -68,6 +72,11 @@ final class SimulatedTraffic {
           Math.min(
               pollingZones.contains(server.zone) ? 10 : 1000,
               (earlier == null ? 0 : earlier.keyCount()) + sampledKeyCount);
+      if (keyCountByRound != null) {
+        keyCount =
+            keyCountByRound.applyAsLong(
+                earlier == null ? 0 : earlier.lookupCount() / sampledLookupCount);
+      }
       server.canaryReports.put(
           number,
           new CanaryReport(

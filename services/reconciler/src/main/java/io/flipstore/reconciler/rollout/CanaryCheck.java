@@ -31,7 +31,7 @@ final class CanaryCheck {
   /** After this many heartbeat intervals without a new hit, the sample counts as complete. */
   private static final int SAMPLE_HEARTBEAT_COUNT = 2;
 
-  /** The most keys that a zone has had toward a verdict, and when it reached that count. */
+  /** The keys that a zone has toward a verdict, and when it reached that count. */
   record SampleSize(long count, long growthMillis) {}
 
   private final Cluster cluster;
@@ -77,7 +77,8 @@ final class CanaryCheck {
     for (Zone zone : flippedZones) {
       long count = countEvidence(sumResults(zone));
       SampleSize size = version.sampleSizesByZone.get(zone.name);
-      if (count > (size == null ? 0 : size.count())) {
+      // A large batch shrinks a sample, which then grows again.
+      if (count != (size == null ? 0 : size.count())) {
         version.sampleSizesByZone.put(zone.name, new SampleSize(count, cluster.nowMillis));
       }
     }

@@ -108,6 +108,7 @@ public final class CanarySampler implements AutoCloseable {
       }
       if (comparison.isComplete()) {
         traffic.discardRequestedKeys();
+        comparison.updateLookupCount(traffic.getLookupCount());
       } else {
         comparison.runRound(
             traffic.getRequestedKeys(),

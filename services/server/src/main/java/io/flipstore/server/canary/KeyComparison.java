@@ -66,6 +66,15 @@ final class KeyComparison {
     return resultsByHash.size() >= MAX_KEY_COUNT;
   }
 
+  /** A policy can require more lookups than a complete comparison has seen. */
+  void updateLookupCount(long lookupCount) {
+    if (report != null) {
+      report =
+          report.addCounts(
+              new CanaryReport(baselineVersion, lookupCount - report.lookupCount(), 0, 0, 0, 0));
+    }
+  }
+
   boolean hasWork(long lookupCount) {
     return !isComplete() && (hasUnprobedKeys || lookupCount > previousLookupCount);
   }

@@ -8,7 +8,9 @@ import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.DistinctKeySample;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ranks are random. Each tolerance is above seven standard deviations. */
 class KeyComparisonTest {
@@ -91,6 +93,34 @@ class KeyComparisonTest {
     }
 
     assertThat(comparison.findReport().hitCount()).isBetween(90L, 120L);
+  }
+
+  @Test
+  @ExpectedToFail("Keys are drawn by lookup but count once, which overweights moderately hot keys")
+  void skewedTrafficGivesTheHitRateOfItsLookupsOrOfItsKeys() {
+    for (int round = 0; round < 10; round++) {
+      IntStream.range(0, 40).forEach(_ -> requestKeys(0, 50));
+      IntStream.range(0, 4).forEach(_ -> requestKeys(1_000, 400));
+      requestKeys(10_000 + 400 * round, 400);
+      runRound(key -> key >= 1_000 && key < 10_000 ? ProbeResult.ABSENT : ProbeResult.PRESENT);
+    }
+
+    // The new version has 60% of the lookups and 91% of the keys.
+    assertThat(getHitRate()).isGreaterThan(0.58);
+  }
+
+  @Test
+  void completeComparisonKeepsCountingLookups() {
+    while (!comparison.isComplete()) {
+      requestKeys(Math.toIntExact(lookupCount), 32);
+      runRound(_ -> ProbeResult.ABSENT);
+    }
+    long keyCount = comparison.findReport().keyCount();
+
+    comparison.updateLookupCount(1_000_000);
+
+    assertThat(comparison.findReport())
+        .isEqualTo(new CanaryReport(1, 1_000_000, keyCount, keyCount, 0, 0));
   }
 
   @Test

@@ -11,3 +11,5 @@
 **Cost.** The operator must run that rollback. The report's script expects the restore itself to serve the table, so it still exits with 1. That was rejected: a bucket backup that lacks a drop and a purge leaves the same witnesses, and would serve the purged data.
 
 **Test.** `PossibleDropScenarioTest`.
+
+A refused publish replaced the mark of such a table, so a second restore served it. The mark now stays (`PossibleDropScenarioTest.tableStaysUnservedAfterARejectedPublishAndAnotherRestore`).

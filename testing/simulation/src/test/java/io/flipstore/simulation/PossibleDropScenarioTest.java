@@ -3,8 +3,10 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,22 @@ class PossibleDropScenarioTest extends ScenarioFixture {
     cluster.scheduler.runFor(MINUTE_MILLIS);
     assertThat(getTableStatus().activeVersions()).isNotEmpty();
     assertThat(getReconciler().getState().tables().getFirst().lastRejection()).isNull();
+  }
+
+  @Test
+  void tableStaysUnservedAfterARejectedPublishAndAnotherRestore() {
+    removeTableFromLaterRouting();
+    restoreCoordinators();
+    BuildDescription empty =
+        cluster.blobStore.addBuild(
+            new BuildDescription(
+                new BuildId(7), 0, 1, 0, 0, "key", List.of("value"), List.of(100L)));
+    cluster.publishBuild(new PublishRequest(TABLE, empty.buildId(), false, "empty", null));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    restoreCoordinators();
+
+    assertThat(getTableStatus().activeVersions()).isEmpty();
   }
 
   @Test

@@ -159,7 +159,9 @@ public final class Publisher {
     builds.forEach((name, buildId) -> {
       cluster.events.addWarning("Refused build %s of table %s: %s", buildId, name, reason);
       Table table = cluster.tables.get(name);
-      if (table != null && !table.toRecord().hidesFailedPublish(buildId)) {
+      if (table != null
+          && !table.toRecord().hidesFailedPublish(buildId)
+          && !table.isPossiblyDropped()) {
         table.setLastRejection(
             new PublishRejection(buildId, reason, cluster.clock.getEpochMillis()));
       }

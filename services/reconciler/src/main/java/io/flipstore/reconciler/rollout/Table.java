@@ -259,6 +259,11 @@ public final class Table {
         : lastRejection;
   }
 
+  /** The next restore needs this mark to leave the table unserved. */
+  boolean isPossiblyDropped() {
+    return lastRejection != null && lastRejection.reason().equals(TableRecord.POSSIBLE_DROP_REASON);
+  }
+
   void setLastRejection(@Nullable PublishRejection rejection) {
     lastRejection = rejection;
     markChanged();

@@ -50,6 +50,17 @@ class FaultSimulationTest {
   }
 
   @Test
+  void deadlineAfterARestoreRunsFromThePublishOfACancelledVersion() {
+    assertThat(new FaultSimulation().apply(4_968_926)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("No witness of the restore shows that the swap had finished")
+  void rollbackAfterARestoreKeepsAVersionThatWentLiveWithoutItsServers() {
+    assertThat(new FaultSimulation().apply(4_966_323)).isEmpty();
+  }
+
+  @Test
   void decommissionStopsEveryProcessOfTheServer() {
     assertThat(new FaultSimulation().apply(4_908_996)).isEmpty();
   }

@@ -169,7 +169,7 @@ final class RollbackInvariantChecker {
   private boolean isOutOfTime(TableRecord table, List<VersionRecord> activated) {
     long servedNumber =
         activated.stream()
-            .filter(older -> !isCancelled(older))
+            .filter(older -> !isCancelled(older) && !cancelledVersions.contains(getName(older)))
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);

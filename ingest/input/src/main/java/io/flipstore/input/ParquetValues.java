@@ -46,7 +46,23 @@ final class ParquetValues {
             : convertValues(schema, index -> values[index]);
       }
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
-          captureBytes(reader.getBinaryValues(), schema);
+          isText(schema.logicalType())
+                  && reader.getColumnSchema().type() == PhysicalType.FIXED_LEN_BYTE_ARRAY
+              ? capturePaddedText(reader.getBinaryValues())
+              : captureBytes(reader.getBinaryValues(), schema);
+    };
+  }
+
+  /** fastparquet pads text with zero bytes to the column's length, and its reader removes them. */
+  private static ParquetColumn capturePaddedText(BinaryValues values) {
+    return (index, target) -> {
+      byte[] buffer = values.buffer(index);
+      int start = values.start(index);
+      int length = values.length(index);
+      while (length > 0 && buffer[start + length - 1] == 0) {
+        length--;
+      }
+      target.setText(buffer, start, length);
     };
   }
 

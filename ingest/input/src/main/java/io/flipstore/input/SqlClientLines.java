@@ -3,6 +3,7 @@ package io.flipstore.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the lines that sqlcmd and psql print around the rows of a result. Immutable. */
@@ -11,6 +12,7 @@ final class SqlClientLines {
       "the row underlines the header, as sqlcmd does; delete it, or replace the header with --skip-lines and --columns";
   private static final String ROW_COUNT_PROBLEM =
       "the row is a SQL client's row count; delete it, or export with psql --csv or SET NOCOUNT ON. If it is data, quote it";
+  private static final Pattern ZERO_WIDTH_CHARACTER = Pattern.compile("[\\p{Mn}\\p{Me}\\p{Cf}]");
 
   private final long firstRowLine;
   private final List<String> headerFields;
@@ -46,15 +48,27 @@ final class SqlClientLines {
     boolean hasLongField = false;
     for (int column = 0; column < headerFields.size(); column++) {
       int length = row.getFieldLength(column);
-      int nameLength = headerFields.get(column).length();
-      if (length < nameLength
-          || (headerFields.size() == 1 && length > nameLength && length != headerLineBytes)
+      String name = headerFields.get(column);
+      if (length < getMinWidth(name)
+          || (headerFields.size() == 1 && !isWidthOfSingleColumn(length, name))
           || !row.isUnquotedText(column, "-".repeat(length).getBytes(UTF_8))) {
         return false;
       }
       hasLongField |= length > 1;
     }
     return hasLongField;
+  }
+
+  /** A client measures {@code name} in display columns, characters or bytes. */
+  private boolean isWidthOfSingleColumn(int width, String name) {
+    int nameBytes = name.getBytes(UTF_8).length;
+    int paddingBytes = headerLineBytes - nameBytes;
+    return width <= nameBytes
+        || (width >= getMinWidth(name) + paddingBytes && width <= headerLineBytes);
+  }
+
+  private static int getMinWidth(String name) {
+    return (int) ZERO_WIDTH_CHARACTER.matcher(name).replaceAll("").codePoints().count();
   }
 
   /** The count must be that of the preceding lines. sqlcmd prints an empty line before it. */

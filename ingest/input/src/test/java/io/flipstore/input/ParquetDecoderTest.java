@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Reads small files written with pyarrow and fastparquet. The Spark module's tests read files
@@ -35,6 +36,7 @@ class ParquetDecoderTest {
   private static final Path RESOURCES = Path.of("src/test/resources");
   private static final Path TYPES_FILE = RESOURCES.resolve("types.parquet");
   private static final Path NESTED_FILE = RESOURCES.resolve("nested.parquet");
+  private static final Path PADDED_FILE = RESOURCES.resolve("padded-text.parquet");
 
   @Test
   void readsPaddedPagesOfFastparquet() throws Exception {
@@ -45,6 +47,26 @@ class ParquetDecoderTest {
   void readsFixedLengthTextOfFastparquet() throws Exception {
     assertThat(readPairs(RESOURCES.resolve("fixed-length-text.parquet")))
         .contains("a={\"country\":\"US\",\"score\":1}");
+  }
+
+  /** Written with {@code fixed_text={"key": 3, "text": 3, "bytes": 3}}, except for "variable". */
+  @Test
+  void removesPaddingOfFixedLengthText() throws Exception {
+    assertThat(readPairs(PADDED_FILE, selectColumns("key", "text")))
+        .containsExactly("a=", "bbb=y\0y");
+    assertThat(readPairs(PADDED_FILE, selectColumns("key", "variable")))
+        .containsExactly("a=x\0", "bbb=y");
+  }
+
+  @Test
+  void keepsTrailingZerosOfFixedLengthBytes() throws Exception {
+    assertThat(readPairs(PADDED_FILE, selectColumns("id", "bytes"))).contains("2=yy\0");
+  }
+
+  @Test
+  @ExpectedToFail("fastparquet writes the same file for a value that ends in zero bytes")
+  void removesPaddingOfFixedLengthBytes() throws Exception {
+    assertThat(readPairs(PADDED_FILE, selectColumns("id", "bytes"))).contains("1=x");
   }
 
   @Test

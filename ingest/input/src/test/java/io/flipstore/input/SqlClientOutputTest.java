@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the lines that SQL clients and DOS tools add to the rows of a file. */
@@ -39,6 +40,28 @@ class SqlClientOutputTest {
       assertRefused(writeFile(text), settings, ":2: the row underlines the header");
     }
     assertThat(readPairs(writeFile("key\n-----\na\n"), settings)).hasSize(2);
+  }
+
+  /** psql underlines the display width, in which a character has no column, one or two. */
+  @ParameterizedTest
+  @CsvSource({
+    "\u06a9\u062f\u200c\u06a9\u0627\u0644\u0627, 6",
+    "\u0e23\u0e2b\u0e31\u0e2a, 3",
+    "\u7f16\u53f7, 4",
+    "\u043a\u043e\u0434, 3"
+  })
+  void refusesUnderlineOfNonLatinHeader(String name, int displayWidth) throws Exception {
+    String underline = "-".repeat(displayWidth);
+    for (boolean isTrimming : List.of(false, true)) {
+      CsvSettings csv = new CsvSettings(null, true, isTrimming, List.of());
+      InputSettings settings = new InputSettings(name, List.of(), null, UTF_8, 0, csv);
+
+      for (String text : List.of(" %s \n-%s-\n a\n", "%s,value\n%s,-----\na,1\n")) {
+        Path file = writeFile(text.formatted(name, underline));
+        assertRefused(file, settings, ":2: the row underlines the header");
+      }
+      assertThat(readPairs(writeFile(name + ",value\n-,-----\na,1\n"), settings)).hasSize(2);
+    }
   }
 
   @Test

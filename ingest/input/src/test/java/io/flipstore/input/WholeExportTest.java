@@ -231,7 +231,16 @@ class WholeExportTest {
         "store1234_%02d.csv",
         "users_2027_%04d.csv",
         "users_20270108_part%02d.csv",
-        "ipv4_%d.20270108.csv"
+        "ipv4_%d.20270108.csv",
+        "store123456_%02d.csv",
+        "export_48213977_%02d.csv",
+        "job_1799366400_%02d.csv",
+        "users_2027_batch_01_%02d.csv",
+        "users_20270108_%04d.csv",
+        "users_20270108_%06d.csv",
+        "users_20270108_031500_%02d.csv",
+        "20270108_users_%02d.csv",
+        "users_by_hour_%02d.csv"
       })
   void refusesStalePartAfterPrefixWithDigits(String nameFormat) throws IOException {
     createFiles(today, "a/" + nameFormat.formatted(0), "a/" + nameFormat.formatted(1));
@@ -255,11 +264,44 @@ class WholeExportTest {
         "20270108-%02d0000",
         "20270108T%02d.csv",
         "2027-01-08_h%02d.csv",
-        "08Jan2027_%02d.csv"
+        "08Jan2027_%02d.csv",
+        "1-8-2027 %02d.csv",
+        "08.01.27_%02d.csv",
+        "2027-01-08_events_hour=%02d.csv",
+        "2027-01-08T00:%d0.csv",
+        "hour_%02d.csv",
+        "hour%d.csv"
       })
   void acceptsRewrittenFirstHourOfDay(String nameFormat) throws IOException {
     createFiles(today, "a/" + nameFormat.formatted(0));
     createFiles(yesterday, "a/" + nameFormat.formatted(1));
+
+    assertFileCount("a", 2);
+  }
+
+  @Test
+  void refusesStalePartAfterDateWhoseNumberIsNoHour() throws IOException {
+    for (int number = 0; number <= 24; number++) {
+      createFiles(number < 2 ? today : yesterday, "a/users_20270108_%02d.csv".formatted(number));
+    }
+
+    assertRefused("a", "users_20270108_02.csv and all later parts");
+  }
+
+  @Test
+  @ExpectedToFail("Hourly files whose first hour was rewritten have the same names and times")
+  void refusesStalePartWithTwoDigitsAfterDate() throws IOException {
+    createFiles(today, "a/users_20270108_00.csv");
+    createFiles(yesterday, "a/users_20270108_01.csv");
+
+    assertRefused("a", "earlier export");
+  }
+
+  @Test
+  @ExpectedToFail("An export over a larger one leaves the same names and times, and is refused")
+  void acceptsRewrittenFirstHourWithoutLeadingZero() throws IOException {
+    createFiles(today, "a/2027-01-08-0.csv");
+    createFiles(yesterday, "a/2027-01-08-1.csv");
 
     assertFileCount("a", 2);
   }

@@ -36,12 +36,6 @@ final class PartNumberChecks {
       List.of(
           Pattern.compile("(?<=[-_])\\d{1,18}(?=(-of-\\d{5})?(\\.\\w+)*$)"),
           Pattern.compile("(?<!\\d)\\d{1,18}(?=(-of-\\d{5})?(\\.\\p{Alpha}\\w*)*$)"));
-  // At least six digits, or a year and a day around the name of a month.
-  private static final String DATE =
-      "((\\d[-_.]?){5}\\d|\\d{4}[-_]?[a-z]{3,9}[-_]?\\d\\d|\\d\\d[-_]?[a-z]{3,9}[-_]?\\d{4})";
-  // The first hour of a date is not part 0.
-  private static final Pattern MIDNIGHT =
-      Pattern.compile("(?i)" + DATE + ".*([-_.:= ]|(?<![a-z])(t|h|hr|hour))(00){1,3}(\\.\\w+)*$");
   private static final Pattern PART_NUMBER_AND_COUNT =
       Pattern.compile("\\d{5}-of-(\\d{5})(?=(\\.\\w+)*$)");
   private static final Pattern NUMBER = Pattern.compile("\\d+");
@@ -52,7 +46,7 @@ final class PartNumberChecks {
   /** Shorter than the interval of a rebuild, and longer than the skew between a job's writers. */
   private static final Duration MIN_STALE_AGE = Duration.ofHours(1);
 
-  private record Part(String name, String suffix, Instant time) {}
+  private record Part(String name, String prefix, String suffix, Instant time) {}
 
   private final String input;
   private final String directory;
@@ -94,9 +88,7 @@ final class PartNumberChecks {
       if (match.matches()) {
         addPart(name, match.start(2), match.end(2), time);
       }
-      if (!MIDNIGHT.matcher(name).find()
-          && !JOB_ID.matcher(name).find()
-          && !HADOOP_NAME.matcher(name).matches()) {
+      if (!JOB_ID.matcher(name).find() && !HADOOP_NAME.matcher(name).matches()) {
         for (Pattern pattern : LAST_NUMBERS) {
           Matcher lastNumber = pattern.matcher(name);
           if (lastNumber.find()) {
@@ -130,12 +122,15 @@ final class PartNumberChecks {
       if (selectedParts.isEmpty()) {
         continue;
       }
-      String firstName = series.firstEntry().getValue().name();
+      Part first = series.firstEntry().getValue();
+      String firstName = first.name();
       // Parts with one job id, or in a later manifest, belong to one export whatever their ages.
       if (series.firstKey() == 0
           && selectedNames.contains(firstName)
           && !JOB_ID.matcher(firstName).find()
-          && !followsParts(manifestTime, selectedParts)) {
+          && !followsParts(manifestTime, selectedParts)
+          && !TimeSeriesNames.hasTimesOfDay(
+              firstName, first.prefix(), first.suffix(), series.navigableKeySet())) {
         checkNotStale(selectedParts);
         checkNotPartlyOverwritten(selectedParts);
       }
@@ -194,10 +189,12 @@ final class PartNumberChecks {
   }
 
   private void addPart(String name, int numberStart, int numberEnd, Instant time) {
+    String prefix = name.substring(0, numberStart);
     String suffix = name.substring(numberEnd);
     seriesByTemplate
-        .computeIfAbsent(name.substring(0, numberStart) + "/" + suffix, unused -> new TreeMap<>())
-        .put(Long.parseLong(name, numberStart, numberEnd, 10), new Part(name, suffix, time));
+        .computeIfAbsent(prefix + "/" + suffix, unused -> new TreeMap<>())
+        .put(
+            Long.parseLong(name, numberStart, numberEnd, 10), new Part(name, prefix, suffix, time));
     writeTimes.add(time);
   }
 

@@ -1,0 +1,16 @@
+# fastparquet's fixed-length strings kept their padding
+
+**Found by.** A model testing the builders, as a lead that it had no time for.
+
+**Symptom.** With `fixed_text={"key": 3}`, the key `a` was stored with two zero bytes, so its lookup found nothing. Values kept the padding too.
+
+**Cause.** fastparquet pads a shorter value with zero bytes, and its reader removes them. The builder took all bytes of the column.
+
+**Fix.** Trailing zero bytes are removed from a `FIXED_LEN_BYTE_ARRAY` column with a text annotation. The format does not allow that type, so other writers do not produce it.
+
+**Open.** A `bytes` column keeps its padding. fastparquet 2026.9.0 writes identical files for `b'x'` and `b'x\0\0'`, so no reader can restore both. Removing the zeros would change
+one in 256 digests, and refusing them would refuse every large table of digests. DuckDB keeps them too.
+
+**Cost.** Such keys and values change once.
+
+**Test.** `ParquetDecoderTest.removesPaddingOfFixedLengthText` and `keepsTrailingZerosOfFixedLengthBytes`. `removesPaddingOfFixedLengthBytes` is expected to fail.

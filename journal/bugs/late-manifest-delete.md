@@ -16,7 +16,7 @@
 
 **Cost.** An expired build whose deletion was interrupted is no longer a rollback target, even if its files are intact. Each deleted build changes the events document twice. The deletion of an unpublished build now ends with the check for a lost bucket, as that of a published one did.
 
-**Still open.** A restore loses the record, as does a leader of a release up to 0.3.0, for which the write of the manifest after a lost leadership stays. The snapshot of the servers could hold it, but a deletion cannot wait for that write on a full store. `LateBucketRequestTest.restoreKeepsAStartedDeletion` is expected to fail.
+A restore loses the record, as does a leader of a release up to 0.3.0, so [the id is also retired in the bucket](late-delete-after-restore.md).
 
 **Tests.** `LateBucketRequestTest.buildWhoseDeleteMayArriveCannotBePublished` and `newLeaderFinishesAnInterruptedDeletion`. They replace two tests that published such a build past the bucket's checks and required its manifest afterwards.
 

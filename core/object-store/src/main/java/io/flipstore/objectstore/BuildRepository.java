@@ -7,17 +7,14 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.flipstore.format.CorruptFileException;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
-import io.flipstore.format.PartitionInfo;
 import io.flipstore.format.Sha256;
 import io.flipstore.format.UnsupportedFormatException;
 import io.flipstore.protocol.BuildId;
-import io.flipstore.protocol.Digests;
 import io.flipstore.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -131,10 +128,12 @@ public final class BuildRepository {
 
   /** Returns whether one of the versions that a table's history can hold names {@code buildId}. */
   public boolean wasPublished(String table, BuildId buildId) throws IOException {
-    if (!isBound(buildId)) {
-      return false;
-    }
-    List<Long> versions = listVersions(table);
+    return isBound(buildId) && wasPublishedAfter(table, buildId, 0);
+  }
+
+  private boolean wasPublishedAfter(String table, BuildId buildId, long version)
+      throws IOException {
+    List<Long> versions = listVersions(table).stream().filter(later -> later > version).toList();
     for (int index = versions.size() - 1;
         index >= Math.max(0, versions.size() - MAX_HISTORY_LENGTH);
         index--) {
@@ -189,34 +188,54 @@ public final class BuildRepository {
    * @return false if the id is bound to another build, of any table
    */
   public boolean bindBuildId(Manifest manifest) throws IOException {
-    return ExclusiveObjects.claimObject(
-        store, BucketLayout.getBuildIdKey(manifest.buildId()), encodeBinding(manifest));
+    String key = BucketLayout.getBuildIdKey(manifest.buildId());
+    return ExclusiveObjects.claimObject(store, key, BuildIdRecords.encodeBinding(manifest))
+        || store.get(key).filter(stored -> BuildIdRecords.isBoundTo(stored, manifest)).isPresent();
+  }
+
+  /**
+   * Records that the build is about to be deleted, which makes a leader of any release from 0.2.0
+   * refuse it, and builders refuse its id. Writes nothing if the id is bound to another build,
+   * which has the same effect.
+   *
+   * @param highestVersion the highest version number that the build's table has issued
+   */
+  public void retireBuildId(Manifest manifest, long highestVersion) throws IOException {
+    String key = BucketLayout.getBuildIdKey(manifest.buildId());
+    byte[] content = BuildIdRecords.encodeRetirement(manifest, highestVersion);
+    Optional<byte[]> stored = store.get(key);
+    if (stored.isEmpty() && store.putIfAbsent(key, content)) {
+      return;
+    }
+    byte[] binding =
+        stored.isPresent()
+            ? stored.get()
+            : store.get(key).orElseThrow(() -> new BlobNotFoundException(key));
+    if (BuildIdRecords.isBoundTo(binding, manifest) && !Arrays.equals(binding, content)) {
+      store.put(key, content);
+    }
+  }
+
+  /**
+   * Returns whether a leader may have started to delete the build. A retirement that arrived after
+   * a later leader had accepted the build does not count, since its writer then deletes nothing.
+   */
+  public boolean isRetired(String table, BuildId buildId) throws IOException {
+    Optional<Long> version =
+        store.get(BucketLayout.getBuildIdKey(buildId)).flatMap(BuildIdRecords::findRetiredVersion);
+    return version.isPresent() && !wasPublishedAfter(table, buildId, version.get());
   }
 
   /**
    * Returns false if the build id is bound to another manifest. An id is unbound until its build is
-   * submitted for publishing.
+   * submitted for publishing or deleted.
    */
   public boolean matchesBinding(Manifest manifest) throws IOException {
     return !isBound(manifest.buildId())
         || store
             .get(BucketLayout.getBuildIdKey(manifest.buildId()))
-            .map(binding -> Arrays.equals(binding, encodeBinding(manifest)))
+            .map(binding -> BuildIdRecords.isBoundTo(binding, manifest))
             .orElse(true);
-  }
-
-  private static byte[] encodeBinding(Manifest manifest) {
-    // Only fields that every later release reads the same way may enter the digest.
-    MessageDigest digest = Digests.createSha256();
-    digest.update((manifest.table() + " " + manifest.createdAt()).getBytes(UTF_8));
-    for (PartitionInfo partition : manifest.partitions()) {
-      if (partition.sha256() != null) {
-        digest.update(partition.sha256().toBytes());
-      }
-    }
-    // Release 0.2.0 compares these bytes, which also detects any damage to them.
-    String json = "{\"format_version\": 1, \"digest\": \"" + Sha256.fromDigest(digest) + "\"}\n";
-    return json.getBytes(UTF_8);
   }
 
   public static String describeReusedId(BuildId buildId) {

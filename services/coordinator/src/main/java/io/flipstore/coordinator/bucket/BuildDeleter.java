@@ -15,11 +15,13 @@ import io.flipstore.objectstore.UnreadableRecordException;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.state.BuildDeletion;
+import io.flipstore.reconciler.state.TableRecord;
 import io.flipstore.reconciler.state.VersionRecord;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +36,20 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A build is claimed on the leader's thread, where the reconciler says that nothing needs it and
  * where later publishes see the claim. The claim is committed before the first DELETE request, and
- * stays in the state until the build is gone.
+ * stays in the state until the build is gone. For a leader that lacks that state, the build's id is
+ * also retired in the bucket.
  */
 public final class BuildDeleter {
   private static final Logger LOG = LoggerFactory.getLogger(BuildDeleter.class);
 
+  /** A full store refuses every write, and only deletions can end that. */
+  static final int MAX_RETIREMENT_ATTEMPTS = 3;
+
   private final DeletionClaims claims = new DeletionClaims();
+
+  /** Guarded by {@code this}. */
+  private final Map<BuildDeletion, Integer> retirementFailureCounts = new HashMap<>();
+
   private final LeaderLoop loop;
   private final BlobStore store;
   private final BuildRepository repository;
@@ -150,16 +160,50 @@ public final class BuildDeleter {
   /** Returns false if the cluster still needs the build. */
   private synchronized boolean deleteBuild(String table, BuildId buildId) throws IOException {
     try {
+      if (!claimBuild(table, buildId)) {
+        return false;
+      }
+      retireBuildId(new BuildDeletion(table, buildId));
+      // The second claim proves that the retirement precedes every later term.
       return claimBuild(table, buildId) && deleteClaimedBuild(table, buildId);
     } finally {
       claims.releaseClaim(buildId);
     }
   }
 
+  /** The id stays retired, because a DELETE can also arrive after its retry has succeeded. */
+  private void retireBuildId(BuildDeletion deletion) throws IOException {
+    Optional<Manifest> manifest = readIntactManifest(deletion.table(), deletion.buildId());
+    if (manifest.isEmpty()) {
+      return; // No leader accepts the build.
+    }
+    long highestVersion =
+        loop.getCommittedState().tables().stream()
+            .filter(table -> table.name().equals(deletion.table()))
+            .mapToLong(TableRecord::highestVersion)
+            .max()
+            .orElse(0);
+    try {
+      repository.retireBuildId(manifest.get(), highestVersion);
+    } catch (UnreadableRecordException e) {
+      LOG.debug("No leader accepts build {}: {}", deletion.buildId(), Errors.describe(e));
+    } catch (IOException e) {
+      if (retirementFailureCounts.merge(deletion, 1, Integer::sum) < MAX_RETIREMENT_ATTEMPTS) {
+        throw e;
+      }
+      LOG.warn(
+          "Deleting build {} of table {} without retiring its id: {}",
+          deletion.buildId(),
+          deletion.table(),
+          Errors.describe(e));
+    }
+    retirementFailureCounts.remove(deletion);
+  }
+
   private boolean deleteClaimedBuild(String table, BuildId buildId) throws IOException {
-    // A restored leader, or one of a release up to 0.3.0, knows nothing of the claim, and refuses
-    // the build only once its manifest is gone. So the files are deleted only if this term is
-    // proved to have outlasted the manifest.
+    // Without a retired id, a restored leader, or one of a release up to 0.3.0, refuses the build
+    // only once its manifest is gone. So the files are deleted only if this term is proved to have
+    // outlasted the manifest.
     String manifestKey = BucketLayout.getManifestKey(table, buildId);
     Optional<byte[]> manifest = readManifestBytes(manifestKey);
     boolean isConfirmed = false;

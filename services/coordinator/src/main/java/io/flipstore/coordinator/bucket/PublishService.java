@@ -10,6 +10,7 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.coordinator.leader.CurrentRequest;
 import io.flipstore.coordinator.leader.LeaderLoop;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Reconciler;
@@ -211,7 +212,9 @@ public final class PublishService {
     long claimSequence = claims.getSequence();
     try {
       checkNoDeletionStarted(key.builds());
-      return new CheckedBuilds(claimSequence, checker.checkBuilds(key.builds()));
+      Map<String, BuildDescription> descriptions = checker.checkBuilds(key.builds());
+      checkNoIdRetired(key.builds());
+      return new CheckedBuilds(claimSequence, descriptions);
     } finally {
       // Also after a failed check, because the loss may be why the build is missing.
       BucketLossDetector.checkRecords(store, loop.getCommittedState());
@@ -222,12 +225,26 @@ public final class PublishService {
   private void checkNoDeletionStarted(Map<String, BuildId> builds) {
     for (BuildDeletion deletion : loop.getCommittedState().control().buildDeletions()) {
       if (deletion.buildId().equals(builds.get(deletion.table()))) {
-        throw new AdminException(
-            AdminException.Code.REJECTED,
-            "Build %s of table '%s' is being deleted, because it has expired or was purged; build the table again"
-                .formatted(deletion.buildId(), deletion.table()));
+        throw createDeletionError(deletion.table(), deletion.buildId());
       }
     }
+  }
+
+  /** A restore, or a leader of a release up to 0.3.0, loses the state's record of a deletion. */
+  private void checkNoIdRetired(Map<String, BuildId> builds) throws IOException {
+    BuildRepository repository = new BuildRepository(store);
+    for (Map.Entry<String, BuildId> build : builds.entrySet()) {
+      if (repository.isRetired(build.getKey(), build.getValue())) {
+        throw createDeletionError(build.getKey(), build.getValue());
+      }
+    }
+  }
+
+  private static AdminException createDeletionError(String table, BuildId buildId) {
+    return new AdminException(
+        AdminException.Code.REJECTED,
+        "Build %s of table '%s' is being deleted, because it has expired or was purged; build the table again"
+            .formatted(buildId, table));
   }
 
   private Optional<PublishResult> decideAfterCheck(

@@ -265,11 +265,22 @@ class BucketCleanerTest {
   }
 
   @Test
-  void idOfBuildThatWasNeverPublishedCanBeUsedAgain() throws IOException {
-    writeBuild(1);
+  void idOfUnfinishedBuildCanBeUsedAgain() throws IOException {
+    store.put(BucketLayout.getPartitionKey(TABLE, new BuildId(1), 0), new byte[1]);
     assertThat(cleanAfter(RETENTION.plusHours(1))).isEmpty();
 
     assertThat(publishBuild(writeBuild(1)).reason()).contains("waiting for servers");
+  }
+
+  @Test
+  void idOfDeletedBuildThatWasNeverPublishedIsNotUsedAgain() throws IOException {
+    BuildRepository repository = new BuildRepository(store);
+    BuildId buildId = writeBuild(repository.deriveBuildId(TABLE, "key").value());
+    assertThat(cleanAfter(RETENTION.plusHours(1))).isEmpty();
+
+    assertThat(repository.deriveBuildId(TABLE, "key")).isNotEqualTo(buildId);
+    assertThat(publishBuild(writeBuild(buildId.value())).state())
+        .isEqualTo(PublishResult.State.REJECTED);
   }
 
   @Test

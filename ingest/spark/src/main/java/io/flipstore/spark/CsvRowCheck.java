@@ -52,7 +52,7 @@ final class CsvRowCheck {
     return "\\x{%x}".formatted((int) character);
   }
 
-  private static boolean endsBeforeLastCharacter(String text, String separator) {
+  static boolean endsBeforeLastCharacter(String text, String separator) {
     int index = text.indexOf(separator);
     return index >= 0 && index + separator.length() < text.length();
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -97,6 +98,22 @@ final class SparkFileChecks {
           }
           return true;
         });
+  }
+
+  /** Returns the option lineSep with which Spark keeps the quoted line endings of CSV files. */
+  static Optional<String> findLineSeparator(
+      SparkSession session, SparkListing listing, Map<String, String> readerOptions)
+      throws IOException {
+    TextOptions options = new TextOptions(/* isCsv= */ true, readerOptions);
+    if (readerOptions.containsKey("lineSep") || !options.isEnabled("multiLine")) {
+      return Optional.empty();
+    }
+    String encodingName = options.getEncoding().name();
+    return CsvLineEndings.chooseSeparator(
+        mapFiles(
+            session,
+            List.copyOf(listing.createStreamedFiles().keySet()),
+            file -> CsvLineEndings.readFile(file, Charset.forName(encodingName), readerOptions)));
   }
 
   /**

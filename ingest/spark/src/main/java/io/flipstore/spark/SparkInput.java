@@ -119,7 +119,7 @@ final class SparkInput {
     }
     TextOptions text = new TextOptions(format.equals("csv"), options);
     if (!(format.equals("csv") || format.equals("json")) || !text.hasSupportedSyntax()) {
-      SparkFileChecks.checkText(session, listing, format, createReaderOptions());
+      prepareSparkParser();
       return selectRows(keyColumn, valueColumns);
     }
     StreamedInput input =
@@ -136,6 +136,9 @@ final class SparkInput {
       return new Selected(input.getSelection(), records);
     }
     RecordTotals expected = records.validateRows(0).totals();
+    if (format.equals("csv")) {
+      prepareSparkParser();
+    }
     Selected converted = selectRows(keyColumn, valueColumns);
     if (!converted.records().validateRows(0).totals().hasSameKeys(expected)) {
       throw new InputException(
@@ -144,6 +147,15 @@ final class SparkInput {
               + ", Spark's parser changes keys of the input, such as 02134 to 2134. Omit these options, or build from a DataFrame with a schema");
     }
     return converted;
+  }
+
+  /** Refuses text that Spark's parser would misread, and makes it keep quoted line endings. */
+  private void prepareSparkParser() throws IOException {
+    SparkFileChecks.checkText(session, listing, format, createReaderOptions());
+    if (format.equals("csv")) {
+      SparkFileChecks.findLineSeparator(session, listing, createReaderOptions())
+          .ifPresent(separator -> options.put("lineSep", separator));
+    }
   }
 
   /** Fails if a file was added, removed or modified since the listing. */

@@ -68,7 +68,7 @@ class SparkDialectTest {
     String text = "key,value\r\n\r\na,\"5\" disk\"\r\nb,\"1\r\n\"\"2\"\"\"\r\n#\r\nc,\"x\"y\"";
 
     assertThat(readCsv("comment=# unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", text))
-        .containsExactlyInAnyOrder("a=5\" disk", "b=1\n\"2\"", "c=x\"y");
+        .containsExactlyInAnyOrder("a=5\" disk", "b=1\r\n\"2\"", "c=x\"y");
   }
 
   @ParameterizedTest
@@ -79,6 +79,33 @@ class SparkDialectTest {
         .containsExactlyInAnyOrder("a=1", "b=2", "c=3", "d=4");
     assertThatThrownBy(() -> readCsv("comment=# multiLine=false", text + "\r\ne,\"5\r\nf,6\"\n"))
         .hasMessageContaining("a quote is not closed on its line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"comment=#", "inferSchema=true"})
+  void keepsQuotedLineEndings(String options) throws IOException {
+    writeFile("b.csv", "key,value");
+    for (String ending : List.of("\r\n", "\r", "\n")) {
+      String text = "key,value%1$sa,\"1%1$s2\n3\"%1$sb,x%1$s".formatted(ending);
+
+      assertThat(readCsv(options, text)).containsExactlyInAnyOrder("a=1" + ending + "2\n3", "b=x");
+    }
+  }
+
+  @Test
+  void refusesFilesWithDifferentLineEndingsOnlyIfOneIsQuoted() throws IOException {
+    writeFile("b.csv", "key,value\nb,2\n");
+
+    assertThat(readCsv("comment=#", "key,value\r\n\r\n#\r\na,\"1\n1\"\r\n"))
+        .containsExactlyInAnyOrder("a=1\n1", "b=2");
+    assertThatThrownBy(() -> readCsv("comment=#", "key,value\r\na,\"1\r\n1\"\r\n"))
+        .hasMessageContainingAll("b.csv", "line ending");
+  }
+
+  @Test
+  void refusesCarriageReturnOfMixedLineEndingsWithConversionOption() {
+    assertThatThrownBy(() -> readCsv("inferSchema=true", "key,value\na,x\r\nb,y\n"))
+        .hasMessageContainingAll("a.csv", "after line 1", "line ending");
   }
 
   @Test

@@ -10,6 +10,6 @@
 
 **Cost.** One more write of `disks.json`. A full copy of a directory that has an `origin.json` gets a marker.
 
-**Still open.** While the data directory is full at that first start, the copy is unavailable. It returns once there is space. Serving from it earlier would let a purge miss it after its removal.
+**A full data directory.** A failed write of `disks.json` does not fail a disk whose stored entry already makes purges wait after its removal. That holds for an entry without an id, and now for one with the data directory's id: only a disk at its own path stands for such an entry, unless the path leads to the data directory. Any other disk serves only once it is recorded, as in 0.3.0. A link to the data directory that 0.3.0 recorded, and that has been deleted since, needs `forget-disk`.
 
-**Tests.** `DuplicateDiskTest.copyWhoseIdCannotBeReplacedServesAndStaysRecorded` and `recordedCopyIsAcceptedAfterAFailedWriteOfTheRegistry`. `recordedCopyServesWhileTheDataDirectoryIsFull` is expected to fail.
+**Tests.** `copyWhoseIdCannotBeReplacedServesAndStaysRecorded`, `recordedCopyIsAcceptedAfterAFailedWriteOfTheRegistry`, `recordedCopyServesWhileTheDataDirectoryIsFull`, `removedCopyWithTheIdOfTheDataDirectoryIsReported` and `removedLinkToTheDataDirectoryIsNotReported` in `DuplicateDiskTest`.

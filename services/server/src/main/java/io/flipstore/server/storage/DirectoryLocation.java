@@ -1,19 +1,13 @@
 package io.flipstore.server.storage;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 
 /**
  * Where a directory is or would be created. It is equal for all paths that lead there, through
@@ -28,21 +22,9 @@ record DirectoryLocation(Object ancestorKey, Path relativePath) {
    */
   static Map<Path, DirectoryLocation> locatePaths(List<Path> paths, long deadlineNanos)
       throws InterruptedIOException {
-    Map<Path, FutureTask<DirectoryLocation>> tasks = new HashMap<>();
-    paths.forEach(path -> tasks.put(path, new FutureTask<>(() -> locatePath(path))));
-    tasks.values().forEach(Thread.ofPlatform().name("volume-locate").daemon()::start);
-    Map<Path, DirectoryLocation> locations = new HashMap<>();
-    for (Map.Entry<Path, FutureTask<DirectoryLocation>> task : tasks.entrySet()) {
-      Path path = task.getKey();
-      try {
-        locations.put(path, task.getValue().get(deadlineNanos - System.nanoTime(), NANOSECONDS));
-      } catch (ExecutionException | TimeoutException e) {
-        locations.put(path, new DirectoryLocation(path, path));
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
-      }
-    }
+    Map<Path, DirectoryLocation> locations =
+        PathTasks.readPaths(paths, deadlineNanos, DirectoryLocation::locatePath);
+    paths.forEach(path -> locations.putIfAbsent(path, new DirectoryLocation(path, path)));
     return locations;
   }
 

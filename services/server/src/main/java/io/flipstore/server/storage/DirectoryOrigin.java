@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> copyIds) {
   private static final String FILE_NAME = "origin.json";
 
+  /** A lower bound on the time from a directory's initialization to its first download. */
+  static final long MIN_STARTUP_MILLIS = 100;
+
   DirectoryOrigin {
     copyIds = List.copyOf(Objects.requireNonNullElse(copyIds, List.of()));
   }
@@ -39,10 +42,10 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
     Path root = directory.getRoot().toAbsolutePath().normalize();
     Path file = root.resolve(FILE_NAME);
     long birthMillis = readBirthMillis(root);
-    DirectoryOrigin stored = readOrigin(file);
+    DirectoryOrigin stored = readOrigin(directory, diskId);
     List<Long> copyIds = new ArrayList<>();
     String source = null;
-    if (stored != null && stored.diskId == diskId) {
+    if (stored != null) {
       if (birthMillis <= stored.createdAtMillis) {
         if (!root.equals(stored.path)) {
           writeOrigin(
@@ -83,14 +86,32 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
   }
 
   static long readBirthMillis(Path root) throws IOException {
-    return Files.readAttributes(DataDirectory.getIdentityFile(root), BasicFileAttributes.class)
-        .creationTime()
-        .toMillis();
+    return BirthTimes.readMillis(DataDirectory.getIdentityFile(root));
+  }
+
+  /** Returns whether {@link #checkOrigin} would add a marker for {@code directory}. */
+  static boolean isNewCopy(DataDirectory directory, long diskId) throws IOException {
+    DirectoryOrigin stored = readOrigin(directory, diskId);
+    return stored == null
+        ? isCopyOfEarlierRelease(directory)
+        : readBirthMillis(directory.getRoot()) > stored.createdAtMillis;
+  }
+
+  /** Returns whether {@code copy} is a new copy of {@code original}. Both have {@code diskId}. */
+  static boolean isNewCopyOf(DataDirectory copy, DataDirectory original, long diskId)
+      throws IOException {
+    if (!isNewCopy(copy, diskId) || isNewCopy(original, diskId)) {
+      return false;
+    }
+    DirectoryOrigin copied = readOrigin(copy, diskId);
+    DirectoryOrigin stored = readOrigin(original, diskId);
+    return copied == null || (stored != null && stored.createdAtMillis == copied.createdAtMillis);
   }
 
   /**
    * Returns whether {@code directory} is a copy that has builds, and on which no server has run. An
-   * upgrade in place is therefore no copy, even if the directory was copied long ago.
+   * upgrade in place is therefore no copy, even if the directory was copied long ago. The exception
+   * is a copy without modification times that release 0.2.0 has used.
    */
   private static boolean isCopyOfEarlierRelease(DataDirectory directory) {
     Path tablesDirectory = DataDirectory.getTablesDirectory(directory.getRoot());
@@ -104,9 +125,8 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
       }
       // Release 0.2.0 has no probe, but each new build modifies its table's directory.
       for (Path table : tables) {
-        BasicFileAttributes attributes = Files.readAttributes(table, BasicFileAttributes.class);
-        if (attributes.lastModifiedTime().compareTo(attributes.creationTime()) >= 0) {
-          return false;
+        if (!hasPreservedTime(table)) {
+          return isCopyWithNewTimes(directory.getRoot(), tables);
         }
       }
       return true;
@@ -114,6 +134,31 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
       logFailure("read the file times in", directory.getRoot(), e);
       return false;
     }
+  }
+
+  /**
+   * Returns whether a copy without modification times has created {@code root}, at any time. A
+   * server creates {@code tables} at its first start, and needs a routing before it creates a
+   * table.
+   */
+  private static boolean isCopyWithNewTimes(Path root, List<Path> tables) throws IOException {
+    if (hasPreservedTime(DataDirectory.getIdentityFile(root))) {
+      return false;
+    }
+    Path tablesDirectory = DataDirectory.getTablesDirectory(root);
+    long initializedAtMillis = BirthTimes.readMillis(tablesDirectory);
+    for (Path table : tables) {
+      if (BirthTimes.readMillis(table) - initializedAtMillis < MIN_STARTUP_MILLIS) {
+        return BirthTimes.probeSupport(tablesDirectory);
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code path} was modified before its birth, as after {@code cp -a}. */
+  private static boolean hasPreservedTime(Path path) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+    return attributes.lastModifiedTime().compareTo(attributes.creationTime()) < 0;
   }
 
   private static void writeOrigin(Path file, DirectoryOrigin origin) {
@@ -125,12 +170,15 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
     }
   }
 
-  /** Returns null for a new directory, for one of release 0.3.0, and for a damaged file. */
-  private static @Nullable DirectoryOrigin readOrigin(Path file) {
+  /** Returns null for a new directory, one of release 0.3.0, a damaged file or another disk id. */
+  private static @Nullable DirectoryOrigin readOrigin(DataDirectory directory, long diskId) {
+    Path file = directory.getRoot().resolve(FILE_NAME);
     try {
-      return Files.notExists(file)
-          ? null
-          : Json.parse(Files.readAllBytes(file), DirectoryOrigin.class);
+      if (Files.notExists(file)) {
+        return null;
+      }
+      DirectoryOrigin stored = Json.parse(Files.readAllBytes(file), DirectoryOrigin.class);
+      return stored.diskId == diskId ? stored : null;
     } catch (IOException e) {
       logFailure("read", file, e);
       return null;

@@ -1,5 +1,7 @@
 package io.flipstore.server.storage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.Errors;
 import io.flipstore.runtime.Json;
@@ -8,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskRegistry {
   private static final int FORMAT_VERSION = 1;
+
+  /** Well below the time for which a server's start waits for its disks. */
+  private static final long OTHER_DISK_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   /**
    * One disk.
@@ -42,6 +50,7 @@ public final class DiskRegistry {
   private final Path dataDirectory;
   private final @Nullable Long primaryDiskId;
   private final List<Path> diskPaths;
+  private final List<Path> dataDirectoryAliases;
   private volatile List<Entry> entries;
 
   /** {@code diskPaths} are the configured disks other than the data directory. */
@@ -51,8 +60,10 @@ public final class DiskRegistry {
     this.diskPaths = diskPaths;
     if (!Files.notExists(getFile(dataDirectory))) {
       entries = readEntries(dataDirectory);
+      dataDirectoryAliases = findDataDirectoryAliases();
       return;
     }
+    dataDirectoryAliases = List.of();
     // A server of 0.2.0 may have written to any configured disk.
     List<Path> usedPaths = Files.notExists(primary.getRoutingFile()) ? List.of() : diskPaths;
     entries = usedPaths.stream().map(path -> new Entry(path, null, null, false)).toList();
@@ -124,21 +135,30 @@ public final class DiskRegistry {
         }
       }
     }
-    if (foundId != null && isDuplicate(path, foundId)) {
-      clearDiskId(path, foundId, mountPoint);
+    if (foundId != null && (recordListedOriginal(disk, foundId) || isDuplicate(disk, foundId))) {
       try {
+        clearDiskId(path, foundId, mountPoint);
         disk.replaceDiskId();
       } catch (IOException e) {
-        // A full disk must serve, so that its files can be deleted. The next start retries.
-        LoggerFactory.getLogger(DiskRegistry.class)
-            .warn("Cannot replace the disk id of {}: {}", path, Errors.describe(e));
+        requireRecordedPath(path, foundId, e);
         return disk.initializeDirectory();
       }
     }
     long diskId = disk.initializeDirectory();
-    return putEntry(new Entry(path, diskId, mountPoint, false), known)
-        ? diskId
-        : registerDisk(disk);
+    try {
+      if (putEntry(new Entry(path, diskId, mountPoint, false), known)) {
+        return diskId;
+      }
+    } catch (IOException e) {
+      requireRecordedPath(path, diskId, e);
+      return diskId;
+    }
+    return registerDisk(disk);
+  }
+
+  /** Returns whether {@code entry} is a copy of the data directory that still has its disk id. */
+  boolean isCopyOfDataDirectory(Entry entry) {
+    return hasPrimaryDiskId(entry) && !dataDirectoryAliases.contains(entry.path());
   }
 
   String describeRemedy(Path diskPath) {
@@ -146,25 +166,105 @@ public final class DiskRegistry {
         .formatted(diskPath, dataDirectory.toAbsolutePath());
   }
 
-  /** Returns whether another directory in service has {@code diskId} too, after a copy. */
-  private boolean isDuplicate(Path path, long diskId) throws IOException {
-    List<Path> owners = new ArrayList<>();
-    if (Objects.equals(primaryDiskId, diskId)) {
-      owners.add(dataDirectory);
+  /**
+   * Throws {@code writeFailure} unless the stored entries make purges wait for the disk at {@code
+   * path} after its removal. Such a disk must serve although it or the data directory is full, so
+   * that its files can be deleted. The next start retries the write.
+   */
+  private void requireRecordedPath(Path path, long diskId, IOException writeFailure)
+      throws IOException {
+    boolean isRecorded =
+        getUnerasedDisks().stream()
+            .filter(entry -> entry.path().equals(path))
+            .anyMatch(entry ->
+                entry.diskId() == null
+                    || (entry.diskId() == diskId && isCopyOfDataDirectory(entry)));
+    if (!isRecorded || !Files.exists(getFile(dataDirectory))) {
+      throw writeFailure;
     }
-    entries.stream()
-        .filter(entry -> Objects.equals(entry.diskId(), diskId) && !entry.path().equals(path))
-        .map(Entry::path)
-        .filter(diskPaths::contains)
-        .forEach(owners::add);
-    for (Path owner : owners) {
-      // Two paths to one directory have one birth time, even through different mounts.
-      if (Objects.equals(DataDirectory.findStoredDiskId(owner), diskId)
-          && DirectoryOrigin.readBirthMillis(owner) != DirectoryOrigin.readBirthMillis(path)) {
+    LoggerFactory.getLogger(DiskRegistry.class)
+        .warn("Cannot update the disk id of {}: {}", path, Errors.describe(writeFailure));
+  }
+
+  /**
+   * If {@code disk} is a new copy at the recorded path of its original, and that is listed at
+   * another path, moves the entry there and returns true.
+   */
+  private boolean recordListedOriginal(DataDirectory disk, long diskId) throws IOException {
+    Path path = disk.getRoot();
+    List<Entry> known = entries;
+    if (known.stream()
+            .noneMatch(entry -> entry.path().equals(path) && Objects.equals(entry.diskId(), diskId))
+        || Objects.equals(primaryDiskId, diskId)
+        || !DirectoryOrigin.isNewCopy(disk, diskId)) {
+      return false;
+    }
+    Map<Path, Optional<Entry>> originals =
+        PathTasks.readPaths(
+            diskPaths,
+            System.nanoTime() + OTHER_DISK_TIMEOUT_NANOS,
+            other ->
+                Objects.equals(DataDirectory.findStoredDiskId(other), diskId)
+                        && DirectoryOrigin.isNewCopyOf(disk, disk.withRoot(other), diskId)
+                    ? Optional.of(new Entry(other, diskId, findMountPoint(other), false))
+                    : Optional.empty());
+    Optional<Entry> original = originals.values().stream().flatMap(Optional::stream).findFirst();
+    return original.isPresent() && putEntry(original.get(), known);
+  }
+
+  /** Returns whether {@code diskId} belongs to another configured directory, after a copy. */
+  private boolean isDuplicate(DataDirectory disk, long diskId) throws IOException {
+    if (Objects.equals(primaryDiskId, diskId) && isOtherDirectory(dataDirectory, disk, diskId)) {
+      return true;
+    }
+    for (Entry entry : entries) {
+      Path owner = entry.path();
+      if (!Objects.equals(entry.diskId(), diskId)
+          || owner.equals(disk.getRoot())
+          || !diskPaths.contains(owner)) {
+        continue;
+      }
+      if (isOtherDirectory(owner, disk, diskId)) {
+        // An original takes its entry from a copy that has not registered yet.
+        if (!DirectoryOrigin.isNewCopyOf(disk.withRoot(owner), disk, diskId)) {
+          return true;
+        }
+      } else if (!entry.isErased()
+          && DataDirectory.findStoredDiskId(owner) == null
+          && DirectoryOrigin.isNewCopy(disk, diskId)) {
+        // The original may be unmounted or faulty, so it keeps its entry.
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code root} has {@code diskId}, and does not lead to {@code disk}. */
+  private static boolean isOtherDirectory(Path root, DataDirectory disk, long diskId)
+      throws IOException {
+    // Two paths to one directory have one birth time, even through different mounts.
+    return Objects.equals(DataDirectory.findStoredDiskId(root), diskId)
+        && DirectoryOrigin.readBirthMillis(root) != DirectoryOrigin.readBirthMillis(disk.getRoot());
+  }
+
+  private boolean hasPrimaryDiskId(Entry entry) {
+    return primaryDiskId != null && primaryDiskId.equals(entry.diskId());
+  }
+
+  /** Returns the recorded paths that lead to the data directory. */
+  private List<Path> findDataDirectoryAliases() throws IOException {
+    List<Path> paths = entries.stream().filter(this::hasPrimaryDiskId).map(Entry::path).toList();
+    if (paths.isEmpty()) {
+      return paths;
+    }
+    Map<Path, DirectoryLocation> locations =
+        DirectoryLocation.locatePaths(
+            Stream.concat(Stream.of(dataDirectory.toAbsolutePath()), paths.stream()).toList(),
+            System.nanoTime() + OTHER_DISK_TIMEOUT_NANOS);
+    DirectoryLocation primaryLocation = locations.get(dataDirectory.toAbsolutePath());
+    return paths.stream()
+        .filter(path -> Objects.equals(locations.get(path), primaryLocation))
+        .toList();
   }
 
   private void checkReplacement(Entry recorded, @Nullable Long foundId, Path mountPoint)

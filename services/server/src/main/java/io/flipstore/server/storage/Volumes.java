@@ -182,11 +182,13 @@ public final class Volumes implements AutoCloseable {
     all.forEach(Volume::close);
   }
 
-  private static boolean isVolumeOf(DiskRegistry.Entry entry, Volume volume) {
+  private boolean isVolumeOf(DiskRegistry.Entry entry, Volume volume) {
     Long diskId = volume.findDiskId();
+    boolean hasRecordedPath = volume.getDirectory().getRoot().equals(entry.path());
     return (diskId != null && entry.diskId() != null)
         ? diskId.equals(entry.diskId())
-        : volume.getDirectory().getRoot().equals(entry.path());
+            && (hasRecordedPath || !registry.isCopyOfDataDirectory(entry))
+        : hasRecordedPath;
   }
 
   private long registerDisk(DataDirectory directory) throws IOException {

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 
 /**
  * What {@code write-probe} shows of the last server that ran on a directory. Every server since
@@ -40,11 +39,6 @@ final class WriteProbeFile {
     BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
     long ageMillis =
         attributes.lastModifiedTime().toMillis() - attributes.creationTime().toMillis();
-    if (ageMillis != 0) {
-      return ageMillis < MAX_COPY_MILLIS;
-    }
-    // In place of a missing birth time, the JDK reports the modification time.
-    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
-    return Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis() > 0;
+    return ageMillis == 0 ? BirthTimes.probeSupport(file) : ageMillis < MAX_COPY_MILLIS;
   }
 }

@@ -5,15 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.flipstore.runtime.Json;
+import io.flipstore.server.config.ServerSettings;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new path in {@code server.disks} has the identity of a directory that stays in service. */
 class DuplicateDiskTest {
@@ -108,7 +110,7 @@ class DuplicateDiskTest {
     recordCopyOfDataDirectory();
     DataDirectory full = moveToUnwritablePath(primary);
     DiskRegistry registry = new DiskRegistry(full, List.of(added.getRoot()));
-    assertThatIOException().isThrownBy(() -> registry.registerDisk(added));
+    assertThat(registry.registerDisk(added)).isEqualTo(full.readDiskId());
     Files.move(full.getRoot(), primary.getRoot());
 
     assertThat(openRegistry(added).registerDisk(added)).isNotEqualTo(primary.readDiskId());
@@ -118,7 +120,6 @@ class DuplicateDiskTest {
   }
 
   @Test
-  @ExpectedToFail("A copy serves only after the registry has distinguished it from its original")
   void recordedCopyServesWhileTheDataDirectoryIsFull() throws Exception {
     recordCopyOfDataDirectory();
     DiskRegistry registry =
@@ -128,7 +129,6 @@ class DuplicateDiskTest {
   }
 
   @Test
-  @ExpectedToFail("The copy counts as its original after a move to another file system")
   void unmountedOriginalStaysRecordedBesideItsCopy() throws Exception {
     copyDirectory("disk");
     Files.move(disk.getRoot(), parent.resolve("unmounted"));
@@ -136,18 +136,84 @@ class DuplicateDiskTest {
     registry.registerDisk(added);
 
     assertThatIOException().isThrownBy(() -> registry.registerDisk(disk));
+    assertThat(openRegistry(added).getUnerasedDisks())
+        .map(DiskRegistry.Entry::diskId)
+        .containsExactly(diskId, added.readDiskId());
+    Files.move(parent.resolve("unmounted"), disk.getRoot());
+    assertThat(registry.registerDisk(disk)).isEqualTo(diskId);
   }
 
   @Test
-  @ExpectedToFail("The directory at the recorded path keeps the id, even if it is the copy")
-  void copyAtThePathOfItsListedOriginalGetsNoMarker() throws Exception {
+  void movedDiskKeepsItsIdWhileItsPreviousPathIsListed() throws Exception {
+    Files.move(disk.getRoot(), added.getRoot());
+
+    assertThat(openRegistry(disk, added).registerDisk(added)).isEqualTo(diskId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copyAtThePathOfItsListedOriginalGetsNoMarker(boolean isCopyFirst) throws Exception {
     Files.move(disk.getRoot(), added.getRoot());
     DirectoryOriginTest.copyDirectory("-a", added.getRoot(), disk.getRoot());
     DiskRegistry registry = openRegistry(disk, added);
-    registry.registerDisk(disk);
-    registry.registerDisk(added);
+    registry.registerDisk(isCopyFirst ? disk : added);
+    assertThat(openRegistry().getUnerasedDisks())
+        .map(DiskRegistry.Entry::path)
+        .contains(added.getRoot());
+    registry.registerDisk(isCopyFirst ? added : disk);
 
     assertThat(primary.getMarkers().findProblem()).isNull();
+    assertThat(added.readDiskId()).isEqualTo(diskId);
+    assertThat(openRegistry().getUnerasedDisks())
+        .map(DiskRegistry.Entry::diskId)
+        .containsExactly(diskId, disk.readDiskId());
+  }
+
+  @Test
+  void copyBesideAnEarlierAncestorIsMarkedForItsUnlistedOriginal() throws Exception {
+    Files.move(disk.getRoot(), added.getRoot());
+    DirectoryOriginTest.copyDirectory("-a", added.getRoot(), disk.getRoot());
+    openRegistry(disk).registerDisk(disk);
+    Path unlisted = Files.move(disk.getRoot(), parent.resolve("unlisted"));
+    DirectoryOriginTest.copyDirectory("-a", unlisted, disk.getRoot());
+
+    openRegistry(disk, added).registerDisk(disk);
+
+    assertThat(disk.getCopyIds()).hasSize(2);
+  }
+
+  @Test
+  void hungDiskDoesNotBlockACopy() throws Exception {
+    Path original = Files.move(disk.getRoot(), parent.resolve("original"));
+    DirectoryOriginTest.copyDirectory("-a", original, disk.getRoot());
+    Files.createDirectory(added.getRoot());
+    Path pipe = added.getIdentityFile();
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    assertThat(openRegistry(disk, added).registerDisk(disk)).isEqualTo(diskId);
+
+    assertThat(primary.getMarkers().hasMarkerForAllBuilds()).isTrue();
+    FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+  }
+
+  @Test
+  void removedCopyWithTheIdOfTheDataDirectoryIsReported() throws Exception {
+    recordCopyOfDataDirectory();
+
+    try (Volumes volumes = new Volumes(primary, ServerSettings.DEFAULTS)) {
+      assertThat(volumes.findUnlistedDisks()).containsExactly(added.getRoot());
+    }
+  }
+
+  @Test
+  void removedLinkToTheDataDirectoryIsNotReported() throws Exception {
+    recordCopyOfDataDirectory();
+    Files.move(added.getRoot(), parent.resolve("unused"));
+    Files.createSymbolicLink(added.getRoot(), primary.getRoot());
+
+    try (Volumes volumes = new Volumes(primary, ServerSettings.DEFAULTS)) {
+      assertThat(volumes.findUnlistedDisks()).isEmpty();
+    }
   }
 
   /** Records {@link #added} with the id of the data directory, as release 0.3.0 did. */

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -111,8 +112,10 @@ class UnerasedMarkersTest {
     openDirectory();
     root = Files.move(root, parent.resolve("renamed"));
     openDirectory();
-    // Release 0.3.0 does not write this file.
+    // Release 0.3.0 does not write this file, and overwrites its probe each second.
     Files.delete(root.resolve("origin.json"));
+    Path probe = Files.write(root.resolve("write-probe"), new byte[1]);
+    Files.setLastModifiedTime(probe, FileTime.fromMillis(BirthTimes.readMillis(probe) + 1_000));
     openDirectory();
     Files.delete(root.resolve("identity.json"));
     openDirectory();

@@ -69,6 +69,8 @@ public final class ConnectionPool {
 
   private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
   private Map<String, Endpoint> endpointsByAddress = new HashMap<>();
+  private final Map<String, String> addressesByServerId = new HashMap<>();
+  private Set<String> addressesOfAvailableServers = Set.of();
   private List<Endpoint> endpoints = List.of();
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
   private long lastInputNanos;
@@ -125,12 +127,14 @@ public final class ConnectionPool {
                 .filter(server -> !server.zone().equals(zone))
                 .toList(),
             fallbackSeed);
-    Set<String> addressesOfAvailableServers =
+    addressesOfAvailableServers =
         routing.servers().values().stream()
             .filter(server -> server.state() != ServerState.UNAVAILABLE)
             .map(ServerInfo::lookupAddress)
             .collect(Collectors.toSet());
+    addressesByServerId.clear();
     for (ServerInfo server : routing.servers().values()) {
+      addressesByServerId.put(server.id(), server.lookupAddress());
       if (server.state() == ServerState.UNAVAILABLE
           && addressesOfAvailableServers.contains(server.lookupAddress())) {
         continue; // Another server has taken over its address.
@@ -153,6 +157,13 @@ public final class ConnectionPool {
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     // Closing retries lookups, which must not happen in the middle of a routing change.
     unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
+  }
+
+  /** Returns whether the routing expects another server than {@code serverId} at the address. */
+  boolean isUnexpectedServer(String address, String serverId) {
+    return !serverId.isEmpty()
+        && addressesOfAvailableServers.contains(address)
+        && !address.equals(addressesByServerId.get(serverId));
   }
 
   public void recordInput(long nowNanos) {

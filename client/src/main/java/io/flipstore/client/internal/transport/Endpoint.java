@@ -20,6 +20,12 @@ public final class Endpoint {
   private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_ROUTING_LAG_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * A connection to an unexpected server stays open this long, because the routing may be outdated
+   * and that server may be the only source of a newer one.
+   */
+  private static final long UNEXPECTED_SERVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Applies to connections that open on demand, each of which costs a handshake. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
@@ -240,7 +246,7 @@ public final class Endpoint {
     return true;
   }
 
-  /** Detects a stalled connection, closes an unused one, and pings an idle one. */
+  /** Detects a stalled connection, closes an unused or misdirected one, and pings an idle one. */
   void maintainConnection(long nowNanos) {
     if (largeValueEndpoint != null) {
       largeValueEndpoint.maintainConnection(nowNanos);
@@ -259,6 +265,11 @@ public final class Endpoint {
       handleStall(current, replyWaitNanos, nowNanos);
     } else if (!isPreconnected && nowNanos - lastUseNanos > idleTimeoutNanos) {
       current.close("connection was idle");
+    } else if (current.isEstablished()
+        && nowNanos - connectStartNanos > UNEXPECTED_SERVER_TIMEOUT_NANOS
+        && pool.isUnexpectedServer(address, serverId)) {
+      // The next connection resolves the host name again.
+      current.close("the address leads to the unexpected server " + serverId);
     } else {
       current.refreshToken();
       if (pool.isSmallCluster

@@ -6,7 +6,7 @@
 
 **Cause.** Disks register concurrently. Both [duplicate checks](copied-disk-shares-id-with-original.md) saw only the entry of the unlisted original, so both copies kept its id, and the second entry replaced the first.
 
-**Fix.** An entry is stored only if no other path has registered its id since the check. Otherwise the registration is repeated, and gives the disk a new id. As before, no lock is held during I/O on the disk. Copies whose `identity.json` have the same birth time still count as one directory.
+**Fix.** An entry is stored only if no other path has registered its id since the check. Otherwise the registration is repeated, and gives the disk a new id. As before, no lock is held during I/O on the disk.
 
 **Cost.** One repeated registration, at the first start on such copies.
 

@@ -17,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,28 @@ class SeveralDisksTest extends ServerFixture {
     server.start();
     server.assertAnswersKeys(1, build);
     assertThat(server.getLastHeartbeat().hasUnscannedDisk()).isFalse();
+    assertThat(blobStore.requestOffsets).hasSize(6);
+  }
+
+  @Test
+  void restartKeepsTheLaterVerifiedOfTwoFiles() throws IOException {
+    server.stop();
+    Path stale = server.getFile(build, "00000.partition");
+    Path relativePath = server.getDataDirectory().relativize(stale);
+    Path intact =
+        (Files.exists(firstDisk.resolve(relativePath)) ? firstDisk : secondDisk)
+            .resolve(relativePath);
+    Files.copy(intact, stale);
+    Instant storedAt =
+        Files.getLastModifiedTime(server.getFile(build, "manifest.json")).toInstant();
+    Files.setLastModifiedTime(stale, FileTime.from(storedAt.plusMillis(1)));
+    Files.setLastModifiedTime(intact, FileTime.from(storedAt.plusMillis(2)));
+
+    server.start();
+
+    waitUntil(() -> assertThat(Files.exists(stale) && Files.exists(intact)).isFalse());
+    assertThat(intact).exists();
+    server.waitUntilReady(build);
     assertThat(blobStore.requestOffsets).hasSize(6);
   }
 

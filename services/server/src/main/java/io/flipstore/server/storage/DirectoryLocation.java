@@ -28,7 +28,28 @@ record DirectoryLocation(Object ancestorKey, Path relativePath) {
     return locations;
   }
 
-  private static DirectoryLocation locatePath(Path path) throws IOException {
+  /**
+   * Returns whether two existing paths lead to one directory. Unlike locations, this recognizes two
+   * mounts of a network or FUSE file system too, if {@code first} is writable.
+   */
+  static boolean isSameDirectory(Path first, Path second) throws IOException {
+    if (locatePath(first).equals(locatePath(second))) {
+      return true;
+    }
+    Path probe;
+    try {
+      probe = Files.createTempFile(first, "alias-probe", null);
+    } catch (IOException e) {
+      return false;
+    }
+    try {
+      return Files.exists(second.resolve(probe.getFileName()));
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
+  static DirectoryLocation locatePath(Path path) throws IOException {
     Path ancestor = path;
     while (Files.notExists(ancestor)) {
       ancestor = Objects.requireNonNull(ancestor.getParent());

@@ -65,7 +65,7 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
     if (source != null) {
       copyIds.add(birthMillis);
       String instruction =
-          "Directory %s was copied %s. Keep %s and the server's other disks. Erase the original and any backup of it"
+          "Directory %s was copied %s. Keep %s and the server's other disks. Erase the original and any backup of it, unless the original is in service"
               .formatted(root, source, root);
       if (!directory.getMarkers().addMarker(null, instruction)) {
         // The next start must detect the copy again.
@@ -95,6 +95,12 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
     return stored == null
         ? isCopyOfEarlierRelease(directory)
         : readBirthMillis(directory.getRoot()) > stored.createdAtMillis;
+  }
+
+  /** Returns the {@link #copyIds} that are stored in {@code directory}. */
+  static List<Long> readCopyIds(DataDirectory directory, long diskId) {
+    DirectoryOrigin stored = readOrigin(directory, diskId);
+    return stored == null ? List.of() : stored.copyIds;
   }
 
   /** Returns whether {@code copy} is a new copy of {@code original}. Both have {@code diskId}. */

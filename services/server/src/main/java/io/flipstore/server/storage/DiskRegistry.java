@@ -34,10 +34,30 @@ public final class DiskRegistry {
    * @param diskId null until a copy has its own id, and, like {@code mountPoint}, if only a release
    *     without this file has used the disk
    * @param isErased whether an operator has stated that it holds no data, so it may be replaced
+   * @param copyId the last of the directory's {@link DirectoryOrigin#copyIds}; null if it is no
+   *     copy
    */
-  record Entry(Path path, @Nullable Long diskId, @Nullable Path mountPoint, boolean isErased) {
+  record Entry(
+      Path path,
+      @Nullable Long diskId,
+      @Nullable Path mountPoint,
+      boolean isErased,
+      @Nullable Long copyId) {
     Entry {
       Objects.requireNonNull(path, "path is missing");
+    }
+
+    Entry(Path path, @Nullable Long diskId, @Nullable Path mountPoint, boolean isErased) {
+      this(path, diskId, mountPoint, isErased, null);
+    }
+
+    Entry withLocation(Path newPath, @Nullable Path newMountPoint) {
+      return new Entry(newPath, diskId, newMountPoint, isErased, copyId);
+    }
+
+    /** Returns whether this is a copy that a directory with {@code copyIds} does not stem from. */
+    boolean isUnrelatedCopy(List<Long> copyIds) {
+      return !isErased && copyId != null && !copyIds.contains(copyId);
     }
   }
 
@@ -145,8 +165,11 @@ public final class DiskRegistry {
       }
     }
     long diskId = disk.initializeDirectory();
+    List<Long> copyIds = disk.getCopyIds();
+    Long copyId = copyIds.isEmpty() ? null : copyIds.getLast();
     try {
-      if (putEntry(new Entry(path, diskId, mountPoint, false), known)) {
+      markAbandonedCopy(disk, diskId, known);
+      if (putEntry(new Entry(path, diskId, mountPoint, false, copyId), known)) {
         return diskId;
       }
     } catch (IOException e) {
@@ -176,9 +199,7 @@ public final class DiskRegistry {
     boolean isRecorded =
         getUnerasedDisks().stream()
             .filter(entry -> entry.path().equals(path))
-            .anyMatch(entry ->
-                entry.diskId() == null
-                    || (entry.diskId() == diskId && isCopyOfDataDirectory(entry)));
+            .anyMatch(entry -> entry.diskId() == null || entry.diskId() == diskId);
     if (!isRecorded || !Files.exists(getFile(dataDirectory))) {
       throw writeFailure;
     }
@@ -193,8 +214,12 @@ public final class DiskRegistry {
   private boolean recordListedOriginal(DataDirectory disk, long diskId) throws IOException {
     Path path = disk.getRoot();
     List<Entry> known = entries;
-    if (known.stream()
-            .noneMatch(entry -> entry.path().equals(path) && Objects.equals(entry.diskId(), diskId))
+    Entry recorded =
+        known.stream()
+            .filter(entry -> entry.path().equals(path) && Objects.equals(entry.diskId(), diskId))
+            .findAny()
+            .orElse(null);
+    if (recorded == null
         || Objects.equals(primaryDiskId, diskId)
         || !DirectoryOrigin.isNewCopy(disk, diskId)) {
       return false;
@@ -206,10 +231,26 @@ public final class DiskRegistry {
             other ->
                 Objects.equals(DataDirectory.findStoredDiskId(other), diskId)
                         && DirectoryOrigin.isNewCopyOf(disk, disk.withRoot(other), diskId)
-                    ? Optional.of(new Entry(other, diskId, findMountPoint(other), false))
+                    ? Optional.of(
+                        new Entry(other, diskId, findMountPoint(other), false, recorded.copyId()))
                     : Optional.empty());
     Optional<Entry> original = originals.values().stream().flatMap(Optional::stream).findFirst();
     return original.isPresent() && putEntry(original.get(), known);
+  }
+
+  /** Adds a marker if {@code disk} replaces a copy that has not led to it. */
+  private static void markAbandonedCopy(DataDirectory disk, long diskId, List<Entry> known)
+      throws IOException {
+    for (Entry entry : known) {
+      if (Objects.equals(entry.diskId(), diskId) && entry.isUnrelatedCopy(disk.getCopyIds())) {
+        String instruction =
+            "Directory %s has replaced another copy of its disk, which was last used at %s, possibly on a previous disk or host. Erase whichever of the two is not in service"
+                .formatted(disk.getRoot(), entry.path());
+        if (!disk.getMarkers().addMarker(null, instruction)) {
+          throw new IOException("cannot store the marker of the copy at " + entry.path());
+        }
+      }
+    }
   }
 
   /** Returns whether {@code diskId} belongs to another configured directory, after a copy. */
@@ -231,8 +272,9 @@ public final class DiskRegistry {
         }
       } else if (!entry.isErased()
           && DataDirectory.findStoredDiskId(owner) == null
-          && DirectoryOrigin.isNewCopy(disk, diskId)) {
-        // The original may be unmounted or faulty, so it keeps its entry.
+          && (DirectoryOrigin.isNewCopy(disk, diskId)
+              || entry.isUnrelatedCopy(DirectoryOrigin.readCopyIds(disk, diskId)))) {
+        // The recorded directory may be unmounted or faulty, so it keeps its entry.
         return true;
       }
     }
@@ -242,9 +284,10 @@ public final class DiskRegistry {
   /** Returns whether {@code root} has {@code diskId}, and does not lead to {@code disk}. */
   private static boolean isOtherDirectory(Path root, DataDirectory disk, long diskId)
       throws IOException {
-    // Two paths to one directory have one birth time, even through different mounts.
+    // A block-level copy has the birth time of its original, as a second path has.
     return Objects.equals(DataDirectory.findStoredDiskId(root), diskId)
-        && DirectoryOrigin.readBirthMillis(root) != DirectoryOrigin.readBirthMillis(disk.getRoot());
+        && (DirectoryOrigin.readBirthMillis(root) != DirectoryOrigin.readBirthMillis(disk.getRoot())
+            || !DirectoryLocation.isSameDirectory(disk.getRoot(), root));
   }
 
   private boolean hasPrimaryDiskId(Entry entry) {
@@ -342,7 +385,7 @@ public final class DiskRegistry {
     if (!moved.path().equals(newPath)) {
       stored.replaceAll(other ->
           other.path().equals(newPath)
-              ? new Entry(moved.path(), other.diskId(), moved.mountPoint(), other.isErased())
+              ? other.withLocation(moved.path(), moved.mountPoint())
               : other);
     }
   }

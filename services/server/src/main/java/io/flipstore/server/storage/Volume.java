@@ -60,7 +60,14 @@ public final class Volume implements AutoCloseable {
       new RepeatedErrorLog(LoggerFactory.getLogger(Volume.class));
 
   /** What is known once the directory has been initialized. */
-  private record Mount(long diskId, FileStore store, long totalBytes, boolean supportsDirectIo) {}
+  private record Mount(
+      long diskId,
+      long birthMillis,
+      DirectoryLocation location,
+      Object device,
+      FileStore store,
+      long totalBytes,
+      boolean supportsDirectIo) {}
 
   /** Prepares the volume's directory, and returns its disk id. */
   @FunctionalInterface
@@ -153,6 +160,11 @@ public final class Volume implements AutoCloseable {
     if (expectedId != null && expectedId != actualId) {
       throw new IOException("the disk id is %d, expected %d".formatted(actualId, expectedId));
     }
+    if (isReplacedByCopy()) {
+      throw new IOException(
+          "the path now leads to a copy of the directory"
+              + (isPrimary() ? ". Restore the original, or restart the server" : ""));
+    }
   }
 
   /** A full disk is not a faulty one, unless it reports free space, as when it lacks inodes. */
@@ -229,9 +241,10 @@ public final class Volume implements AutoCloseable {
     }
   }
 
-  @Nullable FileStore findFileStore() {
+  /** Returns a key of the file system, which is equal for all of its bind mounts. */
+  @Nullable Object findDevice() {
     Mount current = mount;
-    return current == null ? null : current.store();
+    return current == null ? null : current.device();
   }
 
   @Nullable Long findDiskId() {
@@ -305,13 +318,37 @@ public final class Volume implements AutoCloseable {
     }
   }
 
+  private boolean isPrimary() {
+    return disk.getIndex() == 0;
+  }
+
+  /** Returns whether the path leads to another directory with this disk's id. */
+  private boolean isReplacedByCopy() throws IOException {
+    Mount current = mount;
+    Path root = directory.getRoot();
+    if (current == null
+        || DirectoryOrigin.readBirthMillis(root) == current.birthMillis()
+        || directory.readDiskId() != current.diskId()) {
+      return false;
+    }
+    // The process's lock keeps the data directory's device in use, so no copy has its location.
+    return !isPrimary() || !DirectoryLocation.locatePath(root).equals(current.location());
+  }
+
   private void readProbeBlock() throws IOException {
-    if (mount == null) {
+    // A copy is initialized once the original's files are out of service, so that it is scanned.
+    // The process holds no lock on a copy of the data directory.
+    if (mount == null
+        || (!isPrimary() && getState() == DiskState.UNAVAILABLE && isReplacedByCopy())) {
       long diskId = initializer.initializeDirectory(directory);
-      FileStore store = Files.getFileStore(directory.getRoot());
+      Path root = directory.getRoot();
+      FileStore store = Files.getFileStore(root);
       mount =
           new Mount(
               diskId,
+              DirectoryOrigin.readBirthMillis(root),
+              DirectoryLocation.locatePath(root),
+              Files.getAttribute(root, "unix:dev"),
               store,
               store.getTotalSpace(),
               DirectFiles.probeDirectIo(directory.getIdentityFile()) == null);
@@ -325,7 +362,7 @@ public final class Volume implements AutoCloseable {
   /** Overwrites one block without a sync, because a flush of the device's cache delays lookups. */
   private void writeProbeBlock() throws IOException {
     verifyIdentity();
-    if (disk.getIndex() == 0) {
+    if (isPrimary()) {
       // The data directory has the markers of all disks.
       directory.getMarkers().synchronizeFiles();
     }

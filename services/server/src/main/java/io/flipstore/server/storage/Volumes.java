@@ -11,7 +11,6 @@ import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.pacing.RateLimiter;
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Volumes implements AutoCloseable {
   private static final long START_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** With less free space, the data directory counts as full. */
+  private static final long MIN_DATA_DIRECTORY_BYTES = 1 << 20;
 
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -152,7 +154,7 @@ public final class Volumes implements AutoCloseable {
               status.state(),
               status.ageSeconds(),
               status.problem() == null && volume.equals(getPrimary())
-                  ? volume.getDirectory().getMarkers().findProblem()
+                  ? findDataDirectoryProblem(inventory.usedBytes())
                   : status.problem(),
               usedBytes,
               freeBytes == null ? 0 : Math.max(0, usedBytes + freeBytes)));
@@ -191,6 +193,25 @@ public final class Volumes implements AutoCloseable {
         : hasRecordedPath;
   }
 
+  private @Nullable String findDataDirectoryProblem(long usedBytes) {
+    return blocksOtherDisks(usedBytes)
+        ? "Data directory %s is full, so no new build can store its manifest"
+            .formatted(getPrimary())
+        : getPrimary().getDirectory().getMarkers().findProblem();
+  }
+
+  /**
+   * Returns whether the data directory has no space for a manifest, and is on a file system on
+   * which the eviction of partition files would free none.
+   */
+  private boolean blocksOtherDisks(long usedBytes) {
+    Volume primary = getPrimary();
+    return primary.isHealthy()
+        && targets.stream()
+            .noneMatch(volume -> Objects.equals(volume.findDevice(), primary.findDevice()))
+        && primary.getUsableBytes(usedBytes) < MIN_DATA_DIRECTORY_BYTES;
+  }
+
   private long registerDisk(DataDirectory directory) throws IOException {
     return registry.registerDisk(directory);
   }
@@ -200,12 +221,13 @@ public final class Volumes implements AutoCloseable {
    * first has it all. There are none while the data directory cannot store a new build's manifest.
    */
   private Map<Volume, Long> measureUnreservedBytes(long usedBytes) {
-    Set<@Nullable FileStore> stores = new HashSet<>();
+    Set<@Nullable Object> devices = new HashSet<>();
     Map<Volume, Long> bytesByVolume = new HashMap<>();
-    for (Volume volume : getPrimary().isHealthy() ? findTargets() : List.<Volume>of()) {
+    boolean canStoreManifest = getPrimary().isHealthy() && !blocksOtherDisks(usedBytes);
+    for (Volume volume : canStoreManifest ? findTargets() : List.<Volume>of()) {
       bytesByVolume.put(
           volume,
-          stores.add(volume.findFileStore())
+          devices.add(volume.findDevice())
               ? volume.getUsableBytes(usedBytes) - volume.getReserveBytes()
               : 0);
     }

@@ -105,7 +105,7 @@ final class LocalFiles {
     requestReport();
   }
 
-  /** Adds {@code file}. Of two distinct files of one partition, one is deleted. */
+  /** Adds {@code file}. Of two distinct files of one partition, the later verified is kept. */
   void addFile(LocalBuild build, OpenPartition file, long verifiedAtMillis) {
     build.unreadableFiles.remove(file.getPath());
     LocalBuild.HeldFile held = build.findFile(file.getIndex().getSpec().partition());
@@ -117,7 +117,9 @@ final class LocalFiles {
         file.hasSameInode(held.file())
             || mayNameFile(volumes.getVolume(file), file.getPath(), held.file());
     OpenPartition redundant = file;
-    if (verifiedAtMillis != LocalBuild.NEVER_VERIFIED && (isSameFile || !held.isVerified())) {
+    // The earlier file may be a corrupt one that a read-only disk could not delete.
+    if (verifiedAtMillis != LocalBuild.NEVER_VERIFIED
+        && (isSameFile || !held.isVerified() || verifiedAtMillis > held.verifiedAtMillis())) {
       redundant = held.file();
       build.removeFile(redundant);
       build.putFile(file, verifiedAtMillis);

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -214,6 +215,62 @@ class DuplicateDiskTest {
     try (Volumes volumes = new Volumes(primary, ServerSettings.DEFAULTS)) {
       assertThat(volumes.findUnlistedDisks()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "disk"})
+  void cloneBesideItsOriginalGetsItsOwnId(String originalName) throws Exception {
+    // Hard links preserve the birth times, as a block-level copy does.
+    DirectoryOriginTest.copyDirectory("-al", parent.resolve(originalName), added.getRoot());
+
+    long addedId = openRegistry(disk, added).registerDisk(added);
+
+    assertThat(addedId).isNotIn(diskId, primary.readDiskId());
+    assertThat(openRegistry(disk).getUnerasedDisks())
+        .map(DiskRegistry.Entry::diskId)
+        .containsExactly(diskId, addedId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyThatTheServerHasLeftIsMarkedOnce(boolean isLeftForAnotherCopy) throws Exception {
+    copyDirectory("disk");
+    openRegistry(added).registerDisk(added);
+    openRegistry(added).registerDisk(added);
+    assertThat(deleteMarkers()).hasSize(1);
+    DataDirectory next = disk;
+    if (isLeftForAnotherCopy) {
+      next = primary.withRoot(parent.resolve("next"));
+      DirectoryOriginTest.copyDirectory("-a", disk.getRoot(), next.getRoot());
+    }
+
+    openRegistry(next).registerDisk(next);
+
+    assertThat(deleteMarkers()).anyMatch(text -> text.contains("used at " + added.getRoot()));
+    openRegistry(next).registerDisk(next);
+    assertThat(deleteMarkers()).isEmpty();
+  }
+
+  @Test
+  void unmountedCopyStaysRecordedBesideItsOriginal() throws Exception {
+    copyDirectory("disk");
+    openRegistry(added).registerDisk(added);
+    Files.move(added.getRoot(), parent.resolve("unmounted"));
+    DiskRegistry registry = openRegistry(disk, added);
+    registry.registerDisk(disk);
+
+    assertThatIOException().isThrownBy(() -> registry.registerDisk(added));
+  }
+
+  /** Returns the content of the deleted files. */
+  private List<String> deleteMarkers() throws Exception {
+    List<String> contents = new ArrayList<>();
+    for (Path file : DataDirectory.listEntries(primary.getRoot().resolve("unerased"))) {
+      contents.add(Files.readString(file));
+      Files.delete(file);
+    }
+    primary.getMarkers().synchronizeFiles();
+    return contents;
   }
 
   /** Records {@link #added} with the id of the data directory, as release 0.3.0 did. */

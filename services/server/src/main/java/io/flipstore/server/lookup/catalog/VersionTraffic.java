@@ -36,8 +36,9 @@ public final class VersionTraffic {
     return cacheHits.getCount() + cacheMisses.getCount();
   }
 
+  /** Counts traffic that has just started in full, because the canary check must wait for it. */
   public double measureLookupsPerSecond() {
-    return cacheHits.measureEventsPerSecond() + cacheMisses.measureEventsPerSecond();
+    return cacheHits.measurePeakEventsPerSecond() + cacheMisses.measurePeakEventsPerSecond();
   }
 
   public void recordLookup(boolean isCached, byte[] key, int keyOffset, int keyLength) {

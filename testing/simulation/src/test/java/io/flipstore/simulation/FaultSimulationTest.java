@@ -55,7 +55,6 @@ class FaultSimulationTest {
   }
 
   @Test
-  @ExpectedToFail("No witness of the restore shows that the swap had finished")
   void rollbackAfterARestoreKeepsAVersionThatWentLiveWithoutItsServers() {
     assertThat(new FaultSimulation().apply(4_966_323)).isEmpty();
   }

@@ -73,4 +73,20 @@ class ZoneMajorityScenarioTest extends ScenarioFixture {
     assertOutcome(version, SwapOutcome.LIVE);
     assertThat(cluster.servers).allMatch(server -> server.findServedVersion(TABLE, 1) == null);
   }
+
+  @Test
+  void publishIsNotLiveWhileNoServerKnowsOfItsFlip() {
+    swapTo(createSmallBuild());
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    while (!getTableStatus().activeVersions().containsValue(version)) {
+      cluster.scheduler.runFor(1);
+    }
+    cluster.isolatedZones.addAll(ZONES);
+    cluster.scheduler.runFor(35 * MINUTE_MILLIS);
+
+    assertThat(getReconciler().getVersionStatus(TABLE, version).outcome())
+        .isEqualTo(SwapOutcome.PENDING);
+    cluster.isolatedZones.clear();
+    assertOutcome(version, SwapOutcome.LIVE);
+  }
 }

@@ -46,6 +46,9 @@ public final class DatasetVersion {
   /** The routing revision in which this leader announced the version, or 0. */
   long announcedRevision;
 
+  /** The routing revision in which this leader flipped the first zone, or 0. */
+  long firstFlipRevision;
+
   /** Whether every zone has flipped, and {@link Retirement} waits for most servers of one. */
   boolean isAwaitingZoneMajority;
 

@@ -43,7 +43,8 @@ public final class Retirement {
     }
     if (newest.isPending()
         && dataset.getVersionsInState(VersionState.ACTIVE).size() == 1
-        && !(isAwaitingZoneMajority && mayServeDroppedVersion(dataset))) {
+        && !(isAwaitingZoneMajority && mayServeDroppedVersion(dataset))
+        && (newest.isRollback() || isFlipWitnessed(newest))) {
       newest.finishSwap(
           SwapOutcome.LIVE,
           newest.isRollback() ? describeUnreachableZones() : null,
@@ -65,11 +66,7 @@ public final class Retirement {
                 zone -> !newest.isActiveIn(zone) && !dataset.getActiveVersions(zone).isEmpty())) {
       return false;
     }
-    // An earlier leader's flips are in every revision of this term.
-    long flipRevision =
-        Math.max(
-            dataset.lastFlipRevision,
-            Routing.createRevision(Routing.getEpoch(cluster.revision), 0));
+    long flipRevision = clampToTerm(dataset.lastFlipRevision);
     Predicate<Server> isStale =
         server ->
             server.getAcknowledgedRevision() < flipRevision
@@ -77,6 +74,19 @@ public final class Retirement {
                     cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis());
     return ServerQuorum.hasZoneMajority(
         Announcements.listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
+  }
+
+  /** Returns whether some server could tell a restore that {@code newest} has flipped. */
+  private boolean isFlipWitnessed(DatasetVersion newest) {
+    long flipRevision = clampToTerm(newest.firstFlipRevision);
+    return cluster.fleet.getServers().stream()
+        .anyMatch(server ->
+            server.heartbeat != null && server.heartbeat.routingRevision() >= flipRevision);
+  }
+
+  /** An earlier leader's flips are in every revision of this term. */
+  private long clampToTerm(long flipRevision) {
+    return Math.max(flipRevision, Routing.createRevision(Routing.getEpoch(cluster.revision), 0));
   }
 
   /**

@@ -32,6 +32,9 @@ public final class Rollout {
 
   void flipZone(DatasetVersion version, Zone zone) {
     Dataset dataset = version.getDataset();
+    if (!version.wasActivated()) {
+      version.firstFlipRevision = cluster.revision + 1;
+    }
     version.markActivated(zone.name, cluster.clock.getEpochMillis());
     // A version from before a join names only its own table.
     dataset.getTables().stream()

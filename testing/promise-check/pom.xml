@@ -91,4 +91,30 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <!-- Orders the build: beside the integration tests, a larger set lacks CPU time for its timeouts. -->
+      <id>run-after-integration-tests</id>
+      <activation>
+        <property>
+          <name>flipstore.test.promise.set</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.flipstore</groupId>
+          <artifactId>flipstore-integration-tests</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+          <type>pom</type>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

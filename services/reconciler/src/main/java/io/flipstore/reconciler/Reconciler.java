@@ -529,7 +529,7 @@ public final class Reconciler {
       // The drain runs during the last zone's canary check.
       // A cancelled version keeps its predecessor, which returns if the rollback fails.
       if (retirement.hasDrained(dataset)
-          && !Rollout.isObserving(cluster, active)
+          && !Rollout.needsPredecessor(cluster, active)
           && !active.isCancelled()) {
         retirement.retireOlderVersions(active);
       }

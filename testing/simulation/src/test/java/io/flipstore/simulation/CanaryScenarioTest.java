@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The canary check beside outages, restarts and other commands. */
 class CanaryScenarioTest extends ScenarioFixture {
@@ -241,6 +242,45 @@ class CanaryScenarioTest extends ScenarioFixture {
     traffic.pollingZones.add("a");
     traffic.sampledKeyCount = 1;
     assertVerdict(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void versionIsJudgedAfterTheDeadlineHasFlippedADeadZone(boolean isBad) {
+    traffic.hasZonelessClients = true;
+    traffic.sampledLookupCount = 4;
+    swapTo(createSmallBuild());
+    killZone("c");
+
+    assertOutcome(
+        cluster.startSwap(TABLE, isBad ? createBadBuild() : createSmallBuild()),
+        isBad ? SwapOutcome.ROLLED_BACK : SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor(boolean isFirstBad) {
+    traffic.hasZonelessClients = true;
+    swapTo(createSmallBuild());
+    killZone("c");
+    cluster.startSwap(TABLE, isFirstBad ? createBadBuild() : createSmallBuild());
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    cluster.scheduler.scheduleOnce(
+        MINUTE_MILLIS, () -> getServersOfZone("c").forEach(SimulatedServer::startProcess));
+
+    assertOutcome(cluster.startSwap(TABLE, createBadBuild()), SwapOutcome.ROLLED_BACK);
+  }
+
+  @Test
+  @ExpectedToFail("A flip would take the zone's replicas of the right build out of service")
+  void rollbackDoesNotWaitForADeadZoneThatNeverHadTheCancelledVersion() {
+    swapTo(createSmallBuild());
+    killZone("c");
+    waitUntilActive("b", cluster.startSwap(TABLE, createSmallBuild()));
+    long startMillis = cluster.getNowMillis();
+
+    assertThat(rollBack(null).reason()).contains("zone c was unreachable");
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(MINUTE_MILLIS);
   }
 
   private void assertVerdict(boolean isBad) {

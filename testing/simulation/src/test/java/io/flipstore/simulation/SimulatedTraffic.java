@@ -6,6 +6,7 @@ import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,9 @@ final class SimulatedTraffic {
   /** The share of the requested keys that a good build has. */
   double hitRate = 0.9;
 
+  /** Whether the clients have no zone, and so ask for the oldest version that any zone has. */
+  boolean hasZonelessClients;
+
   private final String table;
 
   /** A server reports by version number, so only one table can have traffic. */
@@ -55,6 +59,9 @@ final class SimulatedTraffic {
     server.lookupRates.clear();
     TableRouting routing = server.routing.tables().get(table);
     Long number = routing == null ? null : routing.activeVersions().get(server.zone);
+    if (number != null && hasZonelessClients) {
+      number = Collections.min(routing.activeVersions().values());
+    }
     if (number == null
         || !zones.contains(server.zone)
         || server.findServedVersion(table, number) == null) {

@@ -57,18 +57,32 @@ final class CanaryCheck {
    * Returns whether the flipped zones will see enough lookups within the soak time to judge them.
    */
   boolean hasEnoughTraffic() {
-    return predictLookupCount(
-            flippedZones.stream().flatMap(zone -> zone.getServers().stream()).toList())
-        >= policy.minLookupCount();
+    return predictLookupCount(getFlippedServers()) >= policy.minLookupCount();
   }
 
   /** Returns the lookups that {@code servers} will see within the soak time. */
   private double predictLookupCount(List<Server> servers) {
-    return Stream.concat(getReports(servers, previous), getReports(servers, version))
-            .mapToDouble(VersionReport::lookupsPerSecond)
-            .sum()
+    return predictLookupCount(servers, previous) + predictLookupCount(servers, version);
+  }
+
+  private double predictLookupCount(List<Server> servers, Version requested) {
+    return getReports(servers, requested).mapToDouble(VersionReport::lookupsPerSecond).sum()
         * policy.soakMillis()
         / 1000;
+  }
+
+  /**
+   * Returns whether the version has no verdict, while the flipped zones get enough lookups for one
+   * in its predecessor. Those clients have no zone, or one that has not flipped.
+   */
+  boolean isAwaitingClients() {
+    return !version.isJudged
+        && predictLookupCount(getFlippedServers(), previous)
+            >= Math.max(1, policy.minLookupCount());
+  }
+
+  private List<Server> getFlippedServers() {
+    return flippedZones.stream().flatMap(zone -> zone.getServers().stream()).toList();
   }
 
   /** Notes whether the results suffice for a verdict, and when they last grew. */
@@ -91,8 +105,7 @@ final class CanaryCheck {
   boolean isAwaitingResults() {
     return hasRestartedServer
         || (version.soakStartMillis != null && isVerdictDue())
-        || flippedZones.stream()
-            .flatMap(zone -> zone.getServers().stream())
+        || getFlippedServers().stream()
             .anyMatch(server -> server.heartbeat == null && server.isAwaited());
   }
 

@@ -134,17 +134,26 @@ public final class Rollout {
 
   /** Returns whether the effect of the last flip to {@code version} is still being measured. */
   public static boolean isObserving(Cluster cluster, DatasetVersion version) {
+    return isObserving(cluster, version, cluster.timing.rollbackMarginMillis);
+  }
+
+  /** The deadline forces flips, but the check continues until the predecessor's leases end. */
+  public static boolean needsPredecessor(Cluster cluster, DatasetVersion version) {
+    return isObserving(cluster, version, 0);
+  }
+
+  private static boolean isObserving(Cluster cluster, DatasetVersion version, long marginMillis) {
     if (cluster.nowMillis - version.getDataset().lastFlipMillis < cluster.getRoundTripMillis()) {
       return !version.isRollback();
     }
     return version.getTableVersions().stream().anyMatch(table -> isSoaking(cluster, table))
-        && cluster.nowMillis
-            < LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.timing.rollbackMarginMillis;
+        && cluster.nowMillis < LeaseIssuer.estimateSwapExpiryMillis(version) - marginMillis;
   }
 
   /**
    * Such a swap must not block publishes until its deadline. Zones whose servers are all lost or
-   * draining count too.
+   * draining count too. A swap whose clients have yet to arrive also waits for its canary check,
+   * because a successor would be compared with a version that nobody has judged.
    */
   static boolean waitsOnlyForUnreachableZones(Cluster cluster, DatasetVersion version) {
     List<Zone> laggingZones =
@@ -158,7 +167,8 @@ public final class Rollout {
         && laggingZones.stream()
             .noneMatch(
                 zone -> zone.isReachable && zone.getServers().stream().anyMatch(Server::isExpected))
-        && !isObserving(cluster, version);
+        && !isObserving(cluster, version)
+        && version.getTableVersions().stream().noneMatch(table -> table.isAwaitingClients);
   }
 
   boolean isCovered(DatasetVersion version, Zone zone) {
@@ -196,7 +206,10 @@ public final class Rollout {
 
   /** Judges each table whose build changes by its own policy. One failure rolls all tables back. */
   public void checkCanary(DatasetVersion version) {
-    version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
+    for (Version next : version.getTableVersions()) {
+      next.isAwaitingCanaryResults = false;
+      next.isAwaitingClients = false;
+    }
     DatasetVersion successor = version.getDataset().findNewest(VersionState.STAGING);
     if (!version.isPending()
         || version.isRollback()
@@ -219,6 +232,7 @@ public final class Rollout {
         next.soakStartMillis = cluster.nowMillis;
       }
       next.isAwaitingCanaryResults = check.isAwaitingResults();
+      next.isAwaitingClients = check.isAwaitingClients();
       String failure = check.findFailure();
       if (failure != null) {
         rollbacks.rollBackAutomatically(

@@ -48,6 +48,9 @@ public final class Version {
   /** The latest result of {@link CanaryCheck#isAwaitingResults}. */
   boolean isAwaitingCanaryResults;
 
+  /** The latest result of {@link CanaryCheck#isAwaitingClients}. */
+  boolean isAwaitingClients;
+
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
   private @Nullable SwapLatency latency;
   private List<String> aliasKeys;

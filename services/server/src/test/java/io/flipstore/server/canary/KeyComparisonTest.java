@@ -146,6 +146,17 @@ class KeyComparisonTest {
     assertThat(sample.getKeys()).hasSize(512);
   }
 
+  @Test
+  @ExpectedToFail("The sample is bounded, and absent keys fill it")
+  void findsFiftyKeysOfTheOldVersionAmongAMillionAbsentOnes() {
+    requestKeys(0, 1_000_000);
+    for (int round = 0; round < 260; round++) {
+      runRound(key -> key < 1_000 ? ProbeResult.PRESENT : ProbeResult.ABSENT);
+    }
+
+    assertThat(comparison.findReport().hitCount()).isGreaterThanOrEqualTo(50);
+  }
+
   private void requestKeys(int firstKey, int keyCount) {
     for (int key = firstKey; key < firstKey + keyCount; key++) {
       sample.offerKey(ByteBuffer.allocate(Integer.BYTES).putInt(key).array(), 0, Integer.BYTES);

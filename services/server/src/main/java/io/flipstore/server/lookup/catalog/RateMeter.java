@@ -1,8 +1,7 @@
 package io.flipstore.server.lookup.catalog;
 
-import java.util.function.LongSupplier;
-
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /** A count of events with their recent rate. Thread-safe. */
 public final class RateMeter {

@@ -1,6 +1,6 @@
 # fastparquet's fixed-length strings kept their padding
 
-**Found by.** A model testing the builders, as a lead that it had no time for.
+**Found by.** A model testing the builders, as a lead, and then another (`builders11-1`).
 
 **Symptom.** With `fixed_text={"key": 3}`, the key `a` was stored with two zero bytes, so its lookup found nothing. Values kept the padding too.
 

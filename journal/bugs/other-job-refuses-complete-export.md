@@ -8,6 +8,6 @@
 
 **Fix.** A temporary directory is ignored if a manifest lists the selected parts, or if they are a whole counted series. This applies to Spark's globs too. A manifest that lists none of a directory's files is ignored if another one lists some.
 
-**Cost.** A Beam rerun with the same part count that fails while it renames its parts is detected only by their ages. Parts without a manifest or a count are still refused beside another job's temporary directory.
+**Cost.** A Beam rerun with the same part count that fails while it renames its parts is detected only by [their ages](counted-series-mixes-two-runs.md). Parts without a manifest or a count are still refused beside another job's temporary directory.
 
 **Test.** `WholeExportTest.completePartPrefixIgnoresUncommittedOutputOfAnotherJob` and `partitionIgnoresManifestOfDeletedExportIfAnotherListsItsFiles`.

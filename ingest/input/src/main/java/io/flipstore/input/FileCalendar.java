@@ -20,10 +20,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zoneId the writer's time zone, if the file records it
  */
-record FileCalendar(boolean isHybrid, boolean isInt96Hybrid, @Nullable String zoneId) {
+public record FileCalendar(boolean isHybrid, boolean isInt96Hybrid, @Nullable String zoneId) {
   private static final LocalDate FIRST_GREGORIAN_DATE = LocalDate.of(1582, 10, 15);
   private static final Instant FIRST_COMMON_INSTANT = Instant.parse("1900-01-01T00:00:00Z");
   private static final String SPARK_PREFIX = "org.apache.spark.";
+
+  /** Returns Spark's rebase mode for a file, or null if Spark finds its calendar in the file. */
+  public static @Nullable String findSparkRebaseMode(Function<String, @Nullable String> metadata) {
+    if (metadata.apply(SPARK_PREFIX + "version") != null) {
+      return null;
+    }
+    return fromMetadata(metadata).isHybrid ? "LEGACY" : "CORRECTED";
+  }
 
   static FileCalendar fromMetadata(Function<String, @Nullable String> metadata) {
     String zoneId = metadata.apply(SPARK_PREFIX + "timeZone");

@@ -47,7 +47,7 @@ final class JsonLinesDecoder extends TextDecoder {
 
   @Override
   void parseSplit(TextSplit split, RowOutput output) throws IOException {
-    JsonLinesParser parser = new JsonLinesParser(split, output);
+    JsonLinesParser parser = new JsonLinesParser(split, output, header.getColumnNames().size());
     parser.parseLines();
     parser.forEachType((column, type) ->
         typesByColumn.merge(

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,17 +42,28 @@ final class JsonLinesParser {
   private final RowEncoder encoder;
   private final ColumnMapping mapping;
   private final Map<String, Integer> columnsByName = new HashMap<>();
+
+  /** The value columns whose letter case in this file is unknown. */
+  private final Map<String, Integer> lateColumnsByName =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
   private final JsonValueReader[] valueReaders;
   private final long[] lastLineByColumn;
   private int parserStart;
 
-  JsonLinesParser(TextSplit split, RowOutput output) {
+  /** The first {@code headerColumnCount} columns occur in the first lines of the file. */
+  JsonLinesParser(TextSplit split, RowOutput output, int headerColumnCount) {
     this.split = split;
     this.output = output;
     text = split.text();
     encoder = output.encoder();
     mapping = encoder.getMapping();
     mapping.columnNames().forEach(name -> columnsByName.put(name, columnsByName.size()));
+    for (int column : mapping.valueIndexes()) {
+      if (column >= headerColumnCount && encoder.isSelected(column)) {
+        lateColumnsByName.putIfAbsent(mapping.columnNames().get(column), column);
+      }
+    }
     valueReaders =
         Stream.generate(JsonValueReader::new)
             .limit(columnsByName.size())
@@ -175,6 +187,9 @@ final class JsonLinesParser {
   private @Nullable String parseMember(JsonParser parser, String name, long line)
       throws IOException {
     Integer column = columnsByName.get(name);
+    if (column == null) {
+      column = lateColumnsByName.get(name);
+    }
     parser.nextToken();
     if (column == null || !encoder.isSelected(column)) {
       parser.skipChildren();

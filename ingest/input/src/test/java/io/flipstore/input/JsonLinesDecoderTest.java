@@ -47,6 +47,17 @@ class JsonLinesDecoderTest {
   }
 
   @Test
+  void lateMemberMatchesInAnotherLetterCase() throws Exception {
+    Files.writeString(directory.resolve("0.jsonl"), "{\"key\":\"a\",\"value\":1}");
+    Files.writeString(
+        directory.resolve("1.jsonl"),
+        "{\"key\":\"b\"}\n".repeat(2000) + "{\"key\":\"c\",\"Value\":2}");
+
+    assertThat(readPairs(directory)).contains("a=1", "c=2");
+    assertThat(readPairs(directory, selectColumns("key", "VALUE"))).contains("a=1", "c=2");
+  }
+
+  @Test
   void lateMemberIsNeverDropped() throws Exception {
     Path file = writeLines("{\"id\":1,\"a\":1}\n".repeat(2000) + "{\"id\":2,\"a\":1,\"late\":3}\n");
     assertRefused(file, selectColumns("id"), ":2001: column 'late'", "--value");

@@ -60,13 +60,46 @@ class WholeExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", ".csv.gz", JOB, "-of-00004"})
+  @ValueSource(strings = {"", ".csv.gz", JOB})
   void gapInPartNumbersNeedsMarker(String suffix) throws IOException {
     createFiles(today, "a/part-00000" + suffix, "a/part-00001" + suffix, "a/part-00003" + suffix);
     assertRefused("a", "has no part 2");
 
     createFiles(today, "a/_SUCCESS");
     assertFileCount("a", 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a, a/part-%05d-of-00004",
+    "a, a/day=1/users-%05d-of-00004.csv",
+    "day=1, day=1/users-%05d-of-00004.csv",
+    "a, a/users-%04d-of-0004.csv"
+  })
+  void refusesGapInCountedSeriesDespiteMarker(String input, String nameFormat) throws IOException {
+    createFiles(today, nameFormat.formatted(0), nameFormat.formatted(1), nameFormat.formatted(3));
+    assertRefused(input, "has no part 2");
+
+    createFiles(today, input + "/_SUCCESS");
+    assertRefused(input, "has no part 2");
+
+    createFiles(today, nameFormat.formatted(2));
+    assertFileCount(input, 4);
+  }
+
+  @Test
+  void markerExcusesOmittedPartsOfWindow() throws IOException {
+    createFiles(today, "a/users-pane-0-last-00002-of-00004", "a/_SUCCESS");
+
+    assertFileCount("a", 1);
+  }
+
+  @Test
+  void countedPartsOfTwoRunsDoNotExcuseUncommittedOutput() throws IOException {
+    createFiles(yesterday, "a/users-00000-of-00002");
+    createFiles(today, "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
+
+    assertPrefixRefused("a/users-", "failed or is still running");
   }
 
   @Test

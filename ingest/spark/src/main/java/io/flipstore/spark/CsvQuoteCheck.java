@@ -14,6 +14,7 @@ import java.io.StringReader;
 import java.nio.charset.Charset;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.spark.api.python.PythonUtils;
 import org.apache.spark.sql.catalyst.csv.CSVOptions;
 
@@ -30,6 +31,7 @@ import org.apache.spark.sql.catalyst.csv.CSVOptions;
 final class CsvQuoteCheck implements Serializable {
   private static final long serialVersionUID = 1L;
   private static final char SENTINEL = '\uffff';
+  private static final Pattern STRAY_PREFIX = Pattern.compile("[\ufeff\r]");
 
   /** The options of Spark's reader, with the builder's defaults. Keys ignore case. */
   private final Map<String, String> options;
@@ -55,6 +57,7 @@ final class CsvQuoteCheck implements Serializable {
     String suffix = settings.getFormat().getDelimiterString() + SENTINEL;
     CsvParser parser = new CsvParser(settings);
     long lastValidLine = 0;
+    long rowCount = 0;
     // Without multiLine, Spark splits a file at every CR, LF and CR LF before it parses the lines.
     boolean hasAnyLineEnding = !isMultiLine && !options.containsKey("lineSep");
     try (Reader content = TextChecks.openReader(file, encoding);
@@ -97,8 +100,26 @@ final class CsvQuoteCheck implements Serializable {
               describePosition(file, lastValidLine)
                   + ", the line ending changes from LF to CR LF, and Spark would store the CR; use one line ending in the whole file");
         }
+        if (rowCount > 0
+            && row[0] != null
+            && STRAY_PREFIX.matcher(row[0]).lookingAt()
+            && STRAY_PREFIX.matcher(rowText).lookingAt()) {
+          throw new InputException(
+              describePosition(file, lastValidLine)
+                  + ", a row starts with a byte-order mark or a CR, and Spark would store that character; pass concatenated files separately, and use one line ending");
+        }
         lastValidLine = parser.getContext().currentLine();
+        rowCount += rowText.equals(suffix) ? 0 : 1;
         text.rowLength = 0;
+      }
+      // A comment extends to the next line ending that equals the file's first.
+      if (isMultiLine
+          && sparkOptions.isCommentSet()
+          && settings.isLineSeparatorDetectionEnabled()
+          && rowCount != countRowsWithAnyLineEnding(file, encoding, settings, suffix)) {
+        throw new InputException(
+            file.name()
+                + ": the line ending changes, and Spark would omit a row after a comment or merge rows; use one line ending in the whole file");
       }
     } catch (TextParsingException e) {
       if (e.getCause() instanceof RowLengthException) {
@@ -115,6 +136,22 @@ final class CsvQuoteCheck implements Serializable {
           lastValidLine,
           ", or text follows a closing quote; double the quotes inside a field, or pass --option 'escape=\\' for Spark's escaping, or --option quote= if quotes are data");
     }
+  }
+
+  private static long countRowsWithAnyLineEnding(
+      StreamedFile file, Charset encoding, CsvParserSettings settings, String suffix)
+      throws IOException {
+    CsvParser parser = new CsvParser(settings);
+    long rowCount = 0;
+    try (SuffixedReader text =
+        new SuffixedReader(new LineFeedReader(TextChecks.openReader(file, encoding)), suffix)) {
+      parser.beginParsing(text);
+      while (parser.parseNext() != null) {
+        rowCount += suffix.equals(parser.getContext().currentParsedContent()) ? 0 : 1;
+        text.rowLength = 0;
+      }
+    }
+    return rowCount;
   }
 
   private static InputException createError(StreamedFile file, long lastValidLine, String detail) {

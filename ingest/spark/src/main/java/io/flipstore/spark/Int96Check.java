@@ -20,14 +20,13 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /** Refuses Parquet's INT96 timestamps with nanoseconds, which Spark truncates to microseconds. */
 final class Int96Check {
-  private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final int NANOS_PER_MICRO = 1_000;
 
   private Int96Check() {}
 
   /** Returns the top-level columns that may have nanoseconds. Spark writes none. */
   static Set<String> findColumns(FileMetaData metadata) {
-    return metadata.getKeyValueMetaData().containsKey(SPARK_SCHEMA_KEY)
+    return FooterSchema.isWrittenBySpark(metadata)
         ? Set.of()
         : findLeaves(metadata.getSchema()).stream()
             .map(leaf -> leaf.getPath()[0])

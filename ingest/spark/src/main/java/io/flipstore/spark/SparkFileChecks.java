@@ -1,7 +1,9 @@
 package io.flipstore.spark;
 
+import io.flipstore.input.FileCalendar;
 import io.flipstore.input.InputException;
 import io.flipstore.input.TextChecks;
+import io.flipstore.input.row.Header;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -25,6 +27,7 @@ import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.parquet.schema.Type;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
 
 /** Checks each file that Spark's own readers will read, on the executors. */
 final class SparkFileChecks {
@@ -39,15 +42,23 @@ final class SparkFileChecks {
   /**
    * @param nestedTypes the definition of each Parquet column that is a group
    * @param int96Columns the result of {@link Int96Check#findColumns}
+   * @param outdatedColumns the result of {@link FooterSchema#findOutdatedColumns}
+   * @param rebaseMode the result of {@link FileCalendar#findSparkRebaseMode}
    */
   record FileSchema(
       List<String> columnNames,
       boolean hasDeltaStrings,
       Map<String, String> nestedTypes,
-      Set<String> int96Columns)
+      Set<String> int96Columns,
+      Set<String> outdatedColumns,
+      @Nullable String rebaseMode)
       implements Serializable {
     FileSchema(List<String> columnNames) {
-      this(columnNames, false, Map.of(), Set.of());
+      this(columnNames, /* rebaseMode= */ null);
+    }
+
+    FileSchema(List<String> columnNames, @Nullable String rebaseMode) {
+      this(columnNames, false, Map.of(), Set.of(), Set.of(), rebaseMode);
     }
   }
 
@@ -69,6 +80,33 @@ final class SparkFileChecks {
         filesByTypes.computeIfAbsent(types, unused -> new ArrayList<>()).add(file);
       });
       return filesByTypes.values();
+    }
+
+    /**
+     * Returns the rebase mode for files that mark the legacy calendar in a way that Spark ignores.
+     * One mode applies to all files, so if they differ, it refuses the dates that would change.
+     */
+    Optional<String> findRebaseMode() {
+      List<@Nullable String> modes =
+          schemasByFile.values().stream().map(FileSchema::rebaseMode).toList();
+      return modes.contains("LEGACY")
+          ? Optional.of(modes.contains("CORRECTED") ? "EXCEPTION" : "LEGACY")
+          : Optional.empty();
+    }
+
+    /** Fails if Spark would read a column that matches {@code isSelected} as another type. */
+    void checkFooterSchemas(Predicate<String> isSelected) throws InputException {
+      for (Map.Entry<HadoopFile, FileSchema> file : schemasByFile.entrySet()) {
+        for (String name : file.getValue().outdatedColumns()) {
+          if (isSelected.test(name)) {
+            throw new InputException(
+                file.getKey().getName()
+                    + ": Spark would read column "
+                    + Header.quoteName(name)
+                    + " with an outdated type from the file's metadata. Write the file without that metadata (replace_schema_metadata in pyarrow), or use 'flipstore build'");
+          }
+        }
+      }
     }
   }
 
@@ -186,7 +224,7 @@ final class SparkFileChecks {
       return switch (format) {
         case "parquet" -> readParquetSchema(file);
         case "orc" -> new FileSchema(readOrcColumns(file));
-        default -> new FileSchema(readAvroColumns(file));
+        default -> readAvroSchema(file);
       };
     } catch (IOException | RuntimeException e) {
       throw new InputException(file.getName() + ": cannot read the file: " + e.getMessage(), e);
@@ -208,7 +246,9 @@ final class SparkFileChecks {
           reader.getFileMetaData().getSchema().getFields().stream()
               .filter(field -> !field.isPrimitive())
               .collect(Collectors.toMap(Type::getName, Type::toString, (first, second) -> first)),
-          Int96Check.findColumns(reader.getFileMetaData()));
+          Int96Check.findColumns(reader.getFileMetaData()),
+          FooterSchema.findOutdatedColumns(reader.getFileMetaData()),
+          FileCalendar.findSparkRebaseMode(reader.getFileMetaData().getKeyValueMetaData()::get));
     }
   }
 
@@ -219,10 +259,12 @@ final class SparkFileChecks {
     }
   }
 
-  private static List<String> readAvroColumns(HadoopFile file) throws IOException {
+  private static FileSchema readAvroSchema(HadoopFile file) throws IOException {
     try (InputStream stream = file.openStream();
         var reader = new DataFileStream<>(stream, new GenericDatumReader<>())) {
-      return reader.getSchema().getFields().stream().map(field -> field.name()).toList();
+      return new FileSchema(
+          reader.getSchema().getFields().stream().map(field -> field.name()).toList(),
+          FileCalendar.findSparkRebaseMode(reader::getMetaString));
     }
   }
 

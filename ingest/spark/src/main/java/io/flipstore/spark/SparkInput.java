@@ -16,6 +16,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,6 +102,12 @@ final class SparkInput {
             ? SparkFileChecks.readSchemas(session, listing, this.format)
             : new SparkFileChecks.Schemas(Map.of(), Map.of(), false);
     filesByColumnNames = schemas.filesByColumnNames();
+    schemas
+        .findRebaseMode()
+        .ifPresent(mode -> {
+          options.putIfAbsent("datetimeRebaseMode", mode);
+          options.putIfAbsent("int96RebaseMode", mode);
+        });
     if (schemas.hasDeltaStrings()) {
       // The vectorized reader returns wrong bytes if such a page is not compressed.
       session.conf().set("spark.sql.parquet.enableVectorizedReader", false);
@@ -180,7 +187,9 @@ final class SparkInput {
     if (format.equals("csv")) {
       SparkCsvChecks.checkRows(rows, options);
     }
-    return convertNullDirectories(decodeDirectories(rows), options.get("nullValue"), Set.of());
+    return castIntegerDirectories(
+        convertNullDirectories(decodeDirectories(rows), options.get("nullValue"), Set.of()),
+        Set.of());
   }
 
   /** Returns the directory columns that the files have too. */
@@ -260,7 +269,8 @@ final class SparkInput {
         }
       }
     }
-    return convertNullDirectories(rows, options.get("nullValue"), sharedColumns);
+    return castIntegerDirectories(
+        convertNullDirectories(rows, options.get("nullValue"), sharedColumns), sharedColumns);
   }
 
   private static Column getFileUrl(Dataset<Row> rows) {
@@ -291,7 +301,8 @@ final class SparkInput {
     Dataset<Row> rows = loadRows();
     Header header = new Header("DataFrame", List.of(rows.columns()), "");
     ColumnSelection selection =
-        ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest);
+        sortDefaultValues(
+            ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest));
     List<String> addedColumns = new ArrayList<>(listing.findDirectoryColumns());
     if (selection.valueRule() == ColumnSelection.ValueRule.REQUESTED) {
       checkInputDirectoryColumns(selection.valueColumns());
@@ -309,6 +320,7 @@ final class SparkInput {
     Set<String> selectedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     selectedNames.add(selection.keyColumn());
     selectedNames.addAll(selection.valueColumns());
+    schemas.checkFooterSchemas(selectedNames::contains);
     SparkFileChecks.checkTimestamps(session, schemas, selectedNames::contains);
     Collection<List<HadoopFile>> fileGroups = schemas.groupFiles(selectedNames::contains);
     FileSchemas fileSchemas =
@@ -317,6 +329,28 @@ final class SparkInput {
             : FileSchemas.createUniform(rows.schema());
     return new Selected(
         selection, EncodedRows.selectRows(rows, selection.mapColumns(header), fileSchemas));
+  }
+
+  /** Spark orders the columns by the sorted paths, but the first input decides. */
+  private ColumnSelection sortDefaultValues(ColumnSelection selection) {
+    if (selection.valueRule() != ColumnSelection.ValueRule.ALL_OTHERS
+        || filesByColumnNames.size() < 2) {
+      return selection;
+    }
+    Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    filesByColumnNames
+        .keySet()
+        .iterator()
+        .next()
+        .forEach(name -> indexesByName.putIfAbsent(name, indexesByName.size()));
+    return new ColumnSelection(
+        selection.keyColumn(),
+        selection.valueColumns().stream()
+            .sorted(
+                Comparator.comparingInt(
+                    name -> indexesByName.getOrDefault(name, Integer.MAX_VALUE)))
+            .toList(),
+        selection.valueRule());
   }
 
   /**
@@ -466,6 +500,34 @@ final class SparkInput {
     return decoded;
   }
 
+  /** A column is still a string if a directory was NULL or had a percent escape. */
+  private Dataset<Row> castIntegerDirectories(Dataset<Row> rows, Set<String> sharedColumns)
+      throws IOException {
+    Set<Map<String, String>> fileTexts = new HashSet<>();
+    Set<String> integerColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String path : listing.getRelativePaths().values()) {
+      Map<String, String> texts = PartitionPath.parsePath(path);
+      texts
+          .values()
+          .removeIf(text -> isNullDirectory(text) || text.equals(PartitionPath.NULL_TEXT));
+      fileTexts.add(texts);
+      integerColumns.addAll(texts.keySet());
+    }
+    PartitionTypes.findStringColumns(fileTexts, "", liveManifest).forEach(integerColumns::remove);
+    sharedColumns.forEach(integerColumns::remove);
+    Dataset<Row> converted = rows;
+    for (StructField field : rows.schema().fields()) {
+      if (integerColumns.contains(field.name()) && field.dataType().equals(DataTypes.StringType)) {
+        converted = converted.withColumn(field.name(), getColumn(field.name()).cast("long"));
+      }
+    }
+    return converted;
+  }
+
+  private boolean isNullDirectory(String text) {
+    return text.equals(PartitionPath.DUCKDB_NULL_TEXT) && text.equals(options.get("nullValue"));
+  }
+
   private static Column getColumn(String name) {
     return functions.col("`" + name.replace("`", "``") + "`");
   }
@@ -478,7 +540,8 @@ final class SparkInput {
       PartitionPath.parsePath(file.getValue())
           .forEach((name, text) -> {
             if (!sharedColumns.contains(name)
-                && PartitionPath.isAmbiguousNull(file.getKey().getName(), text)) {
+                && (isNullDirectory(text)
+                    || PartitionPath.isAmbiguousNull(file.getKey().getName(), text))) {
               nullDirectoryColumns.add(name);
             }
           });

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ import org.apache.spark.util.SerializableConfiguration;
 final class SparkListing {
   private static final String STREAMING_LOG = "_spark_metadata";
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[{}\\[\\]*?\\\\]");
+  private static final Pattern ALTERNATIVES = Pattern.compile("([^{}]*)\\{([^{}]*)}(.*)");
   private static final List<String> FILTER_OPTIONS =
       List.of("pathGlobFilter", "modifiedBefore", "modifiedAfter");
 
@@ -87,7 +89,7 @@ final class SparkListing {
     this.options = options;
     this.inputs = inputs;
     for (String input : inputs) {
-      addInput(input);
+      addInput(resolveGlob(input));
     }
     removeNamedMetadata();
     if (isStreamingOutput || FILTER_OPTIONS.stream().anyMatch(options::containsKey)) {
@@ -190,6 +192,34 @@ final class SparkListing {
       throw new InputException(
           currentFiles.iterator().next().getName()
               + ": the input changed: this file was added during the build");
+    }
+  }
+
+  /**
+   * Escapes the name of an existing file or directory. Fails if braces list a missing one, which
+   * Hadoop would skip.
+   */
+  private String resolveGlob(String input) throws IOException {
+    if (!GLOB_CHARACTER.matcher(input).find()) {
+      return input;
+    }
+    Path path = new Path(input);
+    FileSystem fileSystem = path.getFileSystem(configuration.value().value());
+    if (fileSystem.exists(path)) {
+      return escapePath(path);
+    }
+    checkAlternatives(fileSystem, input);
+    return input;
+  }
+
+  private static void checkAlternatives(FileSystem fileSystem, String glob) throws IOException {
+    Matcher braces = ALTERNATIVES.matcher(glob);
+    if (braces.matches()) {
+      for (String alternative : braces.group(2).split(",", -1)) {
+        checkAlternatives(fileSystem, braces.group(1) + alternative + braces.group(3));
+      }
+    } else if (!GLOB_CHARACTER.matcher(glob).find() && !fileSystem.exists(new Path(glob))) {
+      throw new InputException(glob + ": no file or directory has this name");
     }
   }
 

@@ -108,6 +108,48 @@ class SparkDialectTest {
         .hasMessageContainingAll("a.csv", "after line 1", "line ending");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,value\r\n# note\na,1\r\nb,2\r\n",
+        "key,value\r\nb,2\r\n# note\na,1\n",
+        "key,value\n# note\ra,1\nb,2\n"
+      })
+  void refusesCommentThatWouldIncludeARow(String text) {
+    assertThatThrownBy(() -> readCsv("comment=#", text))
+        .hasMessageContainingAll("a.csv", "line ending");
+  }
+
+  @Test
+  void readsLastCommentWithAnotherLineEnding() throws IOException {
+    assertThat(readCsv("comment=#", "key,value\r\na,\"1\n#\n\"\r\n# end\n"))
+        .containsExactly("a=1\n#\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\ufeff", "\r"})
+  void refusesRowThatWouldKeepLeadingCharacter(String character) throws IOException {
+    assertThatThrownBy(() -> readCsv("quote='", "key,value\nb,2\n" + character + "a,1\n"))
+        .hasMessageContainingAll("a.csv", "after line 2", "Spark would store");
+    assertThat(readCsv("quote='", "\ufeffkey,value\n'" + character + "a',1\n"))
+        .containsExactly(character + "a=1");
+  }
+
+  @Test
+  void nullDirectoryKeepsIntegerType() throws IOException {
+    writeKey("parquet", "x=%31/year=2027", "a");
+    writeKey("parquet", "x=2/year=NULL", "b");
+
+    assertThat(
+            readRecords(
+                SESSION, "parquet", Map.of("nullValue", "NULL"), directory.toString(), "key"))
+        .containsExactlyInAnyOrder("a={\"x\":1,\"year\":2027}", "b={\"x\":2,\"year\":null}");
+    assertThat(
+            readRecords(SESSION, "parquet", Map.of("nullValue", ""), directory.toString(), "key"))
+        .containsExactlyInAnyOrder(
+            "a={\"x\":1,\"year\":\"2027\"}", "b={\"x\":2,\"year\":\"NULL\"}");
+  }
+
   @Test
   void namesMixedLineEndingsAsCauseOfMergedRows() {
     assertThatThrownBy(() -> readCsv("comment=#", "key,value\r\na,1\r\nb,2\nc,3\nd,4\n"))

@@ -42,6 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SparkFileChecksTest {
   @AutoClose private static final SparkSession SESSION = ExportJob.createLocalSession();
 
+  /** The epoch day of 0001-01-01 in the hybrid calendar. */
+  private static final int FIRST_LEGACY_DAY = -719_164;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -331,6 +334,104 @@ class SparkFileChecksTest {
 
     assertThatThrownBy(() -> input.selectRecords("key", List.of("day")))
         .hasMessageContainingAll("day=1", "other files have");
+  }
+
+  /** pyarrow widened "amount" and added a member to "address" in a file that Spark wrote. */
+  @Test
+  void refusesSelectedColumnWithOutdatedSparkSchema() throws IOException {
+    String file =
+        Path.of("src/test/resources/outdated-spark-schema.parquet").toAbsolutePath().toString();
+    SparkInput input = new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, file);
+
+    for (String column : List.of("amount", "address")) {
+      assertThatThrownBy(() -> input.selectRecords("key", List.of(column)))
+          .hasMessageContainingAll("outdated-spark-schema.parquet", column, "outdated type");
+    }
+    assertThatCode(() -> input.selectRecords("key", List.of("key"))).doesNotThrowAnyException();
+  }
+
+  @Test
+  void convertsParquetDatesOfHivesLegacyCalendar() throws IOException {
+    writeFirstDate("a", Map.of("writer.date.proleptic", "false"));
+    assertThat(readRecords(SESSION, "parquet", Map.of(), directory.toString(), "key"))
+        .containsExactly("a=0001-01-01");
+
+    writeFirstDate("b", Map.of());
+    assertThatThrownBy(() -> readRecords(SESSION, "parquet", Map.of(), directory.toString(), "key"))
+        .hasStackTraceContaining("READ_ANCIENT_DATETIME");
+  }
+
+  @Test
+  void findsAvroMarkerOfHivesLegacyCalendar() throws IOException {
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                "{'type':'record','name':'row','fields':[{'name':'key','type':'string'},{'name':'value','type':{'type':'int','logicalType':'date'}}]}"
+                    .replace('\'', '"'));
+    GenericRecord row = new GenericData.Record(schema);
+    row.put("key", "a");
+    row.put("value", FIRST_LEGACY_DAY);
+    try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>(schema))) {
+      writer.setMeta("writer.proleptic", "false");
+      writer.create(schema, directory.resolve("a.avro").toFile()).append(row);
+    }
+
+    SparkListing listing =
+        SparkListing.listInputs(SESSION, Map.of(), List.of(directory.toString()));
+
+    assertThat(SparkFileChecks.readSchemas(SESSION, listing, "avro").findRebaseMode())
+        .contains("LEGACY");
+  }
+
+  @Test
+  void refusesMissingAlternativeOfGlob() throws IOException {
+    writeFile("day=1/a.csv", "key\na\n");
+    writeFile("day=2/b.csv", "key\nb\n");
+
+    assertThatThrownBy(() -> readCsv("day={1,2,3}")).hasMessageContaining("day=3: no file");
+    assertThat(readCsv("day={1,2}")).hasSize(2);
+    assertThat(readCsv("day={1,2}/*.{csv,tsv}")).hasSize(2);
+  }
+
+  @Test
+  void existingNameIsNotGlob() throws IOException {
+    writeFile("export[1]/a.csv", "key\na\n");
+    writeFile("export1/a.csv", "key\nb\n");
+
+    assertThat(readCsv("export[1]")).containsExactly("a=");
+    assertThat(readRecords(SESSION, "csv", Map.of("comment", "#"), directory + "/export[1]", "key"))
+        .containsExactly("a=");
+    assertThat(readCsv("export[12]")).containsExactly("b=");
+  }
+
+  @Test
+  void firstInputDecidesOrderOfMembers() throws IOException {
+    SESSION.sql("SELECT 'a' AS key, 1 AS x, 2 AS y").write().parquet(directory + "/z");
+    SESSION.sql("SELECT 'b' AS key, 2 AS y, 1 AS x").write().parquet(directory + "/b");
+    SparkInput input =
+        new SparkInput(
+            SESSION,
+            "parquet",
+            Map.of(),
+            LiveManifestLookup.NONE,
+            directory + "/z",
+            directory + "/b");
+
+    assertThat(input.selectRecords("key", List.of()).selection().valueColumns())
+        .containsExactly("x", "y");
+  }
+
+  private void writeFirstDate(String key, Map<String, String> metadata) throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message row { required binary key (STRING); required int32 value (DATE); }");
+    try (var writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(directory.resolve(key + ".parquet")))
+            .withType(schema)
+            .withExtraMetaData(metadata)
+            .build()) {
+      writer.write(new SimpleGroup(schema).append("key", key).append("value", FIRST_LEGACY_DAY));
+    }
   }
 
   /** Writes a null, and a time of 1970-01-01. */

@@ -25,7 +25,9 @@ final class PartNumberChecks {
   private static final Pattern SPARK_NAME =
       Pattern.compile("part-\\d{5}-[-\\p{XDigit}]{36}[-.]c000(\\.\\w+)*");
   // Beam's names have the number of parts.
-  private static final Pattern COUNTED_SUFFIX = Pattern.compile("-of-(\\d{5})(\\.\\w+)*");
+  private static final Pattern COUNTED_SUFFIX = Pattern.compile("-of-(\\d{5}|0\\d{2,7})(\\.\\w+)*");
+  // Beam may omit the empty parts of a window.
+  private static final Pattern WINDOW_NAME = Pattern.compile("T\\d\\d:\\d\\d|-pane-\\d");
   private static final Pattern MAP_REDUCE_NAME = Pattern.compile("part-[mr]-.*");
   // The part numbers of Snowflake, Redshift and BigQuery, whose prefix may have other digits.
   private static final Pattern WAREHOUSE_NUMBERS =
@@ -141,15 +143,22 @@ final class PartNumberChecks {
               && !hasCommittedSeries
               && !isMuchOlder(successTime.get(), writeTimes.first())
               && SPARK_NAME.matcher(firstName).matches();
+      boolean hasExactCount =
+          COUNTED_SUFFIX.matcher(first.suffix()).matches()
+              && !WINDOW_NAME.matcher(firstName).find();
       // A task writes only to the partitions for which it has rows.
-      if (!isCommitted(series) && !isCopy && !PARTITION_DIRECTORY.matcher(directory).find()) {
-        checkNoGap(series);
+      if (hasExactCount
+          || (!isCommitted(series) && !isCopy && !PARTITION_DIRECTORY.matcher(directory).find())) {
+        checkNoGap(series, hasExactCount);
       }
     }
   }
 
-  /** Returns whether every name has a part count, and its series has that many {@code names}. */
-  static boolean hasAllCountedParts(Set<String> names) {
+  /**
+   * Returns whether every name has a part count, its series has that many {@code names}, and their
+   * times fit one run. A rerun that fails while it renames its parts leaves a whole series too.
+   */
+  static boolean hasAllCountedParts(Set<String> names, Map<String, Instant> timesByName) {
     Map<String, Integer> missingCountsByTemplate = new HashMap<>();
     for (String name : names) {
       Matcher match = PART_NUMBER_AND_COUNT.matcher(name);
@@ -161,7 +170,10 @@ final class PartNumberChecks {
           missingCountsByTemplate.getOrDefault(template, Integer.parseInt(match.group(1)));
       missingCountsByTemplate.put(template, missingCount - 1);
     }
+    List<Instant> times =
+        names.stream().map(name -> timesByName.getOrDefault(name, Instant.MIN)).sorted().toList();
     return !names.isEmpty()
+        && !isMuchOlder(times.get(0), times.get(times.size() - 1))
         && missingCountsByTemplate.values().stream().allMatch(count -> count == 0);
   }
 
@@ -216,7 +228,8 @@ final class PartNumberChecks {
     return successTime.isPresent() && DirectoryChecks.isCommittedBy(part.time(), successTime.get());
   }
 
-  private void checkNoGap(NavigableMap<Long, Part> series) throws InputException {
+  private void checkNoGap(NavigableMap<Long, Part> series, boolean hasExactCount)
+      throws InputException {
     Part first = series.firstEntry().getValue();
     Matcher count = COUNTED_SUFFIX.matcher(first.suffix());
     boolean isSparkName = SPARK_NAME.matcher(first.name()).matches();
@@ -236,9 +249,11 @@ final class PartNumberChecks {
                 + first.name()
                 + " has no part "
                 + number
-                + ", and no _SUCCESS file follows the data. Rerun the job or, if its output is complete, create or touch "
-                + directory
-                + DirectoryChecks.SUCCESS_MARKER);
+                + (hasExactCount
+                    ? ". Rerun the job or the copy or, to build without that part, name the files as inputs"
+                    : ", and no _SUCCESS file follows the data. Rerun the job or, if its output is complete, create or touch "
+                        + directory
+                        + DirectoryChecks.SUCCESS_MARKER));
       }
     }
   }

@@ -295,7 +295,8 @@ final class DatasetRestorer {
             ? failuresByTable.get(table.name)
             : table.witness.settings().failedPublish(),
         List.of(),
-        history == null ? List.of() : history.value().appliedRequestIds());
+        history == null ? List.of() : history.value().appliedRequestIds(),
+ history == null ? List.of() : history.value().requestedBuildIds());
   }
 
   private void warnOfMissingManifests(WitnessedTable table, Set<BuildId> purgedBuilds) {

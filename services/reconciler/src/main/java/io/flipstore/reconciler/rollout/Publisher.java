@@ -97,11 +97,20 @@ public final class Publisher {
     capacity.applyPlan(requireNonNull(decision.plan()));
     Table firstTable = cluster.getOrCreateTable(builds.firstKey());
     Dataset dataset = firstTable.getDataset();
+    request.builds().forEach((name, buildId) -> recordAdmission(cluster.getTable(name), buildId));
     DatasetVersion version =
         dataset.reserveVersion(createPublications(dataset, request, builds, requestedAtMillis));
     version.initialDeadlineMillis = cluster.nowMillis + cluster.timing.leaseMillis;
     cluster.updatePlacementRoles();
     return describeVersion(firstTable.getVersion(version.number));
+  }
+
+  /** Stores a failed swap that must be kept, since only the newest publish's outcome is read. */
+  private static void recordAdmission(Table table, BuildId buildId) {
+    table.addRequestedBuild(buildId);
+    if (table.toRecord().keepsFailedPublish(buildId)) {
+      table.setLastRejection(table.toRecord().findFailedPublish());
+    }
   }
 
   /** Gives the request's key to the version that already has its builds, if the checks pass. */
@@ -159,9 +168,11 @@ public final class Publisher {
     builds.forEach((name, buildId) -> {
       cluster.events.addWarning("Refused build %s of table %s: %s", buildId, name, reason);
       Table table = cluster.tables.get(name);
-      if (table != null
-          && !table.toRecord().hidesFailedPublish(buildId)
-          && !table.isPossiblyDropped()) {
+      if (table == null) {
+        return;
+      }
+      table.addRequestedBuild(buildId);
+      if (!table.toRecord().keepsFailedPublish(buildId) && !table.isPossiblyDropped()) {
         table.setLastRejection(
             new PublishRejection(buildId, reason, cluster.clock.getEpochMillis()));
       }
@@ -174,9 +185,16 @@ public final class Publisher {
         .builds()
         .forEach((name, buildId) -> {
           Table table = cluster.tables.get(name);
-          if (table != null
-              && table.findByIdempotencyKey(VersionKind.PUBLISH, request.idempotencyKey()) == null
-              && table.toRecord().findFailedPublish() == null) {
+          if (table == null
+              || table.findByIdempotencyKey(VersionKind.PUBLISH, request.idempotencyKey()) != null) {
+            return;
+          }
+          table.addRequestedBuild(buildId);
+          PublishRejection failure = table.toRecord().findFailedPublish();
+          if (failure == null
+              || (failure.reason().equals(TableRecord.UNFINISHED_REASON)
+                  && !failure.buildId().equals(buildId)
+                  && !table.toRecord().keepsFailedPublish(buildId))) {
             table.setLastRejection(
                 new PublishRejection(
                     buildId, TableRecord.UNFINISHED_REASON, cluster.clock.getEpochMillis()));

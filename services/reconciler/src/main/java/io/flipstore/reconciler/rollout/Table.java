@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.rollout;
 
+import java.util.stream.Stream;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.SwapOutcome;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One table: its version history and the version that each zone has active. */
 public final class Table {
   private static final int MAX_HISTORY_LENGTH = 250;
+  private static final int MAX_REQUESTED_BUILD_COUNT = 64;
 
   public final String name;
 
@@ -39,6 +41,7 @@ public final class Table {
   private boolean hasDiscardedStagedBuild;
   private TablePolicy policy;
   private List<HistoryGap> historyGaps;
+  private List<BuildId> requestedBuildIds;
   private @Nullable StagedBuildRecord stagedBuild;
   private @Nullable PublishRejection lastRejection;
   private long dropMillis = Timing.DISTANT_PAST;
@@ -56,6 +59,7 @@ public final class Table {
     isDropped = record.isDropped();
     policy = record.policy();
     historyGaps = record.historyGaps();
+    requestedBuildIds = record.requestedBuildIds();
     appliedRequests = new AppliedRequests(record.appliedRequestIds());
     stagedBuild = record.stagedBuild();
     hasDiscardedStagedBuild = record.hasDiscardedStagedBuild();
@@ -264,6 +268,17 @@ public final class Table {
     return lastRejection != null && lastRejection.reason().equals(TableRecord.POSSIBLE_DROP_REASON);
   }
 
+  /** Notes that a publish names {@code buildId}. A repeated request keeps its position. */
+  void addRequestedBuild(BuildId buildId) {
+    if (!requestedBuildIds.contains(buildId)) {
+      requestedBuildIds =
+          Stream.concat(requestedBuildIds.stream(), Stream.of(buildId))
+              .skip(Math.max(0, requestedBuildIds.size() + 1 - MAX_REQUESTED_BUILD_COUNT))
+              .toList();
+      markChanged();
+    }
+  }
+
   void setLastRejection(@Nullable PublishRejection rejection) {
     lastRejection = rejection;
     markChanged();
@@ -373,7 +388,8 @@ public final class Table {
               hasDiscardedStagedBuild,
               lastRejection,
               historyGaps,
-              appliedRequests.getRequestIds());
+              appliedRequests.getRequestIds(),
+ requestedBuildIds);
     }
     return cachedRecord;
   }

@@ -79,9 +79,11 @@ public final class VersionLedger {
       boolean isRepaired =
           version.kind == VersionKind.ROLLBACK
               && rejection != null
-              && (rejection.reason().equals(TableRecord.MISSING_MANIFEST_REASON)
-                  || rejection.reason().equals(TableRecord.POSSIBLE_DROP_REASON));
-      if ((isNamed && !version.isWaitingRetry()) || isRepaired) {
+              && TableRecord.isSetByRestore(rejection);
+      if (isRepaired
+          || (isNamed
+              && !version.isWaitingRetry()
+              && !tableVersion.table.toRecord().keepsFailedPublish(tableVersion.buildId))) {
         tableVersion.table.setLastRejection(null);
       }
       if (tableVersion.table.isStaged(tableVersion.buildId)) {

@@ -1,5 +1,6 @@
 package io.flipstore.reconciler.state;
 
+import io.flipstore.protocol.BuildId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,12 +16,14 @@ public record TableHistory(
     List<VersionRecord> versions,
     @Nullable StagedBuildRecord stagedBuild,
     boolean hasDiscardedStagedBuild,
-    List<String> appliedRequestIds) {
+    List<String> appliedRequestIds,
+    List<BuildId> requestedBuildIds) {
   private static final int MAX_REASON_LENGTH = 600;
 
   public TableHistory {
     versions = List.copyOf(versions);
     appliedRequestIds = Objects.requireNonNullElse(appliedRequestIds, List.of());
+    requestedBuildIds = Objects.requireNonNullElse(requestedBuildIds, List.of());
   }
 
   public static TableHistory fromRecord(TableRecord table) {
@@ -35,7 +38,8 @@ public record TableHistory(
                 staged.requestedAtMillis(),
                 staged.replacedBuildId()),
         table.hasDiscardedStagedBuild(),
-        table.appliedRequestIds());
+        table.appliedRequestIds(),
+ table.requestedBuildIds());
   }
 
   static String truncateReason(String reason) {

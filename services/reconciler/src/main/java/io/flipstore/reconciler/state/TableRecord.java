@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasDiscardedStagedBuild whether servers may hold files of a build that no version names
  * @param historyGaps those whose version numbers the next version skips
  * @param appliedRequestIds the latest commands on this table that took effect, oldest first
+ * @param requestedBuildIds the latest builds that a publish has named, by their first request
  */
 public record TableRecord(
     String name,
@@ -38,7 +39,8 @@ public record TableRecord(
     boolean hasDiscardedStagedBuild,
     @Nullable PublishRejection lastRejection,
     List<HistoryGap> historyGaps,
-    List<String> appliedRequestIds) {
+    List<String> appliedRequestIds,
+    List<BuildId> requestedBuildIds) {
   /**
    * The reason of a {@code lastRejection} that stands for a publish without a decision. It is
    * replaced once the publish commits or is refused.
@@ -56,6 +58,7 @@ public record TableRecord(
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
     historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.
     appliedRequestIds = requireNonNullElse(appliedRequestIds, List.of());
+    requestedBuildIds = requireNonNullElse(requestedBuildIds, List.of());
   }
 
   /** Creates the record of a lone table without a staged build. */
@@ -81,6 +84,7 @@ public record TableRecord(
         false,
         null,
         List.of(),
+        List.of(),
         List.of());
   }
 
@@ -99,7 +103,8 @@ public record TableRecord(
         hasDiscardedStagedBuild,
         lastRejection,
         historyGaps,
-        List.of());
+        List.of(),
+        requestedBuildIds);
   }
 
   /** Returns the last publish that named this table, if it failed and its build is not served. */
@@ -108,9 +113,26 @@ public record TableRecord(
     return failure == null || isServed(failure.buildId()) ? null : failure;
   }
 
-  /** Returns whether a rejection of {@code buildId} would clear {@link #findFailedPublish}. */
-  public boolean hidesFailedPublish(BuildId buildId) {
-    return isServed(buildId) && findFailedPublish() != null;
+  /**
+   * Returns whether {@link #findFailedPublish} outlasts any outcome of a publish of {@code
+   * buildId}, because that build is already served or was requested before the failed one.
+   */
+  public boolean keepsFailedPublish(BuildId buildId) {
+    PublishRejection failure = findFailedPublish();
+    if (failure == null) {
+      return false;
+    }
+    int index = requestedBuildIds.indexOf(buildId);
+    return isServed(buildId)
+        || (index >= 0
+            && index < requestedBuildIds.indexOf(failure.buildId())
+            && !isSetByRestore(failure));
+  }
+
+  /** Returns whether {@code failure} stands for no request, so that a rollback clears it too. */
+  public static boolean isSetByRestore(PublishRejection failure) {
+    return failure.reason().equals(MISSING_MANIFEST_REASON)
+        || failure.reason().equals(POSSIBLE_DROP_REASON);
   }
 
   private @Nullable PublishRejection findFailedSwap() {

@@ -8,4 +8,4 @@
 
 **Fix.** Only the manual changed, so the report's script still exits with 1. The command cannot tell the two apart without waiting. Failing for both would break a `purge` during a running push, for which release 0.3.0 exits with 0.
 
-**Test.** `PurgeTest.purgeFailsAfterAPushThatTheLeaderNeverLearnedOf` asserts both exit codes.
+**Test.** `PurgeTest.purgeFailsAfterAPushThatTheLeaderNeverLearnedOf` asserts both exit codes. `purgeWithoutWaitFailsDirectlyAfterAKilledPush` is expected to fail.

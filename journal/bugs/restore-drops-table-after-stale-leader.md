@@ -10,6 +10,8 @@
 
 **Cost.** The operator must run that rollback. The report's script expects the restore itself to serve the table, so it still exits with 1. That was rejected: a bucket backup that lacks a drop and a purge leaves the same witnesses, and would serve the purged data.
 
+A leader of this release now [marks its routing](restore-follows-routing-of-old-disk.md), so this cost remains only after a leader of release 0.3.0.
+
 **Test.** `PossibleDropScenarioTest`.
 
 A refused publish replaced the mark of such a table, so a second restore served it. The mark now stays (`PossibleDropScenarioTest.tableStaysUnservedAfterARejectedPublishAndAnotherRestore`).

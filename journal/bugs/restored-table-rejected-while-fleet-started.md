@@ -10,6 +10,8 @@ A lack of space or of servers' access to the bucket looks the same, and a bucket
 **Fix.** That rule is removed, because it was worse than the wait. A restored table without a live version waits for its files, `status` names what fails, and a publish or a rollback supersedes it.
 Falling back to the previous build was ruled out: the bucket may lack the newer one's flip, so deleted keys could return.
 
+Ending the swap on reports of a checksum mismatch alone was ruled out too. `restoredCorruptBuildGoesLiveAfterItsRepair` requires that the same table is served after a repair without any command, which needs a pending version.
+
 **Changed test.** After its faults, the simulation publishes over such a corrupt build, requires that this publish goes live, and still requires that every swap ends. An earlier form repaired the file,
 which a review judged weaker. The publish is still a step that the earlier simulation did not need, so `RestoreScenarioTest.swapOfARestoredCorruptBuildEnds` is an expected failure.
 The rollback checker learned that a version which was rolled back before a restore is no rollback target after it (seed 3,202,190).

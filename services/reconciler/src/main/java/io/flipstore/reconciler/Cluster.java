@@ -88,6 +88,7 @@ public final class Cluster {
     appliedRequests = new AppliedRequests(state.control().appliedRequestIds());
     buildDeletions = new LinkedHashSet<>(state.control().buildDeletions());
     hasEndpointMarkers = state.control().hasEndpointMarkers();
+    historyGaps.uncheckedAfterRevision = state.control().uncheckedAfterRevision();
     for (PlacementRecord record : state.placements()) {
       placements.put(record.buildId(), Placement.fromRecord(record, fleet));
     }
@@ -236,7 +237,8 @@ public final class Cluster {
                 hasEndpointMarkers,
                 earlierLeases.getUnknownLeaseServerIds(),
                 removedServers.getIds(),
-                List.copyOf(buildDeletions)));
+                List.copyOf(buildDeletions),
+                historyGaps.uncheckedAfterRevision));
     // Unchanged parts are the same objects, so this comparison does not descend into them.
     if (!next.equals(state)) {
       state = next;

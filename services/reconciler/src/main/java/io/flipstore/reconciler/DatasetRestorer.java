@@ -21,10 +21,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,7 @@ final class DatasetRestorer {
   private void replayRollback(WitnessedVersion rollback) {
     VersionKind kind = rollback.findKind();
     if (rollback.isInHistory()
+        || rollback.isProvisionalRollback()
         || (kind != VersionKind.ROLLBACK && kind != VersionKind.AUTOMATIC_ROLLBACK)) {
       return;
     }
@@ -118,7 +121,8 @@ final class DatasetRestorer {
     if (reportPossibleDrops()) {
       return Map.of();
     }
-    Map<String, WitnessedVersion> newest = findNewestVersions(WitnessedVersion::mayBePublished);
+    Map<String, WitnessedVersion> newest =
+        findNewestVersions(version -> version.mayBePublished() && !version.isProvisionalRollback());
     boolean isComplete = true;
     for (WitnessedTable table : tables) {
       isComplete &= checkNewestVersion(table, newest.get(table.name));
@@ -136,21 +140,38 @@ final class DatasetRestorer {
     if (tables.stream().anyMatch(table -> table.getRouting().hasPublishedVersion())) {
       return false;
     }
-    boolean hasPossibleDrop = false;
-    for (WitnessedTable table : tables) {
-      Publication live = table.findPossiblyDroppedVersion();
-      if (live != null) {
-        hasPossibleDrop = true;
-        failuresByTable.put(
-            table.name,
-            new PublishRejection(
-                live.build().buildId(), TableRecord.POSSIBLE_DROP_REASON, epochMillis));
-        warnings.accept(
-            "Table %1$s is kept but not served, because the servers' newer routing lacks it: either the bucket lacks its drop, or the last leader had an old disk. Serve it with 'flipstore rollback %1$s --to %2$d', or repeat its drop"
-                .formatted(table.name, live.version()));
-      }
+    List<Publication> liveVersions =
+        tables.stream()
+            .flatMap(table -> Stream.ofNullable(table.findPossiblyDroppedVersion()))
+            .toList();
+    if (liveVersions.isEmpty()) {
+      return false;
     }
-    return hasPossibleDrop;
+    for (Publication live : liveVersions) {
+      failuresByTable.put(
+          live.table(),
+          new PublishRejection(
+              live.build().buildId(), TableRecord.POSSIBLE_DROP_REASON, epochMillis));
+    }
+    Publication first = liveVersions.getFirst();
+    warnings.accept(
+        "Table %s is kept but not served, because the servers' newer routing lacks it: either the bucket lacks its drop, or the last leader had an old disk. Serve it with 'flipstore rollback %s --to %d', or repeat its drop"
+            .formatted(
+                first.table()
+                    + (liveVersions.size() == 1 ? "" : ", like the other tables of its dataset,"),
+                first.table(),
+                findRollbackTarget().orElse(first.version())));
+    return true;
+  }
+
+  /** Returns the one version that serves all tables, although a join or a rollback was pending. */
+  private Optional<Long> findRollbackTarget() {
+    return versions.reversed().stream()
+        .filter(version -> !version.isAbandoned() && !version.getUndroppedTables().isEmpty())
+        .filter(version ->
+            version.getOutcome() == SwapOutcome.LIVE || version.findKind() == VersionKind.JOIN)
+        .map(version -> version.number)
+        .findFirst();
   }
 
   /** Returns false, after a warning, if the newest build of {@code table} cannot be served. */
@@ -296,7 +317,7 @@ final class DatasetRestorer {
             : table.witness.settings().failedPublish(),
         List.of(),
         history == null ? List.of() : history.value().appliedRequestIds(),
- history == null ? List.of() : history.value().requestedBuildIds());
+        history == null ? List.of() : history.value().requestedBuildIds());
   }
 
   private void warnOfMissingManifests(WitnessedTable table, Set<BuildId> purgedBuilds) {

@@ -47,7 +47,7 @@ final class FleetRestorer {
           && stored.membership() == Membership.DECOMMISSIONED
           && !stored.wasOmittedByRestore()
           && fleet != null
-          && fleet.revision() > routing.revision()) {
+          && routing.lacksSnapshot(fleet.revision())) {
         laterDecommissions.add(stored.withNumber(server.number()));
         record = record.withStatus(Availability.LOST, Membership.MEMBER);
       }

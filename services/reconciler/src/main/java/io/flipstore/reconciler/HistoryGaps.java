@@ -16,11 +16,17 @@ public final class HistoryGaps {
 
   private final Cluster cluster;
 
+  /** The start of the first gap that awaits the bucket's check, or 0. It needs no table. */
+  long uncheckedAfterRevision;
+
   HistoryGaps(Cluster cluster) {
     this.cluster = cluster;
   }
 
   void addGap(long afterRevision) {
+    if (uncheckedAfterRevision == 0) {
+      uncheckedAfterRevision = afterRevision;
+    }
     HistoryGap gap = new HistoryGap(afterRevision, cluster.revision, false, true);
     for (Table table : cluster.tables.values()) {
       table.setHistoryGaps(Stream.concat(table.getHistoryGaps().stream(), Stream.of(gap)).toList());
@@ -33,6 +39,7 @@ public final class HistoryGaps {
   }
 
   void recordBucketCheck() {
+    uncheckedAfterRevision = 0;
     updateGaps(gaps -> gaps.map(HistoryGap::withBucketChecked));
   }
 

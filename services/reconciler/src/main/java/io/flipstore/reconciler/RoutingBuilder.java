@@ -97,12 +97,17 @@ final class RoutingBuilder {
                     table.name, table.getActiveVersions(), versions, createTableFields(table))));
       }
     }
+    TaggedFields fields =
+        TaggedFields.EMPTY.withValue(
+            Routing.UNCHECKED_AFTER_REVISION, cluster.historyGaps.uncheckedAfterRevision);
     if (routing.revision() == 0
+        || !fields.equals(routing.fields())
         || cluster.revision < cluster.requestedRevision
         || !servers.equals(routing.servers())
         || !transferGroups.equals(routing.transferGroups())
         || !tables.equals(routing.tables())) {
-      routing = new Routing(cluster.id, ++cluster.revision, servers, transferGroups, tables);
+      routing =
+          new Routing(cluster.id, ++cluster.revision, servers, transferGroups, tables, fields);
       cluster.revisionMillis = cluster.nowMillis;
     }
   }
@@ -151,7 +156,8 @@ final class RoutingBuilder {
     String dataset = table.getDataset().findExplicitName();
     return TaggedFields.EMPTY
         .withValue(TableRouting.DATASET, dataset == null || table.isJoining() ? "" : dataset)
-        .withValue(TableRouting.UNRECORDED_ROLLBACKS, findUnrecordedRollbacks(table));
+        .withValue(TableRouting.UNRECORDED_ROLLBACKS, findUnrecordedRollbacks(table))
+        .withValue(TableRouting.HAS_WAITING_RETRY, table.hasWaitingRetry());
   }
 
   private static List<UnrecordedRollback> findUnrecordedRollbacks(Table table) {

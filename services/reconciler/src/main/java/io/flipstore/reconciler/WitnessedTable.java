@@ -88,7 +88,7 @@ final class WitnessedTable {
 
   /**
    * Returns the last live version if a later leader's routing lacks the table. Either the bucket
-   * lacks a drop, or that leader started from a state that predates the table.
+   * lacks a drop, or that leader had an old disk and, like release 0.3.0, did not mark its routing.
    */
   @Nullable Publication findPossiblyDroppedVersion() {
     PublishRejection failure = witness.settings().failedPublish();
@@ -104,7 +104,7 @@ final class WitnessedTable {
 
   private boolean isMissingFromNewerRouting() {
     TableRouting routed = routing.tables().get(name);
-    return getHistoryRevision() < routing.revision()
+    return isRoutingNewer()
         && (routed == null || !routed.hasPublishedVersion())
         && getLiveVersions().anyMatch(version -> version.stage() == VersionState.ACTIVE);
   }
@@ -189,6 +189,14 @@ final class WitnessedTable {
     return history == null ? 0 : history.revision();
   }
 
+  boolean isHistoryNewer() {
+    return routing.lacksSnapshot(getHistoryRevision());
+  }
+
+  private boolean isRoutingNewer() {
+    return getHistoryRevision() != routing.revision() && !isHistoryNewer();
+  }
+
   long getHighestVersion() {
     Snapshot<TableHistory> history = witness.history();
     return Collections.max(
@@ -239,6 +247,7 @@ final class WitnessedTable {
    */
   private boolean isPurgeInferred(BuildId buildId) {
     return Routing.getEpoch(getHistoryRevision()) < Routing.getEpoch(routing.revision())
+        && isRoutingNewer()
         && witness.records().stream()
             .anyMatch(record -> buildId.equals(record.datasetBuilds().get(name)));
   }
@@ -255,7 +264,7 @@ final class WitnessedTable {
     Snapshot<TableHistory> history = witness.history();
     StagedBuildRecord stored = history == null ? null : history.value().stagedBuild();
     BuildId buildId = stored == null ? null : stored.build().buildId();
-    if (getHistoryRevision() < routing.revision()) {
+    if (isRoutingNewer()) {
       VersionRouting routed = getRouting().findVersion(VersionRouting.UNPUBLISHED);
       buildId = routed == null ? null : routed.buildId();
     }

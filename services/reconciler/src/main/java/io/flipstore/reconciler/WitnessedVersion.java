@@ -8,6 +8,7 @@ import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.TableRouting;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.reconciler.state.Publication;
@@ -75,14 +76,19 @@ final class WitnessedVersion {
   /** A history that is newer than the routing overrides it, if the version has been retired. */
   private VersionState getStateOfActivatedVersion() {
     if (stored == null) {
+      if (isIssuedFromOldState()) {
+        return isOperatorRollback() || getUndroppedTables().stream().allMatch(this::isBuildActive)
+            ? VersionState.ACTIVE
+            : VersionState.REMOVED;
+      }
       // A history omits only its oldest versions.
-      return tables.stream().anyMatch(table -> table.getHistoryRevision() > routing.revision())
+      return tables.stream().anyMatch(WitnessedTable::isHistoryNewer)
           ? VersionState.REMOVED
           : VersionState.ACTIVE;
     }
     boolean isRetired =
         stored.stage() == VersionState.RETAINED || stored.stage() == VersionState.REMOVED;
-    if (isRetired && storedRevision > routing.revision()) {
+    if (isRetired && routing.lacksSnapshot(storedRevision)) {
       return stored.stage();
     }
     return tables.stream().anyMatch(this::hasUnroutedFlip)
@@ -95,7 +101,7 @@ final class WitnessedVersion {
    * flip follows the announcement to a quorum, so clients may have read that successor.
    */
   private boolean hasUnroutedFlip(WitnessedTable table) {
-    return table.getHistoryRevision() > routing.revision()
+    return table.isHistoryNewer()
         && table.storedVersions.values().stream()
             .filter(later -> !later.activatedAtMillis().isEmpty())
             .map(later -> later.publication().version())
@@ -104,6 +110,41 @@ final class WitnessedVersion {
               VersionRouting routed = table.getRouting().findVersion(laterNumber);
               return routed == null || !routed.isAnnounced();
             });
+  }
+
+  /** Returns whether a leader with an old disk issued it, unaware of the bucket's history. */
+  private boolean isIssuedFromOldState() {
+    return stored == null
+        && tables.stream().noneMatch(table -> table.hasPublishRecord(number))
+        && tables.stream()
+            .anyMatch(table -> routing.hasSkippedSnapshot(table.getHistoryRevision()));
+  }
+
+  private boolean isOperatorRollback() {
+    return !getPublication(tables.getFirst()).idempotencyKey().isEmpty();
+  }
+
+  /**
+   * Returns whether it is an automatic rollback that undoes no publish: its leader had an old disk,
+   * or had reserved a retry that the bucket lacks.
+   */
+  boolean isProvisionalRollback() {
+    return stored == null
+        && !isOperatorRollback()
+        && (isIssuedFromOldState() || tables.stream().anyMatch(this::precedesWaitingRetry));
+  }
+
+  private boolean precedesWaitingRetry(WitnessedTable table) {
+    TableRouting routed = table.getRouting();
+    return routed.fields().getValue(TableRouting.HAS_WAITING_RETRY)
+        && routed.versions().getLast().version() == number;
+  }
+
+  /** Returns whether the history of {@code table} has this version's build active. */
+  private boolean isBuildActive(WitnessedTable table) {
+    return table.storedVersions.values().stream()
+        .filter(other -> other.stage() == VersionState.ACTIVE)
+        .anyMatch(other -> other.publication().build().buildId().equals(table.getBuildId(number)));
   }
 
   List<WitnessedTable> getUndroppedTables() {

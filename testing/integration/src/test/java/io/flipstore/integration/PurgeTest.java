@@ -35,6 +35,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that {@code purge --wait} succeeds only when nothing of the old builds is left. */
 class PurgeTest {
@@ -87,6 +88,29 @@ class PurgeTest {
 
     assertThat(CLUSTER.runInProcess("purge unbuilt --yes --wait").assertExitCode(1).stderr())
         .contains("is still served");
+  }
+
+  @Test
+  @ExpectedToFail("A push that ends before its build leaves no record")
+  void purgeFailsAfterAPushThatEndedBeforeItsBuild() throws Exception {
+    Path input = CLUSTER.writeCsv(Map.of("k", "v"));
+    CLUSTER.runInProcess("push unstarted --wait", input).assertSuccess();
+    CLUSTER.runInProcess("push unstarted --no-such-option", input).assertExitCode(2);
+
+    CLUSTER.runInProcess("purge unstarted --yes").assertExitCode(1);
+  }
+
+  @Test
+  @ExpectedToFail("Until its marker expires, a killed push looks like a running one")
+  void purgeWithoutWaitFailsDirectlyAfterAKilledPush() throws Exception {
+    CLUSTER.runInProcess("push killed --wait", CLUSTER.writeCsv(Map.of("k", "v"))).assertSuccess();
+    try (BlobStore store = CLUSTER.openBlobStore()) {
+      // The start time is after that of any published build.
+      new PushMarkers(store)
+          .writeMarker(new PushMarkers.Marker("killed", new BuildId(1), 1L << 50));
+    }
+
+    CLUSTER.runInProcess("purge killed --yes").assertExitCode(1);
   }
 
   @Test

@@ -89,6 +89,15 @@ final class SimulatedCluster {
     leader = new SimulatedLeader(this, ++epoch);
   }
 
+  /** Starts a leader on an old disk during a bucket outage, in which the start gate admits it. */
+  void electLeaderWithOldDisk(ClusterState oldState, long oldRevision) {
+    blobStore.isDown = true;
+    commitListeners.clear(); // The invariants of successive routings require an intact disk.
+    committedState = oldState;
+    electLeader();
+    getReconciler().recordMissingWitnesses(oldRevision);
+  }
+
   void addServers(List<String> zones, int countPerZone) {
     for (String zone : zones) {
       for (int index = 0; index < countPerZone; index++) {

@@ -1,5 +1,6 @@
 package io.flipstore.protocol.routing;
 
+import io.netty.buffer.ByteBuf;
 import java.util.Map;
 
 /**
@@ -22,6 +23,13 @@ public record Routing(
     Map<String, Integer> transferGroups,
     Map<String, TableRouting> tables,
     TaggedFields fields) {
+
+  /**
+   * Set while the leader's state may come from an old disk, which had this revision, and has not
+   * been compared with the bucket. Coordinators up to release 0.3.0 leave it 0.
+   */
+  public static final TaggedField<Long> UNCHECKED_AFTER_REVISION =
+      new TaggedField<>(1, 0L, ByteBuf::writeLong, ByteBuf::readLong);
 
   /** The state of a process that has received no routing. */
   public static final Routing EMPTY = new Routing("", 0, Map.of(), Map.of(), Map.of());
@@ -47,6 +55,17 @@ public record Routing(
 
   public static long getEpoch(long revision) {
     return revision >>> 32;
+  }
+
+  /** Returns whether this routing lacks the commit of a snapshot that the bucket has. */
+  public boolean lacksSnapshot(long snapshotRevision) {
+    return snapshotRevision > revision || hasSkippedSnapshot(snapshotRevision);
+  }
+
+  /** Returns whether this routing's leader started from a disk that predates that snapshot. */
+  public boolean hasSkippedSnapshot(long snapshotRevision) {
+    long afterRevision = fields.getValue(UNCHECKED_AFTER_REVISION);
+    return afterRevision > 0 && afterRevision < snapshotRevision && snapshotRevision < revision;
   }
 
   public Routing withRevision(long newRevision) {

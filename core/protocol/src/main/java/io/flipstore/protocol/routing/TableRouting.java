@@ -1,5 +1,6 @@
 package io.flipstore.protocol.routing;
 
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,13 @@ public record TableRouting(
   public static final TaggedField<List<UnrecordedRollback>> UNRECORDED_ROLLBACKS =
       new TaggedField<>(
           2, List.of(), UnrecordedRollback::writeRollbacks, UnrecordedRollback::readRollbacks);
+
+  /**
+   * Whether the newest version is an automatic rollback, after which the leader is to publish the
+   * cancelled version again. Coordinators up to release 0.3.0 leave it false.
+   */
+  public static final TaggedField<Boolean> HAS_WAITING_RETRY =
+      new TaggedField<>(3, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
 
   public TableRouting {
     activeVersions = SortedMaps.copyOf(activeVersions);

@@ -61,6 +61,9 @@ public final class BucketWitness {
   /** Bounds the snapshot of the servers, whose records are never removed from the state. */
   private static final int MAX_ERASED_SERVER_COUNT = 200;
 
+  /** The result of {@link #readHighestCommit}. */
+  public record HighestCommit(long zxid, long revision) {}
+
   private record Marker(String clusterId, long zxid) {}
 
   private record TableRecords(RecordedTable table, CommitId commit) {}
@@ -101,12 +104,21 @@ public final class BucketWitness {
    * if an endpoint has lost its objects, since it may have had newer records.
    */
   public long readHighestZxid() throws IOException {
-    long zxid = Math.max(readMarkerZxid(), serverSnapshots.readNewestCommit().zxid());
+    return readHighestCommit().zxid();
+  }
+
+  /** Like {@link #readHighestZxid}, with the highest routing revision of any snapshot. */
+  public HighestCommit readHighestCommit() throws IOException {
+    long zxid = readMarkerZxid();
+    CommitId servers = serverSnapshots.readNewestCommit();
+    zxid = Math.max(zxid, servers.zxid());
+    long revision = servers.revision();
     for (TableRecords records : readAllRecords(repository.listTables())) {
       zxid = Math.max(zxid, records.commit().zxid());
+      revision = Math.max(revision, records.commit().revision());
     }
     BucketLossDetector.checkMarkers(store, /* wereMarkersWritten= */ false);
-    return zxid;
+    return new HighestCommit(zxid, revision);
   }
 
   /**

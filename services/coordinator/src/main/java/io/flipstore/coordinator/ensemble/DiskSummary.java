@@ -11,15 +11,36 @@ import java.util.List;
  * @param zxid the id of its last ZooKeeper transaction
  * @param revision the highest routing revision that its state accounts for
  * @param serverAddresses the HTTP addresses of the servers that its state lists as available
+ * @param uncheckedAfterRevision its state lacks any later snapshot of the bucket, unless this is 0
  */
 public record DiskSummary(
-    long currentEpoch, long acceptedEpoch, long zxid, long revision, List<String> serverAddresses) {
+    long currentEpoch,
+    long acceptedEpoch,
+    long zxid,
+    long revision,
+    List<String> serverAddresses,
+    long uncheckedAfterRevision) {
   /** The order of ZooKeeper's election: the last of a quorum holds every committed write. */
   public static final Comparator<DiskSummary> HISTORY_ORDER =
       Comparator.comparingLong(DiskSummary::currentEpoch).thenComparingLong(DiskSummary::zxid);
 
   /** A disk that has no database or an unreadable one. */
   public static final DiskSummary EMPTY = new DiskSummary(-1, 0, 0, 0, List.of());
+
+  /** Creates the summary of a state without a gap that awaits the bucket's check. */
+  public DiskSummary(
+      long currentEpoch,
+      long acceptedEpoch,
+      long zxid,
+      long revision,
+      List<String> serverAddresses) {
+    this(currentEpoch, acceptedEpoch, zxid, revision, serverAddresses, 0);
+  }
+
+  /** Returns whether a leader has started from an older state than that snapshot of the bucket. */
+  public boolean hasSkippedSnapshot(long snapshotRevision) {
+    return uncheckedAfterRevision > 0 && snapshotRevision > uncheckedAfterRevision;
+  }
 
   public boolean isEmpty() {
     return currentEpoch < 0;

@@ -34,7 +34,7 @@ public final class StateCodec {
   public static final String ROOT_PATH = "/flipstore";
 
   public static final String SERVERS_NAME = "servers";
-  private static final String EVENTS_NAME = "events";
+  public static final String EVENTS_NAME = "events";
   private static final String TABLE_PREFIX = "table-";
   private static final String PLACEMENT_PREFIX = "placement-";
 
@@ -101,6 +101,12 @@ public final class StateCodec {
 
   public static List<ServerRecord> decodeServers(byte[] bytes) throws IOException {
     return List.of(decodeJson(bytes, ServerRecord[].class));
+  }
+
+  /** Decodes the part of the document {@link #EVENTS_NAME} that is not events. */
+  public static ControlRecord decodeControl(byte[] bytes) throws IOException {
+    return requireNonNullElse(
+        decodeJson(bytes, EventsDocument.class).control(), ControlRecord.EMPTY);
   }
 
   /** Reverses {@link #splitState}. */

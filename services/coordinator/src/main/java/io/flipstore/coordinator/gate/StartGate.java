@@ -6,6 +6,7 @@ import io.flipstore.adminapi.admin.RestoreRequest;
 import io.flipstore.adminapi.admin.RestoreResult;
 import io.flipstore.coordinator.bucket.BackgroundCalls;
 import io.flipstore.coordinator.bucket.BucketWitness;
+import io.flipstore.coordinator.bucket.BucketWitness.HighestCommit;
 import io.flipstore.coordinator.ensemble.ConsensusEngine;
 import io.flipstore.coordinator.ensemble.DiskImage;
 import io.flipstore.coordinator.ensemble.DiskSummary;
@@ -53,13 +54,14 @@ public final class StartGate {
   private final BucketWitness bucket;
   private final ServerWitnesses servers;
   private final boolean ignoresMissingWitnesses;
-  private final BackgroundCalls<String, Long> bucketReads = new BackgroundCalls<>(Duration.ZERO);
+  private final BackgroundCalls<String, HighestCommit> bucketReads =
+      new BackgroundCalls<>(Duration.ZERO);
   private final RepeatedErrorLog errorLog = new RepeatedErrorLog(LOG);
   private final Set<CoordinatorAddress> stoppedPeers = ConcurrentHashMap.newKeySet();
   private volatile String waitReason = "it is starting";
 
   /** The last answer of the bucket, which still counts while a later read is slow or fails. */
-  private volatile long bucketZxid;
+  private volatile HighestCommit bucketCommit = new HighestCommit(0, 0);
 
   private volatile long startNanos = System.nanoTime();
   private volatile boolean isPassed;
@@ -142,7 +144,8 @@ public final class StartGate {
     List<MemberReport> reports = collectReports();
     if (isPassed || evaluateReports(reports) instanceof GateDecision.Join) {
       throw new AdminException(
-          AdminException.Code.REJECTED, "The coordinators' state is intact, and needs no restore");
+          AdminException.Code.REJECTED,
+          "The coordinators' state is intact, and needs no restore. If other commands report that it is out of date, stop all coordinators, start them and repeat the restore");
     }
     if (reports.size() * 2 <= ensemble.members().size()) {
       throw new AdminException(
@@ -242,11 +245,10 @@ public final class StartGate {
     String waitReason = responses.hasMajority() ? null : responses.describeAnswers();
     String bucketFailure = "the blob store has not answered";
     try {
-      Optional<Long> zxid = bucketReads.pollResult("zxid", bucket::readHighestZxid);
-      if (zxid.isPresent()) {
-        bucketZxid = zxid.get();
-        return new WitnessReport(
-            zxid.get(), revision, waitReason, null, responses.hasMissingServers());
+      Optional<HighestCommit> commit = bucketReads.pollResult("zxid", bucket::readHighestCommit);
+      if (commit.isPresent()) {
+        bucketCommit = commit.get();
+        bucketFailure = null;
       }
     } catch (AdminException e) {
       bucketFailure = "the bucket cannot be checked. " + e.getMessage();
@@ -254,11 +256,16 @@ public final class StartGate {
         waitReason = bucketFailure;
       }
     }
+    if (newest.hasSkippedSnapshot(bucketCommit.revision())) {
+      // The leader that started without the bucket has raised the disk's zxid above the bucket's.
+      waitReason =
+          "the bucket records a change that they lack. Run 'flipstore coordinator restore'";
+    }
     if (waitReason == null && System.nanoTime() - startNanos < BUCKET_TIMEOUT.toNanos()) {
       waitReason = bucketFailure;
     }
     return new WitnessReport(
-        bucketZxid, revision, waitReason, bucketFailure, responses.hasMissingServers());
+        bucketCommit.zxid(), revision, waitReason, bucketFailure, responses.hasMissingServers());
   }
 
   /** Returns this member's report, followed by those of the peers that answer. */

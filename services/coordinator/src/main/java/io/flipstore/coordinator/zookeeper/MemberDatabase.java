@@ -6,6 +6,7 @@ import io.flipstore.coordinator.ensemble.StateCodec;
 import io.flipstore.coordinator.ensemble.StateHeader;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -96,6 +97,9 @@ final class MemberDatabase {
             .filter(server -> server.membership() != ServerRecord.Membership.DECOMMISSIONED)
             .map(ServerRecord::httpAddress)
             .toList();
+    DataNode events = tree.getNode(StateCodec.getPath(StateCodec.EVENTS_NAME));
+    ControlRecord control =
+        events == null ? ControlRecord.EMPTY : StateCodec.decodeControl(events.getData());
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     SerializeUtils.serializeSnapshot(tree, BinaryOutputArchive.getArchive(snapshot), sessions);
     return new DiskImage(
@@ -104,7 +108,8 @@ final class MemberDatabase {
             acceptedEpoch,
             tree.lastProcessedZxid,
             header.revision(),
-            serverAddresses),
+            serverAddresses,
+            control.uncheckedAfterRevision()),
         snapshot.toByteArray());
   }
 

@@ -186,7 +186,8 @@ public final class Publisher {
         .forEach((name, buildId) -> {
           Table table = cluster.tables.get(name);
           if (table == null
-              || table.findByIdempotencyKey(VersionKind.PUBLISH, request.idempotencyKey()) != null) {
+              || table.findByIdempotencyKey(VersionKind.PUBLISH, request.idempotencyKey())
+                  != null) {
             return;
           }
           table.addRequestedBuild(buildId);

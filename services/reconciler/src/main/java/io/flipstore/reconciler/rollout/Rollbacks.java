@@ -199,7 +199,12 @@ public final class Rollbacks {
           dataset,
           "it has no earlier build with different data that was live and that no rollback or drop has left; name a version with --to");
     }
-    String unsuitability = findUnsuitability(target);
+    // A join repeats live builds. After a restore, it can be the only version with every table.
+    boolean isInterruptedJoin =
+        target.kind == VersionKind.JOIN
+            && dataset.getPlacedVersions().isEmpty()
+            && !target.getTableVersions().isEmpty();
+    String unsuitability = isInterruptedJoin ? null : findUnsuitability(target);
     if (unsuitability != null) {
       throw createRejection(
           dataset,

@@ -1,6 +1,5 @@
 package io.flipstore.reconciler.rollout;
 
-import java.util.stream.Stream;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.status.PublishRejection;
 import io.flipstore.adminapi.status.SwapOutcome;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table: its version history and the version that each zone has active. */
@@ -150,6 +150,11 @@ public final class Table {
       }
     }
     return newest;
+  }
+
+  public boolean hasWaitingRetry() {
+    Version reserved = findNewest(VersionState.RESERVED);
+    return reserved != null && reserved.datasetVersion.isWaitingRetry();
   }
 
   /** Returns the newest active version, or the rollback that is about to replace it. */
@@ -389,7 +394,7 @@ public final class Table {
               lastRejection,
               historyGaps,
               appliedRequests.getRequestIds(),
- requestedBuildIds);
+              requestedBuildIds);
     }
     return cachedRecord;
   }

@@ -13,6 +13,8 @@ import java.util.List;
  * @param unknownLeaseServerIds the servers that may hold a lease of any duration
  * @param removedServerIds the decommissioned servers that may still be running with a lease
  * @param buildDeletions the builds that a delayed request may still delete from the bucket
+ * @param uncheckedAfterRevision the last revision before the first {@link HistoryGap} that no
+ *     leader has compared with the bucket, or 0
  */
 public record ControlRecord(
     List<String> appliedRequestIds,
@@ -20,9 +22,10 @@ public record ControlRecord(
     boolean hasEndpointMarkers,
     List<String> unknownLeaseServerIds,
     List<String> removedServerIds,
-    List<BuildDeletion> buildDeletions) {
+    List<BuildDeletion> buildDeletions,
+    long uncheckedAfterRevision) {
   public static final ControlRecord EMPTY =
-      new ControlRecord(List.of(), 0, false, List.of(), List.of(), List.of());
+      new ControlRecord(List.of(), 0, false, List.of(), List.of(), List.of(), 0);
 
   public ControlRecord {
     unknownLeaseServerIds = requireNonNullElse(unknownLeaseServerIds, List.of());

@@ -47,6 +47,7 @@ public record FleetRecord(
         false,
         unknownLeaseServerIds,
         removedServerIds,
-        List.of());
+        List.of(),
+        0);
   }
 }

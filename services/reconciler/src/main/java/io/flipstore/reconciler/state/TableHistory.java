@@ -39,7 +39,7 @@ public record TableHistory(
                 staged.replacedBuildId()),
         table.hasDiscardedStagedBuild(),
         table.appliedRequestIds(),
- table.requestedBuildIds());
+        table.requestedBuildIds());
   }
 
   static String truncateReason(String reason) {

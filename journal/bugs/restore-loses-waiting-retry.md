@@ -1,0 +1,11 @@
+# A restore lost a swap whose retry was waiting for the bucket
+
+**Found by** a model testing restores.
+
+**How it showed.** All processes restarted during a swap and a bucket outage. The leader rolled the swap back for a lack of leases, and reserved its retry. A restore then served the old build for good.
+
+**Cause.** A reserved version is in no routing, and the bucket had no record of the retry. So the rollback looked final.
+
+**Fix and cost.** The table's routing has an optional flag while a retry waits (`TableRouting.HAS_WAITING_RETRY`). The restore then resumes the cancelled version, with its checks and its key.
+
+**Test.** `OldDiskRestoreScenarioTest.swapWhoseRetryTheBucketLacksIsResumed`.

@@ -1,5 +1,7 @@
 package io.flipstore.simulation;
 
+import io.flipstore.adminapi.admin.RollbackRequest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -170,6 +172,23 @@ class DatasetScenarioTest extends ScenarioFixture {
             getReconciler().createDataset(new DatasetDefinition(name, List.of("added", table))))
         .hasMessageContaining(expectedReason);
     assertThat(getReconciler().getStatus().tables()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cookies", "identity"})
+  void rollbackTargetIsNotTheEqualNumberOfADroppedTableThatJoinedLater(String name) {
+    VersionStatus first = startDataset(createSmallBuild(), createSmallBuild());
+    swapTo(createSmallBuild());
+    cluster.waitForOutcome("added", cluster.startSwap("added", createSmallBuild()));
+    DatasetDefinition definition = new DatasetDefinition(DATASET, List.of("added", TABLE, OTHER));
+    cluster.scheduler.runUntil(
+        () -> getReconciler().createDataset(definition).waitReason() == null, 5_000, 100);
+    getReconciler().dropTable("added");
+
+    long rollback = cluster.requestRollback(new RollbackRequest(name, 1L, "key")).version();
+
+    assertThat(assertOutcome(rollback, SwapOutcome.LIVE).datasetBuilds())
+        .isEqualTo(first.datasetBuilds());
   }
 
   private DatasetStatus createDataset() {

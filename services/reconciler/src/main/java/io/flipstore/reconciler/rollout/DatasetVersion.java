@@ -100,12 +100,14 @@ public final class DatasetVersion {
   }
 
   /**
-   * Returns the version of the table {@code name}, or the first table's if it has no such table.
+   * Returns the version of the table {@code name}, or else that of the first table that has not
+   * been dropped, if there is one.
    */
   public Version getTableVersionOrFirst(String name) {
     return tableVersions.stream()
         .filter(version -> version.table.name.equals(name))
         .findFirst()
+        .or(() -> getTableVersions().stream().findFirst())
         .orElse(tableVersions.getFirst());
   }
 

@@ -1,5 +1,7 @@
 package io.flipstore.reconciler.rollout;
 
+import java.util.Comparator;
+
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.SwapOutcome;
@@ -172,7 +174,7 @@ public final class Rollbacks {
     Long targetNumber = request.targetVersion();
     if (existing != null
         && targetNumber != null
-        && !getVersion(dataset, targetNumber).getBuildIds().equals(existing.getBuildIds())) {
+        && !getVersion(dataset, request.table(), targetNumber).getBuildIds().equals(existing.getBuildIds())) {
       throw createRejection(
           dataset, "the idempotency key belongs to " + existing + ", which has another target");
     }
@@ -193,7 +195,7 @@ public final class Rollbacks {
     DatasetVersion target =
         request.targetVersion() == null
             ? findDefaultTarget(dataset.getVersions())
-            : getVersion(dataset, request.targetVersion());
+            : getVersion(dataset, request.table(), request.targetVersion());
     if (target == null) {
       throw createRejection(
           dataset,
@@ -250,10 +252,17 @@ public final class Rollbacks {
         .orElse(null);
   }
 
-  private static DatasetVersion getVersion(Dataset dataset, long number) {
+  /**
+   * Numbers from before a join repeat, so the history of {@code name} decides, then the dataset's.
+   */
+  private static DatasetVersion getVersion(Dataset dataset, String name, long number) {
     return dataset.getVersions().stream()
         .filter(version -> version.number == number)
-        .findFirst()
+        .max(
+            Comparator.comparing((DatasetVersion version) ->
+                    version.getTableVersionOrFirst(name).table.name.equals(name))
+                .thenComparing(DatasetVersion::hasExplicitDataset)
+                .thenComparing(version -> !version.getTableVersions().isEmpty()))
         .orElseThrow(() ->
             new AdminException(
                 AdminException.Code.NOT_FOUND, "There is no version " + number + " of " + dataset));

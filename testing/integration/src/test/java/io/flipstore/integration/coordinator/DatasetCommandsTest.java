@@ -80,6 +80,23 @@ class DatasetCommandsTest {
   }
 
   @Test
+  void droppedTableDoesNotDecideTheOutcomeOfItsDataset() throws Exception {
+    runCommand("dataset create pair left right");
+    for (String value : List.of("old", "new")) {
+      runCommand(
+          "dataset publish pair --wait",
+          "left=" + buildValue("left", value),
+          "right=" + buildValue("right", value));
+    }
+    runCommand("dataset rollback pair --idempotency-key retried --wait");
+    runCommand("drop left --yes");
+
+    assertThat(runCommand("wait pair")).contains("is live");
+    assertThat(runCommand("dataset rollback pair --idempotency-key retried --wait"))
+        .contains("is live");
+  }
+
+  @Test
   void invalidRequestsGetClearErrors() throws Exception {
     runCommand("dataset create empty member");
     String buildId = buildValue("outsider", "value");

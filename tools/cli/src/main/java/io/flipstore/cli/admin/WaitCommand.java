@@ -40,7 +40,10 @@ final class WaitCommand extends TableOrDatasetCommand {
             version == null
                 ? status.kind() != VersionKind.AUTOMATIC_ROLLBACK
                 : status.version() == version)
-        .max(Comparator.comparingLong(VersionStatus::version))
+        // A dropped table is not among the builds, which the other tables may still serve.
+        .max(
+            Comparator.comparingLong(VersionStatus::version)
+                .thenComparing(status -> status.datasetBuilds().containsKey(status.table())))
         .orElseThrow(() ->
             createFailure(
                 "'" + name + "' has no version" + (version == null ? "" : " " + version)));

@@ -1,0 +1,11 @@
+# Commands took a dropped table's version for its dataset's
+
+**Found by** a model testing the core (`core11-4`, `core11-5`).
+
+**How it showed.** `rollback --to 1` was refused as "dropped" if a dropped table had its own version 1 before it joined. `wait DATASET` and a retried `dataset rollback` reported a served version as dropped.
+
+**Cause.** Each took the first table in name order.
+
+**Fix.** A target number is looked up in the named table's history, and then in the dataset's. An outcome comes from a table that has not been dropped.
+
+**Tests.** `DatasetScenarioTest.rollbackTargetIsNotTheEqualNumberOfADroppedTableThatJoinedLater` and `DatasetCommandsTest.droppedTableDoesNotDecideTheOutcomeOfItsDataset`.

@@ -9,9 +9,12 @@ import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -79,13 +82,22 @@ final class KnownServers {
     }
   }
 
-  /** Prefers servers in rotation. The others are included because they may only be restarting. */
+  /**
+   * Takes from each zone in turn, and prefers its newest servers in rotation. The others are
+   * included because they may only be restarting.
+   */
   private static List<String> selectAddresses(Routing routing) {
-    return routing.servers().values().stream()
-        .sorted(
-            Comparator.comparing((ServerInfo server) -> server.state() == ServerState.SERVING)
-                .thenComparingInt(ServerInfo::number)
-                .reversed())
+    List<ServerInfo> servers = new ArrayList<>(routing.servers().values());
+    servers.sort(
+        Comparator.comparing((ServerInfo server) -> server.state() == ServerState.SERVING)
+            .thenComparingInt(ServerInfo::number)
+            .reversed());
+    Map<String, Integer> countsByZone = new HashMap<>();
+    Map<ServerInfo, Integer> ranksInZone = new HashMap<>();
+    servers.forEach(
+        server -> ranksInZone.put(server, countsByZone.merge(server.zone(), 1, Integer::sum)));
+    return servers.stream()
+        .sorted(Comparator.comparingInt(server -> ranksInZone.getOrDefault(server, 0)))
         .limit(MAX_ADDRESS_COUNT)
         .map(ServerInfo::lookupAddress)
         .toList();

@@ -77,6 +77,22 @@ class KnownServersTest {
   }
 
   @Test
+  void savedServersIncludeEveryZone() {
+    Map<Integer, ServerInfo> servers = new HashMap<>();
+    for (int number = 0; number < 36; number++) {
+      String zone = List.of("a", "b", "c").get(number / 12);
+      String id = zone + number;
+      servers.put(
+          number, new ServerInfo(number, id, zone, 0, id + ":7000", "", ServerState.SERVING));
+    }
+    openServers().recordRouting(new Routing("test", 1, servers, Map.of(), Map.of()));
+
+    assertThat(openServers().getBootstrap())
+        .hasSize(13)
+        .startsWith("old:7000", "c35:7000", "b23:7000", "a11:7000", "c34:7000");
+  }
+
+  @Test
   void damagedFileIsIgnored() throws IOException {
     Files.writeString(directory.resolve(KnownServers.FILE_NAME), "{}");
 

@@ -1,12 +1,11 @@
 package io.flipstore.simulation;
 
-import io.flipstore.adminapi.admin.RollbackRequest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.DatasetStatus;
 import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;

@@ -1,7 +1,5 @@
 package io.flipstore.reconciler.rollout;
 
-import java.util.Comparator;
-
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.SwapOutcome;
@@ -14,6 +12,7 @@ import io.flipstore.reconciler.placement.CapacityPlan;
 import io.flipstore.reconciler.placement.CapacityPlanner;
 import io.flipstore.reconciler.placement.Placement;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +173,9 @@ public final class Rollbacks {
     Long targetNumber = request.targetVersion();
     if (existing != null
         && targetNumber != null
-        && !getVersion(dataset, request.table(), targetNumber).getBuildIds().equals(existing.getBuildIds())) {
+        && !getVersion(dataset, request.table(), targetNumber)
+            .getBuildIds()
+            .equals(existing.getBuildIds())) {
       throw createRejection(
           dataset, "the idempotency key belongs to " + existing + ", which has another target");
     }

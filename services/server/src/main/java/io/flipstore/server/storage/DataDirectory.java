@@ -308,6 +308,8 @@ public final class DataDirectory {
         || WriteProbeFile.wasWrittenWithoutLedger(getWriteProbeFile())
         || markLostFiles(build)) {
       ledger.deleteEntries(build, orphanedEntries);
+    } else {
+      ledger.addLossEntry(build);
     }
     ledger.addEntries(build, files);
   }

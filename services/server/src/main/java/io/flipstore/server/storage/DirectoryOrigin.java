@@ -23,8 +23,10 @@ import org.slf4j.LoggerFactory;
  *     reports in its place where the kernel or the file system has none
  * @param copyIds the birth time of each copy that leads from the original to this directory, oldest
  *     first; empty for the original
+ * @param reportedBirthMillis the birth time as the JDK reported it; 0 if it is unknown
  */
-record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> copyIds) {
+record DirectoryOrigin(
+    long diskId, Path path, long createdAtMillis, List<Long> copyIds, long reportedBirthMillis) {
   private static final String FILE_NAME = "origin.json";
 
   /** A lower bound on the time from a directory's initialization to its first download. */
@@ -46,10 +48,10 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
     List<Long> copyIds = new ArrayList<>();
     String source = null;
     if (stored != null) {
-      if (birthMillis <= stored.createdAtMillis) {
+      if (!stored.isOfAnotherDirectory(root)) {
         if (!root.equals(stored.path)) {
           writeOrigin(
-              file, new DirectoryOrigin(diskId, root, stored.createdAtMillis, stored.copyIds));
+              file, new DirectoryOrigin(diskId, root, stored.createdAtMillis, stored.copyIds, stored.reportedBirthMillis));
         }
         return stored.copyIds;
       }
@@ -80,9 +82,10 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
   static void recordOrigin(Path root, long diskId, List<Long> copyIds) throws IOException {
     long modifiedAtMillis =
         Files.getLastModifiedTime(DataDirectory.getIdentityFile(root)).toMillis();
-    long createdAtMillis = Math.max(readBirthMillis(root), modifiedAtMillis);
+    long birthMillis = readBirthMillis(root);
+    long createdAtMillis = Math.max(birthMillis, modifiedAtMillis);
     writeOrigin(
-        root.resolve(FILE_NAME), new DirectoryOrigin(diskId, root, createdAtMillis, copyIds));
+        root.resolve(FILE_NAME), new DirectoryOrigin(diskId, root, createdAtMillis, copyIds, birthMillis));
   }
 
   static long readBirthMillis(Path root) throws IOException {
@@ -94,7 +97,7 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
     DirectoryOrigin stored = readOrigin(directory, diskId);
     return stored == null
         ? isCopyOfEarlierRelease(directory)
-        : readBirthMillis(directory.getRoot()) > stored.createdAtMillis;
+        : stored.isOfAnotherDirectory(directory.getRoot());
   }
 
   /** Returns the {@link #copyIds} that are stored in {@code directory}. */
@@ -112,6 +115,23 @@ record DirectoryOrigin(long diskId, Path path, long createdAtMillis, List<Long> 
     DirectoryOrigin copied = readOrigin(copy, diskId);
     DirectoryOrigin stored = readOrigin(original, diskId);
     return copied == null || (stored != null && stored.createdAtMillis == copied.createdAtMillis);
+  }
+
+  /** Returns whether a copy has brought this origin to {@code root}. */
+  private boolean isOfAnotherDirectory(Path root) throws IOException {
+    long birthMillis = readBirthMillis(root);
+    if (birthMillis > createdAtMillis) {
+      return true;
+    }
+    if (reportedBirthMillis == 0 || birthMillis == reportedBirthMillis) {
+      return false;
+    }
+    // A copy over an existing file keeps its earlier birth time. The reported one also changes if
+    // the kernel or the JDK starts or ceases to report the modification time in its place.
+    long modifiedAtMillis =
+        Files.getLastModifiedTime(DataDirectory.getIdentityFile(root)).toMillis();
+    return modifiedAtMillis != reportedBirthMillis
+        && (modifiedAtMillis != birthMillis || BirthTimes.probeSupport(root.resolve(FILE_NAME)));
   }
 
   /**

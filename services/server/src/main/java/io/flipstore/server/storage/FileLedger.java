@@ -59,6 +59,14 @@ final class FileLedger {
     });
   }
 
+  /** Adds an entry that belongs to no file, so that it stays orphaned after a repair. */
+  void addLossEntry(BuildKey build) {
+    runLoggingFailure(() -> {
+      Files.write(getBuildDirectory(build).resolve("lost"), new byte[0]);
+      AtomicFiles.syncPath(getBuildDirectory(build));
+    });
+  }
+
   /** Deletes {@code file} and its entry. The entry stays if the deletion fails. */
   void deleteFile(BuildKey build, Path file) throws IOException {
     Path entry = findEntry(build, file);

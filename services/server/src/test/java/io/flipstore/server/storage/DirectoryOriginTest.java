@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,35 @@ class DirectoryOriginTest {
         .hasSize(2)
         .startsWith(copyIds.getFirst())
         .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-aT", "-RT"})
+  void copyOverTheFilesOfAnOlderDirectoryIsMarked(String option) throws Exception {
+    copyDirectory("-a", original, copy);
+    openDirectory(copy);
+    deleteMarkers(copy);
+
+    copyDirectory(option, copy, original);
+
+    assertThat(openDirectory(original).getMarkers().findProblem())
+        .contains(original + " was copied from " + copy);
+    deleteMarkers(original);
+    assertThat(openDirectory(original).getMarkers().hasMarkerForAllBuilds()).isFalse();
+  }
+
+  @Test
+  void modificationTimeOfTheIdentityAddsNoMarker() throws Exception {
+    Files.setLastModifiedTime(
+        DataDirectory.getIdentityFile(original), FileTime.from(Instant.now().plusSeconds(60)));
+
+    assertThat(openDirectory(original).getMarkers().findProblem()).isNull();
+  }
+
+  private static void deleteMarkers(Path root) throws IOException {
+    for (Path marker : DataDirectory.listEntries(root.resolve("unerased"))) {
+      Files.delete(marker);
+    }
   }
 
   /** Leaves the files of a server of {@code release} that has downloaded a build. */

@@ -148,6 +148,20 @@ class UnerasedMarkersTest {
   }
 
   @Test
+  void markerThatCouldNotBeStoredReturnsAfterTheRepair() throws IOException {
+    Files.move(createRegisteredFile("00000.partition"), parent.resolve("lost+found"));
+    Path obstacle = Files.createFile(root.resolve("unerased"));
+    directory.listBuilds();
+    createRegisteredFile("00000.partition");
+    Files.delete(obstacle);
+
+    openDirectory().listBuilds();
+
+    assertThat(readMarkers().getBuilds()).containsExactly(BUILD);
+    assertThat(DataDirectory.listEntries(root.resolve("ledger/t@" + BUILD.buildId()))).hasSize(1);
+  }
+
+  @Test
   void failedDeletionKeepsLedgerEntry() throws IOException {
     Path file = createRegisteredFile("00000.partition.1.deleted");
     corruptInode(buildDirectory);

@@ -84,6 +84,23 @@ public final class HostCertificate implements AutoCloseable {
     peerChecks.add(new PeerCheck(host, false, "does not name the host " + host));
   }
 
+  /**
+   * Throws if clients that connect to {@code host} would refuse the loaded certificate, unless it
+   * has expired. A process with an expired one is unready, and waits for the renewal.
+   */
+  public void checkAcceptance(String host) {
+    try {
+      checkHandshake(context, context, host, false);
+    } catch (DecoderException e) {
+      if (expiry.isAfter(Instant.now())) {
+        throw new ConfigurationException(
+            "Clients that trust %s would refuse %s for host %s: %s"
+                .formatted(settings.caFile(), settings.certificateFile(), host, Errors.describe(e)),
+            e);
+      }
+    }
+  }
+
   /** Ignores a replacement with which this process cannot connect to a peer's mutual TLS port. */
   public void requireClientAuthentication() {
     peerChecks.add(new PeerCheck(null, true, "does not allow client authentication"));
@@ -163,6 +180,9 @@ public final class HostCertificate implements AutoCloseable {
 
   private static EmbeddedChannel createEndpoint(SSLEngine engine, boolean isClient) {
     engine.setUseClientMode(isClient);
-    return new EmbeddedChannel(new SslHandler(engine));
+    SslHandler handler = new SslHandler(engine);
+    // The handshake does no I/O, so only an overloaded host could exceed a timeout.
+    handler.setHandshakeTimeoutMillis(0);
+    return new EmbeddedChannel(handler);
   }
 }

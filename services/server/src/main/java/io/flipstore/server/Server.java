@@ -65,13 +65,17 @@ public final class Server implements AutoCloseable {
   /** Starts a server. It answers lookups once the coordinators have granted it leases. */
   public static Server start(NodeContext node, String zone, ServerAddresses addresses)
       throws IOException {
+    node.findCertificate()
+        .ifPresent(certificate -> {
+          // Heartbeats need no certificate, so an unreachable server would count as a replica.
+          certificate.checkAcceptance(addresses.advertisedHost());
+          certificate.requireHostName(addresses.advertisedHost());
+        });
     Configuration configuration = node.getConfiguration();
     CoordinatorClient coordinators = CoordinatorClient.create(configuration);
     BlobStore blobStore =
         BlobStore.open(
             configuration.getSection(BlobStoreSettings.SECTION, BlobStoreSettings.DEFAULTS));
-    node.findCertificate()
-        .ifPresent(certificate -> certificate.requireHostName(addresses.advertisedHost()));
     Server server = new Server(node, zone, addresses, blobStore, coordinators::sendHeartbeat);
     ReportForwarder forwarder =
         new ReportForwarder(

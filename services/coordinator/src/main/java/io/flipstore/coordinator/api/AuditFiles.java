@@ -3,6 +3,8 @@ package io.flipstore.coordinator.api;
 import io.flipstore.runtime.AtomicFiles;
 import io.flipstore.runtime.Errors;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -92,10 +94,40 @@ final class AuditFiles {
   private void writeLine(String line) throws IOException {
     Files.writeString(
         logFile,
-        line + "\n",
+        (removePartialLine() ? "" : "\n") + line + "\n",
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND,
         StandardOpenOption.DSYNC);
+  }
+
+  /**
+   * Removes what a failed write has left after the last line. Returns false if that remains, as in
+   * an append-only file.
+   */
+  private boolean removePartialLine() {
+    if (!Files.isRegularFile(logFile)) {
+      return true;
+    }
+    boolean hasPartialLine = false;
+    try (RandomAccessFile input = new RandomAccessFile(logFile.toFile(), "r")) {
+      long endOffset = input.length();
+      for (; endOffset > 0; endOffset--) {
+        input.seek(endOffset - 1);
+        if (input.read() == '\n') {
+          break;
+        }
+        hasPartialLine = true;
+      }
+      if (hasPartialLine) {
+        try (FileChannel output = FileChannel.open(logFile, StandardOpenOption.WRITE)) {
+          output.truncate(endOffset);
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot check or repair the last line of {}: {}", logFile, Errors.describe(e));
+      return !hasPartialLine;
+    }
   }
 
   private void runWrite(Write write, String description) {

@@ -32,6 +32,16 @@ class AuditFilesTest {
   }
 
   @Test
+  void partialLineOfAFailedWriteIsRemoved() throws Exception {
+    Path logFile = Files.writeString(directory.resolve("audit.log"), "first\npartial");
+
+    new AuditFiles(directory).appendLine("second");
+
+    await().atMost(TIMEOUT).until(() -> Files.readString(logFile).endsWith("second\n"));
+    assertThat(Files.readAllLines(logFile)).containsExactly("first", "second");
+  }
+
+  @Test
   void hungDiskBlocksNoCaller() throws Exception {
     // Opening a named pipe blocks until it has a reader.
     Path pipe = directory.resolve("audit.log");

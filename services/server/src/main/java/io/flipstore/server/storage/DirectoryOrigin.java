@@ -51,7 +51,13 @@ record DirectoryOrigin(
       if (!stored.isOfAnotherDirectory(root)) {
         if (!root.equals(stored.path)) {
           writeOrigin(
-              file, new DirectoryOrigin(diskId, root, stored.createdAtMillis, stored.copyIds, stored.reportedBirthMillis));
+              file,
+              new DirectoryOrigin(
+                  diskId,
+                  root,
+                  stored.createdAtMillis,
+                  stored.copyIds,
+                  stored.reportedBirthMillis));
         }
         return stored.copyIds;
       }
@@ -85,7 +91,8 @@ record DirectoryOrigin(
     long birthMillis = readBirthMillis(root);
     long createdAtMillis = Math.max(birthMillis, modifiedAtMillis);
     writeOrigin(
-        root.resolve(FILE_NAME), new DirectoryOrigin(diskId, root, createdAtMillis, copyIds, birthMillis));
+        root.resolve(FILE_NAME),
+        new DirectoryOrigin(diskId, root, createdAtMillis, copyIds, birthMillis));
   }
 
   static long readBirthMillis(Path root) throws IOException {

@@ -11,12 +11,18 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.SignatureException;
+import java.security.interfaces.ECPublicKey;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -30,6 +36,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -49,6 +56,7 @@ final class CertificateAuthority {
   private static final Duration CA_VALIDITY = Duration.ofDays(3650);
   private static final Duration HOST_VALIDITY = Duration.ofDays(820);
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
+  private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
   private static final int MAX_COMMON_NAME_LENGTH = 64;
 
   private final Path directory;
@@ -88,10 +96,10 @@ final class CertificateAuthority {
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth};
     try {
-      X509CertificateHolder issuer = new X509CertificateHolder(readPem(CA_FILE));
       PrivateKey issuerKey =
           KeyFactory.getInstance("EC")
-              .generatePrivate(new PKCS8EncodedKeySpec(readPem(CA_KEY_FILE)));
+              .generatePrivate(new PKCS8EncodedKeySpec(readPem(CA_KEY_FILE).getFirst()));
+      X509CertificateHolder issuer = findIssuer(issuerKey);
       KeyPair keys = generateKeyPair();
       X509v3CertificateBuilder certificate =
           startCertificate(issuer.getSubject(), createName(host), keys, HOST_VALIDITY)
@@ -109,6 +117,33 @@ final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("Cannot issue a certificate for " + host + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the certificate of {@code key}. While a CA is being replaced, the file holds two. */
+  private X509CertificateHolder findIssuer(PrivateKey key)
+      throws IOException, GeneralSecurityException {
+    Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    for (byte[] encoded : readPem(CA_FILE)) {
+      X509CertificateHolder candidate = new X509CertificateHolder(encoded);
+      PublicKey publicKey =
+          new JcaX509CertificateConverter().getCertificate(candidate).getPublicKey();
+      if (publicKey instanceof ECPublicKey) {
+        Signature verifier = Signature.getInstance(SIGNATURE_ALGORITHM);
+        verifier.initVerify(publicKey);
+        try {
+          if (verifier.verify(signed)) {
+            return candidate;
+          }
+        } catch (SignatureException e) {
+          // The candidate's key is on a smaller curve.
+        }
+      }
+    }
+    throw new IOException(
+        "No certificate in %s matches %s"
+            .formatted(directory.resolve(CA_FILE), directory.resolve(CA_KEY_FILE)));
   }
 
   private static X509v3CertificateBuilder startCertificate(
@@ -149,14 +184,20 @@ final class CertificateAuthority {
     return generator.generateKeyPair();
   }
 
-  private byte[] readPem(String fileName) throws IOException {
+  /** Returns the content of each block. There is at least one. */
+  private List<byte[]> readPem(String fileName) throws IOException {
     Path file = directory.resolve(fileName);
     try (PemReader reader = new PemReader(Files.newBufferedReader(file))) {
-      PemObject object = reader.readPemObject();
-      if (object == null) {
+      List<byte[]> blocks = new ArrayList<>();
+      for (PemObject object = reader.readPemObject();
+          object != null;
+          object = reader.readPemObject()) {
+        blocks.add(object.getContent());
+      }
+      if (blocks.isEmpty()) {
         throw new IOException(file + " is not a PEM file");
       }
-      return object.getContent();
+      return blocks;
     }
   }
 
@@ -167,7 +208,7 @@ final class CertificateAuthority {
   private static void writeCertificate(
       Path file, X509v3CertificateBuilder certificate, PrivateKey issuerKey)
       throws IOException, OperatorCreationException {
-    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey);
+    var signer = new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(issuerKey);
     writePem(file, new PemObject("CERTIFICATE", certificate.build(signer).getEncoded()));
   }
 

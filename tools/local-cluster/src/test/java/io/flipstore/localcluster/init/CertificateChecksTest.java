@@ -1,8 +1,11 @@
 package io.flipstore.localcluster.init;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.runtime.Configuration;
+import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.NodeContext;
 import io.flipstore.runtime.TlsSettings;
@@ -111,6 +114,55 @@ class CertificateChecksTest {
       Files.writeString(directory.resolve("ca.pem"), trustedCa);
       authority.issueCertificate(HOST, true, directory);
       assertThat(reloads.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
+  @Test
+  void startRefusesCertificateThatClientsWouldRefuse(@TempDir Path otherDirectory)
+      throws Exception {
+    CertificateAuthority authority = new CertificateAuthority(directory);
+    authority.createIfMissing();
+    authority.issueCertificate("*.example.test", true, directory);
+    checkLoadedCertificate(HOST);
+    checkLoadedCertificate("127.0.0.1");
+    assertThatThrownBy(() -> checkLoadedCertificate("other.test"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("other.test");
+
+    CertificateAuthority other = new CertificateAuthority(otherDirectory);
+    other.createIfMissing();
+    other.issueCertificate(HOST, true, directory);
+    assertThatThrownBy(() -> checkLoadedCertificate(HOST))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("host.pem");
+  }
+
+  @Test
+  void issuesUnderTheCaOfItsKey(@TempDir Path otherDirectory) throws Exception {
+    CertificateAuthority authority = new CertificateAuthority(directory);
+    authority.createIfMissing();
+    new CertificateAuthority(otherDirectory).createIfMissing();
+    Path caFile = directory.resolve("ca.pem");
+    String matchingCa = Files.readString(caFile);
+    String otherCa = Files.readString(otherDirectory.resolve("ca.pem"));
+
+    Files.writeString(caFile, otherCa + matchingCa);
+    authority.issueCertificate(HOST, true, directory);
+    checkLoadedCertificate(HOST);
+
+    Files.writeString(caFile, otherCa);
+    assertThatIOException()
+        .isThrownBy(() -> authority.issueCertificate(HOST, true, directory))
+        .withMessageContaining("ca-key.pem");
+  }
+
+  private void checkLoadedCertificate(String host) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            "tls: {ca_file: ca.pem, certificate_file: host.pem, key_file: host-key.pem}");
+    try (NodeContext node = new NodeContext("node", directory, Configuration.load(file), false)) {
+      node.findCertificate().orElseThrow().checkAcceptance(host);
     }
   }
 

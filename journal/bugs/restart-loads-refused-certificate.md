@@ -1,0 +1,13 @@
+# A server restarted with a certificate that clients refuse, and counted as a replica
+
+**Found by** a model testing the clients and access control (`client11-2`).
+
+**How it showed.** A server ignored a renewal from an untrusted CA, and loaded it at its next start. It was ready, so `drain` removed the zone's last reachable replica, and every lookup failed.
+
+**Cause.** Only a reload checked the certificate, and heartbeats need none.
+
+**Fix.** A server makes a handshake with itself at its start, for its advertised host, and exits if that fails. An expired certificate still only makes it unready. Gateways may use another CA, and a coordinator with such a certificate cannot join its ensemble, so neither is checked.
+
+**Cost.** One handshake at the start. A server's own CA must be in its `tls.ca_file`, as a reload and copies between peers already required.
+
+**Tests.** `CertificateChecksTest.startRefusesCertificateThatClientsWouldRefuse`.

@@ -100,6 +100,9 @@ final class DatasetRestorer {
   /** Marks the versions that {@code rollback} left, if it is newer than the bucket's history. */
   private void replayRollback(WitnessedVersion rollback) {
     VersionKind kind = rollback.findKind();
+    if (kind == null && repeatsVersionOfHistory(rollback)) {
+      kind = VersionKind.AUTOMATIC_ROLLBACK;
+    }
     if (rollback.isInHistory()
         || rollback.isProvisionalRollback()
         || (kind != VersionKind.ROLLBACK && kind != VersionKind.AUTOMATIC_ROLLBACK)) {
@@ -117,6 +120,15 @@ final class DatasetRestorer {
     }
   }
 
+  /** That is the only sign of a rollback under a leader of release 0.3.0. */
+  private boolean repeatsVersionOfHistory(WitnessedVersion version) {
+    return versions.subList(0, versions.indexOf(version)).stream()
+        .anyMatch(earlier ->
+            earlier.isInHistory()
+                && !earlier.getBuildIds().isEmpty()
+                && earlier.getBuildIds().equals(version.getBuildIds()));
+  }
+
   private Map<String, WitnessedVersion> selectSources() {
     if (reportPossibleDrops()) {
       return Map.of();
@@ -128,6 +140,18 @@ final class DatasetRestorer {
       isComplete &= checkNewestVersion(table, newest.get(table.name));
     }
     newest.values().removeIf(version -> version.getOutcome() == SwapOutcome.REJECTED);
+    if (!isComplete) {
+      // Without a failure, a purge would delete every build of a table that stays unserved.
+      for (WitnessedTable table : tables) {
+        WitnessedVersion version = newest.get(table.name);
+        if (version != null && version.state != VersionState.ACTIVE) {
+          failuresByTable.putIfAbsent(
+              table.name,
+              new PublishRejection(
+                  table.getBuildId(version.number), TableRecord.UNRESTORED_REASON, epochMillis));
+        }
+      }
+    }
     if (!isComplete || newest.isEmpty()) {
       // An older build may have been replaced for a reason, so only what is served stays served.
       return findNewestVersions(version -> version.state == VersionState.ACTIVE);

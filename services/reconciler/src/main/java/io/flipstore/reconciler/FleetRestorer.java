@@ -35,14 +35,19 @@ final class FleetRestorer {
     if (fleet == null) {
       warnings.accept(
           "The bucket has no list of servers, which releases up to 0.3.0 do not write. Apply drains again. No purge waits for the disks of servers that were decommissioned");
+    } else if (Routing.getEpoch(fleet.revision()) < Routing.getEpoch(routing.revision())
+        && routing.fields().getValue(Routing.UNCHECKED_AFTER_REVISION) == 0) {
+      warnings.accept(
+          "The last leader wrote no list of servers, as in release 0.3.0 or in a bucket outage. Apply its drains again");
     }
+    List<String> tables = state.tables().stream().map(TableRecord::name).toList();
     Map<String, ServerRecord> storedById = new HashMap<>();
     storedRecords.forEach(record -> storedById.put(record.id(), record));
     NavigableMap<Integer, ServerRecord> records = new TreeMap<>();
     List<ServerRecord> laterDecommissions = new ArrayList<>();
     for (ServerInfo server : routing.servers().values()) {
       ServerRecord stored = storedById.remove(server.id());
-      ServerRecord record = restoreMember(server, stored);
+      ServerRecord record = restoreMember(server, stored, tables);
       if (stored != null
           && stored.membership() == Membership.DECOMMISSIONED
           && !stored.wasOmittedByRestore()
@@ -59,7 +64,6 @@ final class FleetRestorer {
             laterDecommissions);
     laterDecommissions.forEach(record -> records.put(record.number(), record));
 
-    List<String> tables = state.tables().stream().map(TableRecord::name).toList();
     List<String> omittedIds = new ArrayList<>();
     for (ServerRecord stored : storedRecords) {
       if (storedById.containsKey(stored.id())) {
@@ -85,7 +89,8 @@ final class FleetRestorer {
         fleet == null ? ControlRecord.EMPTY : fleet.value().toControlRecord());
   }
 
-  private static ServerRecord restoreMember(ServerInfo server, @Nullable ServerRecord stored) {
+  private static ServerRecord restoreMember(
+      ServerInfo server, @Nullable ServerRecord stored, List<String> tables) {
     ServerRecord record =
         new ServerRecord(
                 server.number(),
@@ -106,13 +111,18 @@ final class FleetRestorer {
     boolean isSameProcess =
         stored.membership() != Membership.DECOMMISSIONED
             && stored.lookupAddress().equals(server.lookupAddress());
+    // The process at a new address may have a new directory. If not, its first heartbeat shows it.
+    ServerRecord disks =
+        isSameProcess || stored.membership() == Membership.DECOMMISSIONED || stored.diskId() == 0
+            ? stored
+            : stored.withUnerasedDisk(tables);
     return record
         .withDiskId(isSameProcess ? stored.diskId() : 0)
         .withCopyId(
             stored.membership() != Membership.DECOMMISSIONED || stored.wasOmittedByRestore()
                 ? stored.copyId()
                 : 0)
-        .withUnerasedDisks(stored.unerasedDiskIds(), stored.unerasedTables());
+        .withUnerasedDisks(disks.unerasedDiskIds(), disks.unerasedTables());
   }
 
   /** Moves the assignments of {@code servers} to others, as the original commands did. */

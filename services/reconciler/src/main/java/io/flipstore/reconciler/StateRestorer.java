@@ -74,6 +74,11 @@ public final class StateRestorer {
       long epochMillis,
       Consumer<String> warnings) {
     StateRestorer restorer = new StateRestorer(routing, epochMillis, warnings);
+    findUnrecordedPublishes(routing, witnesses)
+        .forEach((table, version) ->
+            warnings.accept(
+                "The bucket lacks the publish of version %d of table %s, so it has lost objects or is a backup. Repeat every purge, drop, freeze, policy, drain and decommission since then, before any rollback"
+                    .formatted(version, table)));
     restorer.readWitnesses(witnesses);
     List<TableRecord> tables = restorer.restoreTables();
     tables.forEach(restorer::addPlacements);
@@ -106,6 +111,35 @@ public final class StateRestorer {
       }
     }
     return builds;
+  }
+
+  /**
+   * Returns, by table, the newest routed version that is above all publish records and whose build
+   * the bucket's records do not name. A publish is routed only once it has a record.
+   */
+  public static Map<String, Long> findUnrecordedPublishes(
+      Routing routing, Collection<TableWitness> witnesses) {
+    Map<String, Long> versionsByTable = new TreeMap<>();
+    for (TableWitness witness : witnesses) {
+      TableRouting table = routing.tables().get(witness.table());
+      if (table == null) {
+        continue;
+      }
+      Snapshot<TableHistory> history = witness.history();
+      Set<BuildId> publishedBuilds =
+          Stream.concat(
+                  witness.records().stream()
+                      .flatMap(record -> record.datasetBuilds().values().stream()),
+                  Stream.ofNullable(history)
+                      .flatMap(snapshot -> snapshot.value().versions().stream())
+                      .map(version -> version.publication().build().buildId()))
+              .collect(Collectors.toSet());
+      table.versions().stream()
+          .filter(version -> version.isPublished() && version.version() > witness.highestVersion())
+          .filter(version -> !publishedBuilds.contains(version.buildId()))
+          .forEach(version -> versionsByTable.put(table.name(), version.version()));
+    }
+    return versionsByTable;
   }
 
   private void readWitnesses(List<TableWitness> witnesses) {

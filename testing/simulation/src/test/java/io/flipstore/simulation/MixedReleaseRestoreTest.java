@@ -1,15 +1,18 @@
 package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import io.flipstore.reconciler.Snapshot;
 import io.flipstore.reconciler.state.TableRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -44,6 +47,52 @@ class MixedReleaseRestoreTest extends ScenarioFixture {
     PublishRequest request = restoreAfterReleasedPublish(BuildId.createRandom());
 
     assertThat(cluster.publishBuild(request).version()).isEqualTo(2);
+  }
+
+  @Test
+  void buildThatAReleasedLeaderRolledBackIsNoDefaultTarget() {
+    BuildDescription good = createSmallBuild();
+    swapTo(good);
+    swapTo(createSmallBuild());
+
+    restoreAfterReleasedLeader(() -> {
+      rollBack(null);
+      swapTo(createSmallBuild());
+    });
+
+    assertThat(rollBack(null).buildId()).isEqualTo(good.buildId());
+    assertThatThrownBy(() -> rollBack(null)).hasMessageContaining("no earlier build");
+  }
+
+  @Test
+  void restoreNamesAnOutdatedListOfServers() {
+    restoreAfterReleasedLeader(() -> getReconciler().drainServer("server-0"));
+
+    assertThat(cluster.restoreWarnings).anyMatch(text -> text.contains("Apply its drains again"));
+  }
+
+  @Test
+  @ExpectedToFail("Release 0.3.0 stores a drain only on the coordinators' disks")
+  void drainUnderAReleasedLeaderSurvives() {
+    restoreAfterReleasedLeader(() -> getReconciler().drainServer("server-0"));
+
+    assertThat(getReconciler().getServerStatus("server-0").health())
+        .isEqualTo(ServerHealth.DRAINED);
+  }
+
+  private void restoreAfterReleasedLeader(Runnable commands) {
+    cluster.scheduler.runFor(2_000);
+    Map<String, Snapshot<TableRecord>> histories = Map.copyOf(cluster.blobStore.tableSnapshots);
+    cluster.blobStore.hasOnlyReleasedRecords = true;
+    cluster.electLeader();
+    cluster.scheduler.runFor(20_000);
+    commands.run();
+    cluster.scheduler.runFor(20_000);
+    cluster.blobStore.hasOnlyReleasedRecords = false;
+    cluster.blobStore.tableSnapshots.putAll(histories);
+
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
   }
 
   private PublishRequest restoreAfterReleasedPublish(BuildId buildId) {

@@ -220,6 +220,60 @@ class RestoreScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void siblingOfATableWithoutItsNewestManifestRefusesAPurge() {
+    getReconciler().createDataset(new DatasetDefinition("identity", List.of(TABLE, OTHER)));
+    Map<String, BuildId> builds =
+        Map.of(TABLE, createSmallBuild().buildId(), OTHER, createSmallBuild().buildId());
+    cluster.publishBuilds(
+        new DatasetPublishRequest("identity", new TreeMap<>(builds), false, "key", null));
+    assertOutcome(1, SwapOutcome.LIVE);
+    cluster.blobStore.deletedBuilds.add(builds.get(OTHER));
+    loseServers();
+
+    restoreAndWait();
+
+    assertThatThrownBy(() -> getReconciler().purgeTable(TABLE, false))
+        .hasMessageContaining("no version is served");
+  }
+
+  @Test
+  void interruptedVersionNamesTheVersionThatResumesIt() {
+    swapToBuilds(1);
+    long version = cluster.startSwap(TABLE, createLargeBuild(30));
+    cluster.scheduler.runFor(3_000);
+
+    restoreAndWait();
+
+    Long retryVersion = getReconciler().getVersionStatus(TABLE, version).retryVersion();
+    assertThat(retryVersion).isEqualTo(1_000_003);
+    assertOutcome(retryVersion, SwapOutcome.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeWaitsForADiskThatWasReplacedDuringABucketOutage(boolean isSameDisk) {
+    swapToBuilds(2);
+    cluster.blobStore.isDown = true;
+    SimulatedServer previous = cluster.servers.getFirst();
+    previous.killProcess();
+    SimulatedServer successor = cluster.addServer(previous.id, previous.zone);
+    if (isSameDisk) {
+      successor.killProcess();
+      successor.copyDiskId(previous);
+      successor.startProcess();
+    }
+    cluster.scheduler.runFor(30_000);
+    cluster.blobStore.isDown = false;
+
+    restoreAndWait();
+    getReconciler().purgeTable(TABLE, false);
+    cluster.scheduler.runFor(10_000);
+
+    assertThat(getTableStatus().purgePendingServerIds())
+        .isEqualTo(isSameDisk ? List.of() : List.of("server-0 (previous disk)"));
+  }
+
+  @Test
   void pendingPublishKeepsItsForceAndItsKey() {
     swapToBuilds(1);
     BuildDescription build = createLargeBuild(30);

@@ -149,6 +149,12 @@ public final class BucketWitness {
       throw BucketLossDetector.createRecordLossError(
           table.name(), Collections.max(table.activeVersions().values()));
     }
+    // A backup of the bucket can also lack a purge, whose builds a rollback would serve again.
+    for (var publish : StateRestorer.findUnrecordedPublishes(routing, tables).entrySet()) {
+      if (!new EndpointMarkers(store).hasAcceptedLoss()) {
+        throw BucketLossDetector.createRecordLossError(publish.getKey(), publish.getValue());
+      }
+    }
   }
 
   /** Returns null if the bucket has no intact list of servers. */

@@ -14,11 +14,15 @@ import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.VersionPhase;
+import io.flipstore.protocol.routing.VersionRouting;
+import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.TableWitness;
 import io.flipstore.reconciler.UnwrittenRecord;
 import io.flipstore.reconciler.state.Publication;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,6 +103,33 @@ class OlderBucketTest {
     }
 
     assertThat(store.list("")).isEmpty();
+  }
+
+  @Test
+  void restoreRefusesABackupThatLacksARoutedPublish() throws IOException {
+    Publication first = BucketLossTest.createVersion(store, 1).publication();
+    witness.writePublishRecord(
+        new UnwrittenRecord(first, Map.of(TABLE, first.build().buildId())), 1);
+    Routing afterRollback = createRouting(3, first.build().buildId());
+    Routing afterPublish = createRouting(2, new BuildId(2));
+    List<TableWitness> tables = witness.readTables(afterPublish, _ -> {});
+
+    witness.checkBeforeRestore(1, afterRollback, tables);
+    assertThatThrownBy(() -> witness.checkBeforeRestore(1, afterPublish, tables))
+        .hasMessageContaining("accept-bucket-loss table 2'");
+
+    new BuildRepository(store).acceptRecordLoss(TABLE, 2);
+    witness.checkBeforeRestore(1, afterPublish, tables);
+    List<String> warnings = new ArrayList<>();
+    StateRestorer.restoreState(afterPublish, tables, null, 0, warnings::add);
+    assertThat(warnings).anyMatch(text -> text.contains("Repeat every purge"));
+  }
+
+  private static Routing createRouting(long number, BuildId buildId) {
+    VersionRouting version =
+        new VersionRouting(number, buildId, 0, VersionPhase.ACTIVATED, List.of(List.of()));
+    TableRouting table = new TableRouting(TABLE, Map.of("a", number), List.of(version));
+    return new Routing("test", 1, Map.of(), Map.of(), Map.of(TABLE, table));
   }
 
   @Test

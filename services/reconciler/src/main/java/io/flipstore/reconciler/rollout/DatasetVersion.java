@@ -8,6 +8,7 @@ import io.flipstore.adminapi.status.SwapPhase;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.reconciler.StateRestorer;
 import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.membership.Zone;
 import io.flipstore.reconciler.state.Publication;
@@ -177,6 +178,21 @@ public final class DatasetVersion {
         .findFirst()
         .filter(later ->
             later.kind == VersionKind.AUTOMATIC_ROLLBACK && later.getBuilds().equals(getBuilds()))
+        .orElse(null);
+  }
+
+  /** Returns the version under which a restore continued this interrupted swap. */
+  public @Nullable DatasetVersion findResumedVersion() {
+    if (outcome != SwapOutcome.SUPERSEDED || finishedAtMillis == null) {
+      return null;
+    }
+    long restoreMillis = finishedAtMillis;
+    return getDataset().getVersions().stream()
+        .filter(later -> later.number > number + StateRestorer.SKIPPED_VERSION_COUNT)
+        .filter(later ->
+            later.tableVersions.getFirst().publication.requestedAtMillis() == restoreMillis)
+        .filter(later -> !getBuilds().isEmpty() && later.getBuilds().equals(getBuilds()))
+        .findFirst()
         .orElse(null);
   }
 

@@ -56,8 +56,8 @@ public final class Retention {
     if (table.findNewest(VersionState.ACTIVE) == null) {
       table.getVersions().reversed().stream()
           .filter(version -> version.toRecord().outcome() == SwapOutcome.LIVE)
-          .findFirst()
           .filter(version -> !version.isDropped() && !version.hasFlag(Flag.PURGED))
+          .findFirst()
           .ifPresent(version -> builds.add(version.buildId));
     }
 

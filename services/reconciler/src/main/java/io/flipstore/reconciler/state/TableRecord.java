@@ -54,6 +54,9 @@ public record TableRecord(
   public static final String POSSIBLE_DROP_REASON =
       "a restore could not determine whether the table was dropped";
 
+  /** Like {@link #MISSING_MANIFEST_REASON}, for any other cause in the table or its dataset. */
+  public static final String UNRESTORED_REASON = "a restore could not serve the newest version";
+
   public TableRecord {
     droppedVersion = isDropped ? highestVersion : droppedVersion; // Absent in state format 1.
     historyGaps = requireNonNullElse(historyGaps, List.of()); // Release 0.2.0 omits it.
@@ -132,7 +135,8 @@ public record TableRecord(
   /** Returns whether {@code failure} stands for no request, so that a rollback clears it too. */
   public static boolean isSetByRestore(PublishRejection failure) {
     return failure.reason().equals(MISSING_MANIFEST_REASON)
-        || failure.reason().equals(POSSIBLE_DROP_REASON);
+        || failure.reason().equals(POSSIBLE_DROP_REASON)
+        || failure.reason().equals(UNRESTORED_REASON);
   }
 
   private @Nullable PublishRejection findFailedSwap() {

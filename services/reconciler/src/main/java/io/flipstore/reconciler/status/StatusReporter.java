@@ -117,6 +117,9 @@ public final class StatusReporter {
     Version retried = version.findRetry();
     DatasetVersion retry =
         retried != null ? retried.datasetVersion : version.datasetVersion.findRestoringRollback();
+    if (retry == null) {
+      retry = version.datasetVersion.findResumedVersion();
+    }
     List<SwapBlocker> blockers =
         isPending && version.isServed() ? progress.getBlockers(version.datasetVersion) : List.of();
     Long publishedAtMillis = record.publishedAtMillis();

@@ -6,9 +6,15 @@
 
 **Cause.** Version 2 retired before anybody had read version 3, which left no baseline.
 
-**Fix.** A swap that waits only for an unreachable zone yields to the next publish, unless it has no verdict and its predecessor still gets enough lookups for one. Keeping version 2 as the baseline
-was rejected by reasoning: two bad builds in a row would pass.
+**Fix.** A swap that waits only for an unreachable zone yields to the next publish, unless it has too few lookups for a verdict and older versions still get enough. Keeping version 2 as the baseline
+would alone pass two bad builds in a row.
 
-**Cost.** That publish waits until the zone returns or the deadline passes. Its clients could not have read it earlier. A rollback does not wait.
+A model testing this fix got past the wait with a rollback, an idle table of the dataset, or a pause in the lookups (`swaps12-1`). So the baseline is now kept as well, while a zone is on an older version.
+Decommissioning the dead zone moved the clients without a check (`swaps12-2`), and now counts as a flip. The first form also held back forced publishes, and those of tables with too few distinct keys for any verdict (`swaps12-4`).
 
-**Test.** `CanaryScenarioTest.publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor`.
+**Open.** A restore shortly after the publish repeats the version with nearly the same deadline (`swaps12-5`). P3 makes the repetition flip before the dead zone does, so no client ever reads the judged version.
+`swapThatARestoreRepeatsInAZoneOutageIsJudged` is expected to fail. The repetition already waits as long as its deadline allows; giving it the baseline of the version that it repeats was not tried.
+
+**Cost.** That publish waits until the zone returns or the deadline passes. Its clients could not have read it earlier. A rollback does not wait. Until then, the baseline's files cannot be evicted.
+
+**Tests.** `CanaryScenarioTest.publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor`, `publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive`, `versionIsJudgedAfterADeadZoneHasBeenDecommissioned` and `publishInAZoneOutageDoesNotWaitIfItIsForcedOrNoVerdictCanFollow`.

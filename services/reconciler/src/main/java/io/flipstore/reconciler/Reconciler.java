@@ -511,7 +511,9 @@ public final class Reconciler {
   }
 
   private void advanceSwap(Dataset dataset) {
-    dataset.updateZones(cluster.fleet.getZoneNames());
+    if (dataset.updateZones(cluster.fleet.getZoneNames())) {
+      dataset.recordFlip(cluster.nowMillis, cluster.revision + 1);
+    }
     DatasetVersion reserved = dataset.findNewest(VersionState.RESERVED);
     if (reserved != null) {
       ledger.advanceReservation(reserved);

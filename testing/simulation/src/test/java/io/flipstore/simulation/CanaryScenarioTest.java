@@ -272,6 +272,86 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive() {
+    traffic.hasZonelessClients = true;
+    traffic.sampledLookupCount = 4;
+    swapTo(createSmallBuild());
+    killZone("c");
+    waitUntilActive("b", cluster.startSwap(TABLE, createSmallBuild()));
+    waitUntilActive("b", cluster.requestRollback(RollbackRequest.create(TABLE)).version());
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+
+    getServersOfZone("c").forEach(SimulatedServer::startProcess);
+
+    assertOutcome(bad, SwapOutcome.ROLLED_BACK);
+  }
+
+  @Test
+  void versionIsJudgedAfterADeadZoneHasBeenDecommissioned() {
+    traffic.hasZonelessClients = true;
+    swapTo(createSmallBuild());
+    killZone("c");
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+
+    getServersOfZone("c").forEach(server -> getReconciler().decommissionServer(server.id));
+
+    assertOutcome(bad, SwapOutcome.ROLLED_BACK);
+  }
+
+  @Test
+  void newLeaderJudgesTheClientsOfAZoneThatTheDeadlineFlips() {
+    traffic.hasZonelessClients = true;
+    traffic.sampledLookupCount = 4;
+    swapTo(createSmallBuild());
+    killZone("c");
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+
+    cluster.electLeader();
+
+    assertOutcome(bad, SwapOutcome.ROLLED_BACK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishInAZoneOutageDoesNotWaitIfItIsForcedOrNoVerdictCanFollow(boolean isForced) {
+    traffic.pollingZones.addAll(ZONES);
+    traffic.hasZonelessClients = isForced;
+    swapTo(createSmallBuild());
+    killZone("c");
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    cluster.scheduler.scheduleRepeatedly(
+        () -> 10,
+        () -> getServersOfZone("a").forEach(server -> server.lookupRates.put(version - 1, 1_000.0)));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    long startMillis = cluster.getNowMillis();
+
+    cluster.publishBuild(
+        new PublishRequest(TABLE, createSmallBuild().buildId(), isForced, "next", null));
+
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(MINUTE_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail("The repeated version must flip for its own deadline, and retires the baseline")
+  void swapThatARestoreRepeatsInAZoneOutageIsJudged() {
+    traffic.hasZonelessClients = true;
+    traffic.sampledLookupCount = 4;
+    swapTo(createSmallBuild());
+    killZone("c");
+    BuildDescription bad = createBadBuild();
+    waitUntilActive("b", cluster.startSwap(TABLE, bad));
+    cluster.scheduler.runFor(2_000);
+
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(35 * MINUTE_MILLIS);
+
+    assertThat(getTableStatus().versions().getLast().buildId()).isNotEqualTo(bad.buildId());
+  }
+
+  @Test
   @ExpectedToFail("A flip would take the zone's replicas of the right build out of service")
   void rollbackDoesNotWaitForADeadZoneThatNeverHadTheCancelledVersion() {
     swapTo(createSmallBuild());

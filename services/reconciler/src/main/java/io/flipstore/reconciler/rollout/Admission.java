@@ -197,7 +197,8 @@ final class Admission {
               && totalMillis + capacity.estimateFlipMillis()
                   <= cluster.timing.getTransferBudgetMillis(
                       LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis);
-      case ACTIVE -> Rollout.waitsOnlyForUnreachableZones(cluster, version);
+      case ACTIVE -> Rollout.waitsOnlyForUnreachableZones(cluster, version)
+          && (request.isForced() || !version.isAwaitingClients());
 
       case RESERVED, RETAINED, REMOVED -> false;
     };

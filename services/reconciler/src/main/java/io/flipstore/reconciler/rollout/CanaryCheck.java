@@ -62,7 +62,15 @@ final class CanaryCheck {
 
   /** Returns the lookups that {@code servers} will see within the soak time. */
   private double predictLookupCount(List<Server> servers) {
-    return predictLookupCount(servers, previous) + predictLookupCount(servers, version);
+    return predictOlderLookupCount(servers) + predictLookupCount(servers, version);
+  }
+
+  /** A zone that is down can hold clients on a version before {@code previous}. */
+  private double predictOlderLookupCount(List<Server> servers) {
+    return version.table.getPlacedVersions().stream()
+        .filter(older -> older.number < version.number)
+        .mapToDouble(older -> predictLookupCount(servers, older))
+        .sum();
   }
 
   private double predictLookupCount(List<Server> servers, Version requested) {
@@ -72,12 +80,13 @@ final class CanaryCheck {
   }
 
   /**
-   * Returns whether the version has no verdict, while the flipped zones get enough lookups for one
-   * in its predecessor. Those clients have no zone, or one that has not flipped.
+   * Returns whether the version has too few lookups for a verdict, while the flipped zones get enough
+   * in older versions. Those clients have no zone, or one that has not flipped.
    */
   boolean isAwaitingClients() {
     return !version.isJudged
-        && predictLookupCount(getFlippedServers(), previous)
+        && countLookups() < policy.minLookupCount()
+        && predictOlderLookupCount(getFlippedServers())
             >= Math.max(1, policy.minLookupCount());
   }
 

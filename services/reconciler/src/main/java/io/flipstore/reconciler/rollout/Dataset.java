@@ -217,8 +217,12 @@ public final class Dataset {
         .toList();
   }
 
-  /** Forgets zones that no longer exist, and starts new zones on the oldest active version. */
-  public void updateZones(Set<String> zones) {
+  /**
+   * Forgets zones that no longer exist, and starts new zones on the oldest active version.
+   *
+   * @return whether that moves clients to a newer version, as a flip does
+   */
+  public boolean updateZones(Set<String> zones) {
     Map<String, Long> numbersByZone = new TreeMap<>();
     for (Table table : tables.values()) {
       table
@@ -235,7 +239,11 @@ public final class Dataset {
             .forEach(zone -> table.setActiveVersion(zone, number));
         table.retainZones(zones);
       }
+      long oldestNumber = Collections.min(numbersByZone.values());
+      return zones.stream()
+          .allMatch(zone -> numbersByZone.getOrDefault(zone, oldestNumber) > oldestNumber);
     }
+    return false;
   }
 
   public void recordFlip(long nowMillis, long revision) {

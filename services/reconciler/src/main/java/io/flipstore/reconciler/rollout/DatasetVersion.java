@@ -196,6 +196,14 @@ public final class DatasetVersion {
         .orElse(null);
   }
 
+  /**
+   * Returns whether its canary check waits for clients that still read older versions. A successor
+   * would then be compared with a version that nobody has judged.
+   */
+  boolean isAwaitingClients() {
+    return getTableVersions().stream().anyMatch(version -> version.isAwaitingClients);
+  }
+
   /** Returns whether the bucket has the publish record of each table. */
   boolean isRecorded() {
     return getTableVersions().stream()

@@ -125,7 +125,7 @@ public final class DownloadPhase {
     return (previous != null
             && previous.isPending()
             && (version.kind == VersionKind.RESTORE
-                ? !Rollout.waitsOnlyForUnreachableZones(cluster, previous)
+                ? !Rollout.waitsOnlyForUnreachableZones(cluster, previous) || previous.isAwaitingClients()
                 : Rollout.isObserving(cluster, previous)))
         || (successor != null
             && successor.getTableVersions().stream()

@@ -38,7 +38,13 @@ public final class Retirement {
           && cluster.fleet.getZones().stream().noneMatch(version::isActiveIn)
           && (!isAwaitingZoneMajority
               || cluster.nowMillis >= version.expiry.getEstimatedMillis())) {
-        retireVersion(version, newest);
+        version.finishSwap(
+            SwapOutcome.SUPERSEDED,
+            "superseded by version " + newest.number + " before every zone had flipped",
+            cluster.clock.getEpochMillis());
+        if (!isNeededAsBaseline(version, newest)) {
+          retireVersion(version, newest);
+        }
       }
     }
     if (newest.isPending()
@@ -74,6 +80,25 @@ public final class Retirement {
                     cluster.nowMillis, cluster.earlierLeases.getMaxLeaseMillis());
     return ServerQuorum.hasZoneMajority(
         Announcements.listCountedServers(cluster, isStale), server -> server.zone.name, isStale);
+  }
+
+  /**
+   * Returns whether {@code newest} still lacks a verdict against {@code version}, while a zone
+   * holds clients on a version before both.
+   */
+  private static boolean isNeededAsBaseline(DatasetVersion version, DatasetVersion newest) {
+    return newest.isPending()
+        && !newest.isRollback()
+        && newest.getDataset().getPredecessors(newest).stream()
+            .filter(previous -> previous.datasetVersion.equals(version))
+            .anyMatch(previous -> {
+              Version next = previous.table.findVersion(newest.number);
+              return next != null
+                  && !next.isJudged
+                  && !next.buildId.equals(previous.buildId)
+                  && previous.table.getActiveVersions().values().stream()
+                      .anyMatch(number -> number < version.number);
+            });
   }
 
   /** Returns whether some server could tell a restore that {@code newest} has flipped. */
@@ -130,10 +155,6 @@ public final class Retirement {
   }
 
   private void retireVersion(DatasetVersion version, DatasetVersion newest) {
-    version.finishSwap(
-        SwapOutcome.SUPERSEDED,
-        "superseded by version " + newest.number + " before every zone had flipped",
-        cluster.clock.getEpochMillis());
     version.markRetired();
     removeSurplusVersions(newest);
     if (newest.hasExplicitDataset() && !version.hasExplicitDataset()) {

@@ -137,9 +137,9 @@ public final class Rollout {
     return isObserving(cluster, version, cluster.timing.rollbackMarginMillis);
   }
 
-  /** The deadline forces flips, but the check continues until the predecessor's leases end. */
+  /** The deadline forces flips, but the check needs no lease, and continues a little beyond it. */
   public static boolean needsPredecessor(Cluster cluster, DatasetVersion version) {
-    return isObserving(cluster, version, 0);
+    return isObserving(cluster, version, -cluster.timing.flipMarginMillis);
   }
 
   private static boolean isObserving(Cluster cluster, DatasetVersion version, long marginMillis) {
@@ -152,8 +152,7 @@ public final class Rollout {
 
   /**
    * Such a swap must not block publishes until its deadline. Zones whose servers are all lost or
-   * draining count too. A swap whose clients have yet to arrive also waits for its canary check,
-   * because a successor would be compared with a version that nobody has judged.
+   * draining count too.
    */
   static boolean waitsOnlyForUnreachableZones(Cluster cluster, DatasetVersion version) {
     List<Zone> laggingZones =
@@ -167,8 +166,7 @@ public final class Rollout {
         && laggingZones.stream()
             .noneMatch(
                 zone -> zone.isReachable && zone.getServers().stream().anyMatch(Server::isExpected))
-        && !isObserving(cluster, version)
-        && version.getTableVersions().stream().noneMatch(table -> table.isAwaitingClients);
+        && !isObserving(cluster, version);
   }
 
   boolean isCovered(DatasetVersion version, Zone zone) {

@@ -12,9 +12,9 @@ would alone pass two bad builds in a row.
 A model testing this fix got past the wait with a rollback, an idle table of the dataset, or a pause in the lookups (`swaps12-1`). So the baseline is now kept as well, while a zone is on an older version.
 Decommissioning the dead zone moved the clients without a check (`swaps12-2`), and now counts as a flip. The first form also held back forced publishes, and those of tables with too few distinct keys for any verdict (`swaps12-4`).
 
-**Open.** A restore shortly after the publish repeats the version with nearly the same deadline (`swaps12-5`). P3 makes the repetition flip before the dead zone does, so no client ever reads the judged version.
-`swapThatARestoreRepeatsInAZoneOutageIsJudged` is expected to fail. The repetition already waits as long as its deadline allows; giving it the baseline of the version that it repeats was not tried.
+A restore shortly after the publish repeats the version with nearly the same deadline (`swaps12-5`). P3 makes the repetition flip before the dead zone does, so no client ever reads the judged version.
+The repetition now has the baseline of the version that it repeats.
 
 **Cost.** That publish waits until the zone returns or the deadline passes. Its clients could not have read it earlier. A rollback does not wait. Until then, the baseline's files cannot be evicted.
 
-**Tests.** `CanaryScenarioTest.publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor`, `publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive`, `versionIsJudgedAfterADeadZoneHasBeenDecommissioned` and `publishInAZoneOutageDoesNotWaitIfItIsForcedOrNoVerdictCanFollow`.
+**Tests.** `CanaryScenarioTest.publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor`, `publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive`, `swapThatARestoreRepeatsInAZoneOutageIsJudged`, `versionIsJudgedAfterADeadZoneHasBeenDecommissioned` and `publishInAZoneOutageDoesNotWaitIfItIsForcedOrNoVerdictCanFollow`.

@@ -335,7 +335,6 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
-  @ExpectedToFail("The repeated version must flip for its own deadline, and retires the baseline")
   void swapThatARestoreRepeatsInAZoneOutageIsJudged() {
     traffic.hasZonelessClients = true;
     traffic.sampledLookupCount = 4;

@@ -165,7 +165,7 @@ public final class Dataset {
   List<Version> getPredecessors(DatasetVersion version) {
     List<Version> candidates = getLiveVersionsBelow(version.number);
     return candidates.stream()
-            .anyMatch(older -> older.table.hasActivatedVersionBetween(older.number, version.number))
+            .anyMatch(older -> older.table.hasActivatedVersionBetween(older.number, version))
         ? List.of()
         : candidates;
   }

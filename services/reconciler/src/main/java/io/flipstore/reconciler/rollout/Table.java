@@ -117,8 +117,12 @@ public final class Table {
         .orElse(null);
   }
 
-  boolean hasActivatedVersionBetween(long lowerNumber, long upperNumber) {
-    return versions.subMap(lowerNumber, false, upperNumber, false).values().stream()
+  /** Does not count an interrupted swap whose builds {@code upper} repeats after a restore. */
+  boolean hasActivatedVersionBetween(long lowerNumber, DatasetVersion upper) {
+    return versions.subMap(lowerNumber, false, upper.number, false).values().stream()
+        .filter(version ->
+            upper.kind != VersionKind.RESTORE
+                || !version.datasetVersion.getBuilds().equals(upper.getBuilds()))
         .anyMatch(version -> version.datasetVersion.wasActivated());
   }
 

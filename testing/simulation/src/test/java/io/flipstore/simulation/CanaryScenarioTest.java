@@ -324,7 +324,8 @@ class CanaryScenarioTest extends ScenarioFixture {
     long version = cluster.startSwap(TABLE, createSmallBuild());
     cluster.scheduler.scheduleRepeatedly(
         () -> 10,
-        () -> getServersOfZone("a").forEach(server -> server.lookupRates.put(version - 1, 1_000.0)));
+        () ->
+            getServersOfZone("a").forEach(server -> server.lookupRates.put(version - 1, 1_000.0)));
     cluster.scheduler.runFor(MINUTE_MILLIS);
     long startMillis = cluster.getNowMillis();
 

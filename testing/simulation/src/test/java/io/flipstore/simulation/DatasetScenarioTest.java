@@ -190,6 +190,25 @@ class DatasetScenarioTest extends ScenarioFixture {
         .isEqualTo(first.datasetBuilds());
   }
 
+  @Test
+  void joinOfADroppedTableWaitsForEveryZoneAlsoAfterALaterPublish() {
+    getReconciler().createDataset(new DatasetDefinition(DATASET, List.of(TABLE)));
+    swapTo(createSmallBuild());
+    cluster.waitForOutcome(OTHER, cluster.startSwap(OTHER, createSmallBuild()));
+    cluster.waitForOutcome(OTHER, cluster.startSwap(OTHER, createSmallBuild()));
+    cluster.isolatedZones.add("b");
+    cluster.scheduler.runFor(20_000);
+    getReconciler().dropTable(OTHER);
+    createDataset();
+    waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
+    cluster.scheduler.runFor(10_000);
+
+    assertThat(createDataset().waitReason()).isNotNull();
+    cluster.isolatedZones.clear();
+    assertThat(cluster.scheduler.runUntil(() -> createDataset().waitReason() == null, 60_000, 100))
+        .isTrue();
+  }
+
   private DatasetStatus createDataset() {
     return getReconciler().createDataset(new DatasetDefinition(DATASET, List.of(TABLE, OTHER)));
   }

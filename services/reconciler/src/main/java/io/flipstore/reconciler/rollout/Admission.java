@@ -197,8 +197,9 @@ final class Admission {
               && totalMillis + capacity.estimateFlipMillis()
                   <= cluster.timing.getTransferBudgetMillis(
                       LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis);
-      case ACTIVE -> Rollout.waitsOnlyForUnreachableZones(cluster, version)
-          && (request.isForced() || !version.isAwaitingClients());
+      case ACTIVE ->
+          Rollout.waitsOnlyForUnreachableZones(cluster, version)
+              && (request.isForced() || !version.isAwaitingClients());
 
       case RESERVED, RETAINED, REMOVED -> false;
     };

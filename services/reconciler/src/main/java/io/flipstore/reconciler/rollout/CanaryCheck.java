@@ -80,14 +80,13 @@ final class CanaryCheck {
   }
 
   /**
-   * Returns whether the version has too few lookups for a verdict, while the flipped zones get enough
-   * in older versions. Those clients have no zone, or one that has not flipped.
+   * Returns whether the version has too few lookups for a verdict, while the flipped zones get
+   * enough in older versions. Those clients have no zone, or one that has not flipped.
    */
   boolean isAwaitingClients() {
     return !version.isJudged
         && countLookups() < policy.minLookupCount()
-        && predictOlderLookupCount(getFlippedServers())
-            >= Math.max(1, policy.minLookupCount());
+        && predictOlderLookupCount(getFlippedServers()) >= Math.max(1, policy.minLookupCount());
   }
 
   private List<Server> getFlippedServers() {

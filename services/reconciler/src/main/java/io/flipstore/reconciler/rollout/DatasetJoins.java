@@ -115,6 +115,7 @@ public final class DatasetJoins {
     DatasetVersion newest = dataset.getPlacedVersions().getLast();
     if (newest.isPending()) {
       return newest.kind == VersionKind.JOIN
+              || hasZoneBeforeJoin(dataset)
               || dataset.getTables().stream().anyMatch(Table::isJoining)
           ? progress.describeWait(newest)
           : null;
@@ -122,6 +123,16 @@ public final class DatasetJoins {
     return cluster.isSoftStateRebuilt && retirement.hasDrained(dataset)
         ? null
         : "waiting for the servers to receive the routing";
+  }
+
+  /** A later version can supersede a join that an unreachable zone has not flipped to. */
+  private static boolean hasZoneBeforeJoin(Dataset dataset) {
+    return dataset.getVersions().stream()
+        .filter(version -> version.kind == VersionKind.JOIN)
+        .anyMatch(join ->
+            dataset.getTables().stream()
+                .flatMap(table -> table.getActiveVersions().values().stream())
+                .anyMatch(number -> number < join.number));
   }
 
   private static AdminException createRejection(String name, String reason) {

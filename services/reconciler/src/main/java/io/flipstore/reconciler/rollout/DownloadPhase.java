@@ -125,7 +125,8 @@ public final class DownloadPhase {
     return (previous != null
             && previous.isPending()
             && (version.kind == VersionKind.RESTORE
-                ? !Rollout.waitsOnlyForUnreachableZones(cluster, previous) || previous.isAwaitingClients()
+                ? !Rollout.waitsOnlyForUnreachableZones(cluster, previous)
+                    || previous.isAwaitingClients()
                 : Rollout.isObserving(cluster, previous)))
         || (successor != null
             && successor.getTableVersions().stream()

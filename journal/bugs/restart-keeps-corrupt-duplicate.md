@@ -6,8 +6,8 @@
 
 **Cause.** Both files counted as verified by their modification times, and the first to load was kept.
 
-**Fix.** The later verified file is kept. A replacement is always verified after the file that it replaces.
+**Fix.** The later verified file is kept. A replacement is always verified after the file that it replaces. A time before the birth of its disk's identity counts as no verification, because the files of a `cp -R` copy otherwise replaced their originals (`servers12-3`).
 
 **Cost.** None.
 
-**Tests.** `SeveralDisksTest.restartKeepsTheLaterVerifiedOfTwoFiles`.
+**Tests.** `SeveralDisksTest.restartKeepsTheLaterVerifiedOfTwoFiles` and `filesOfACopyWithNewTimesDoNotReplaceTheirOriginals`.

@@ -118,10 +118,9 @@ class SeveralDisksTest extends ServerFixture {
         (Files.exists(firstDisk.resolve(relativePath)) ? firstDisk : secondDisk)
             .resolve(relativePath);
     Files.copy(intact, stale);
-    Instant storedAt =
-        Files.getLastModifiedTime(server.getFile(build, "manifest.json")).toInstant();
-    Files.setLastModifiedTime(stale, FileTime.from(storedAt.plusMillis(1)));
-    Files.setLastModifiedTime(intact, FileTime.from(storedAt.plusMillis(2)));
+    Instant now = Instant.now();
+    Files.setLastModifiedTime(stale, FileTime.from(now.plusMillis(1)));
+    Files.setLastModifiedTime(intact, FileTime.from(now.plusMillis(2)));
 
     server.start();
 
@@ -129,6 +128,31 @@ class SeveralDisksTest extends ServerFixture {
     assertThat(intact).exists();
     server.waitUntilReady(build);
     assertThat(blobStore.requestOffsets).hasSize(6);
+  }
+
+  @Test
+  void filesOfACopyWithNewTimesDoNotReplaceTheirOriginals() throws Exception {
+    server.stop();
+    Path copy = directory.resolve("disk-3");
+    // File times have the resolution of the kernel's tick.
+    Thread.sleep(50);
+    assertThat(
+            new ProcessBuilder("cp", "-R", firstDisk.toString(), copy.toString()).start().waitFor())
+        .isZero();
+    try (Stream<Path> paths = Files.walk(firstDisk.resolve("tables"))) {
+      FileTime copiedAt = Files.getLastModifiedTime(copy.resolve("identity.json"));
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        // A download within one tick of the disk's initialization would look like a copy.
+        Files.setLastModifiedTime(file, FileTime.fromMillis(copiedAt.toMillis() - 20));
+      }
+    }
+    server.overrideSetting("server.disks=[" + firstDisk + ", " + secondDisk + ", " + copy + "]");
+
+    server.start();
+
+    waitUntil(
+        () -> assertThat(countPartitionFiles(firstDisk) + countPartitionFiles(copy)).isEqualTo(3));
+    assertThat(countPartitionFiles(firstDisk)).isEqualTo(3);
   }
 
   @Test

@@ -241,6 +241,12 @@ public final class Volume implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@code timeMillis} precedes this disk's identity, as a copied file's does. */
+  public boolean isBeforeInitialization(long timeMillis) {
+    Mount current = mount;
+    return current != null && timeMillis <= current.birthMillis();
+  }
+
   /** Returns a key of the file system, which is equal for all of its bind mounts. */
   @Nullable Object findDevice() {
     Mount current = mount;

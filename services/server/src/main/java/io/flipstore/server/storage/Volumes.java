@@ -218,13 +218,12 @@ public final class Volumes implements AutoCloseable {
 
   /**
    * Returns each target's free space less its reserve. Of targets that share a file system, the
-   * first has it all. There are none while the data directory cannot store a new build's manifest.
+   * first has it all. There are none while the data directory is not healthy.
    */
   private Map<Volume, Long> measureUnreservedBytes(long usedBytes) {
     Set<@Nullable Object> devices = new HashSet<>();
     Map<Volume, Long> bytesByVolume = new HashMap<>();
-    boolean canStoreManifest = getPrimary().isHealthy() && !blocksOtherDisks(usedBytes);
-    for (Volume volume : canStoreManifest ? findTargets() : List.<Volume>of()) {
+    for (Volume volume : getPrimary().isHealthy() ? findTargets() : List.<Volume>of()) {
       bytesByVolume.put(
           volume,
           devices.add(volume.findDevice())

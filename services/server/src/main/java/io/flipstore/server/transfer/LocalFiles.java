@@ -119,7 +119,10 @@ final class LocalFiles {
     OpenPartition redundant = file;
     // The earlier file may be a corrupt one that a read-only disk could not delete.
     if (verifiedAtMillis != LocalBuild.NEVER_VERIFIED
-        && (isSameFile || !held.isVerified() || verifiedAtMillis > held.verifiedAtMillis())) {
+        && (isSameFile
+            || !held.isVerified()
+            || getTrustedMillis(file, verifiedAtMillis)
+                > getTrustedMillis(held.file(), held.verifiedAtMillis()))) {
       redundant = held.file();
       build.removeFile(redundant);
       build.putFile(file, verifiedAtMillis);
@@ -129,6 +132,13 @@ final class LocalFiles {
     } else {
       scheduleDeletion(build, redundant);
     }
+  }
+
+  /** The time of a file that was copied to its disk shows no verification there. */
+  private long getTrustedMillis(OpenPartition file, long verifiedAtMillis) {
+    return volumes.getVolume(file).isBeforeInitialization(verifiedAtMillis)
+        ? LocalBuild.NEVER_VERIFIED
+        : verifiedAtMillis;
   }
 
   /** Keeps a file that could not be read or opened, for the {@link RereadScheduler}. */

@@ -78,18 +78,17 @@ class VolumesTest {
   }
 
   @Test
-  void noSpaceCountsWhileTheDataDirectoryIsFull() throws Exception {
+  void fullDataDirectoryIsReportedAndLeavesSpaceForRepairs() throws Exception {
     Path system = mountFileSystem("system", "-t", "tmpfs", "-osize=" + FILE_SYSTEM_BYTES, "tmpfs");
     Path filler = system.resolve("filler");
     Inventory inventory = new Inventory(Map.of(), 0, Map.of(), false);
 
     try (Volumes volumes = openVolumes(system.resolve("data"), parent.resolve("disk"))) {
       assertThatIOException().isThrownBy(() -> Files.write(filler, new byte[FILE_SYSTEM_BYTES]));
-      assertThat(volumes.getFreeBytes(0)).isZero();
+      assertThat(volumes.getFreeBytes(0)).isPositive();
       assertThat(volumes.createReports(inventory).getFirst().problem()).contains("is full");
 
       Files.delete(filler);
-      assertThat(volumes.getFreeBytes(0)).isPositive();
       assertThat(volumes.createReports(inventory).getFirst().problem()).isNull();
     }
   }

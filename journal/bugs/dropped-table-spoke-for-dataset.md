@@ -7,5 +7,6 @@
 **Cause.** Each took the first table in name order.
 
 **Fix.** A target number is looked up in the named table's history, and then in the dataset's. An outcome comes from a table that has not been dropped.
+A model testing this dropped the table during the wait (`client12-2`), so a command now continues with another table that it named.
 
-**Tests.** `DatasetScenarioTest.rollbackTargetIsNotTheEqualNumberOfADroppedTableThatJoinedLater` and `DatasetCommandsTest.droppedTableDoesNotDecideTheOutcomeOfItsDataset`.
+**Tests.** `DatasetOutcomeTest`, `DatasetScenarioTest.rollbackTargetIsNotTheEqualNumberOfADroppedTableThatJoinedLater` and `DatasetCommandsTest.droppedTableDoesNotDecideTheOutcomeOfItsDataset`.

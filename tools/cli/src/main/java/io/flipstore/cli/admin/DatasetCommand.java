@@ -111,6 +111,7 @@ final class DatasetCommand {
       swap.runSwap(
           client,
           output,
+          request.builds()::containsKey,
           waiter -> waiter.waitForDecision(() -> client.requestDatasetPublish(request)));
     }
 
@@ -137,7 +138,7 @@ final class DatasetCommand {
 
     @Override
     void runCommand(CoordinatorClient client) {
-      rollback.runRollback(client, output, name);
+      rollback.runRollback(client, output, name, /* isDatasetCommand= */ true);
     }
   }
 }

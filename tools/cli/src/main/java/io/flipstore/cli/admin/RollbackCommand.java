@@ -13,6 +13,6 @@ final class RollbackCommand extends TableCommand {
 
   @Override
   void runCommand(CoordinatorClient client) {
-    rollback.runRollback(client, output, table.getName());
+    rollback.runRollback(client, output, table.getName(), /* isDatasetCommand= */ false);
   }
 }

@@ -22,9 +22,10 @@ final class RollbackOptions {
   private @Nullable Long targetVersion;
 
   /** Rolls back the table or dataset {@code name}. */
-  void runRollback(CoordinatorClient client, OutputOptions output, String name) {
+  void runRollback(
+      CoordinatorClient client, OutputOptions output, String name, boolean isDatasetCommand) {
     RollbackRequest request = new RollbackRequest(name, targetVersion, selectKey(client, name));
-    swap.runSwap(client, output, waiter -> waiter.rollBack(request));
+    swap.runSwap(client, output, _ -> isDatasetCommand, waiter -> waiter.rollBack(request));
   }
 
   /**

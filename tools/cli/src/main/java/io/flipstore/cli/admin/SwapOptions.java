@@ -10,6 +10,7 @@ import io.flipstore.cli.OutputOptions;
 import io.flipstore.cli.UsageException;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,13 +54,22 @@ final class SwapOptions {
   /** Waits until {@code request} is decided and, with {@code --wait}, until its swap is. */
   void runSwap(
       CoordinatorClient client, OutputOptions output, Function<SwapWaiter, PublishResult> request) {
+    runSwap(client, output, _ -> false, request);
+  }
+
+  /** For a command that names several tables. See {@link SwapReport#waitForOutcome}. */
+  void runSwap(
+      CoordinatorClient client,
+      OutputOptions output,
+      Predicate<String> isNamedTable,
+      Function<SwapWaiter, PublishResult> request) {
     SwapWaiter waiter = createWaiter(client);
     PublishResult result = request.apply(waiter);
     Long version = result.version();
     if (version == null || result.state() != PublishResult.State.PUBLISHED) {
       SwapReport.fromResult(result).printAndCheck(output, false);
     } else if (waitsForOutcome) {
-      SwapReport.waitForOutcome(waiter, timeout, result.table(), version)
+      SwapReport.waitForOutcome(waiter, timeout, result.table(), version, isNamedTable)
           .printAndCheck(output, false);
     } else {
       // A repeated request may name a version whose swap has ended since.

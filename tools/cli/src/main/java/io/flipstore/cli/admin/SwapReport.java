@@ -11,6 +11,7 @@ import io.flipstore.cli.EnumNames;
 import io.flipstore.cli.OutputOptions;
 import io.flipstore.protocol.BuildId;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +64,23 @@ record SwapReport(
         status.latency());
   }
 
-  /** Waits, with progress messages, until the version's outcome is decided or the timeout ends. */
+  /**
+   * Waits, with progress messages, until the version's outcome is decided or the timeout ends.
+   *
+   * @param isNamedTable selects the tables of the dataset that decide if {@code table} is dropped
+   */
   static SwapReport waitForOutcome(
-      SwapWaiter waiter, TimeoutOption timeout, String table, long version) {
-    return fromStatus(waiter.waitForOutcome(table, version, timeout::printSwapProgress));
+      SwapWaiter waiter,
+      TimeoutOption timeout,
+      String table,
+      long version,
+      Predicate<String> isNamedTable) {
+    VersionStatus status = waiter.waitForOutcome(table, version, timeout::printSwapProgress);
+    return status.datasetBuilds().keySet().stream()
+        .filter(other -> !status.datasetBuilds().containsKey(table) && isNamedTable.test(other))
+        .findFirst()
+        .map(other -> waitForOutcome(waiter, timeout, other, status.version(), isNamedTable))
+        .orElseGet(() -> fromStatus(status));
   }
 
   /** Prints the report, and throws unless the swap succeeded or is allowed to be pending. */

@@ -26,7 +26,11 @@ final class WaitCommand extends TableOrDatasetCommand {
   void runCommand(CoordinatorClient client) {
     VersionStatus awaited = findVersion(client);
     SwapReport.waitForOutcome(
-            timeout.createWaiter(client), timeout, awaited.table(), awaited.version())
+            timeout.createWaiter(client),
+            timeout,
+            awaited.table(),
+            awaited.version(),
+            _ -> name.equals(awaited.dataset()))
         .printAndCheck(output, false);
   }
 

@@ -5,47 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.admin.AdminException;
-import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.IdempotencyKey;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.status.PublishResult;
-import io.flipstore.cli.Main;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.UnrecordedRollback;
-import io.flipstore.runtime.Configuration;
-import io.flipstore.runtime.auth.TokenStore;
-import io.flipstore.runtime.http.HttpService;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands against a mock leader that has only the routes of release 0.2.0 or 0.3.0. */
-class EarlierLeaderTest {
+class EarlierLeaderTest extends MockLeaderFixture {
   private static final String TABLE_PATH = CoordinatorApi.TABLES_PATH + "scores";
   private static final BuildId BUILD_ID = new BuildId(1);
 
-  @AutoClose private final TokenStore tokens = TokenStore.open(Configuration.createEmpty());
-
-  @AutoClose
-  private final HttpService leader =
-      new HttpService(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, tokens);
-
   private final List<ObjectNode> unstageRequests = new CopyOnWriteArrayList<>();
-  private final StringWriter stderr = new StringWriter();
-  @TempDir private Path directory;
 
   EarlierLeaderTest() throws IOException {}
 
@@ -143,23 +122,5 @@ class EarlierLeaderTest {
           throw new AdminException(AdminException.Code.NOT_FOUND, "Unknown dataset")
               .toHttpException();
         });
-  }
-
-  private int runCommand(String command) throws IOException {
-    leader.addRoute(
-        "GET",
-        CoordinatorApi.COORDINATOR_PATH,
-        exchange -> exchange.sendJson(200, Map.of("role", CoordinatorRole.LEADER)));
-    leader.start();
-    Path configFile =
-        Files.writeString(
-            directory.resolve("client.yaml"),
-            "coordinators: [{id: leader, address: '127.0.0.1:%d'}]\n"
-                .formatted(leader.getAddress().getPort()));
-    String[] arguments = (command + " --config=" + configFile).split(" ", -1);
-    return Main.createCommandLine(arguments)
-        .setOut(new PrintWriter(new StringWriter()))
-        .setErr(new PrintWriter(stderr))
-        .execute(arguments);
   }
 }

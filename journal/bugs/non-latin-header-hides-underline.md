@@ -1,6 +1,6 @@
 # A non-Latin header hid a SQL client's underline
 
-**Found by.** A model testing the builders, as a lead that it had no time for.
+**Found by.** A model testing the builders, as a lead, and then another (`builders11-11`).
 
 **Symptom.** Below a Persian, Thai, Chinese or Russian name, the row of dashes was stored as a key.
 

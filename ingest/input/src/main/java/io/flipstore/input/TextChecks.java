@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,10 +54,12 @@ public final class TextChecks {
    * Fails if a JSON value follows another on its line or, if {@code isOneDocument}, anywhere. The
    * check ends at a syntax error, which the other parser reports or is told to accept.
    */
-  public static void checkJsonValues(StreamedFile file, Charset encoding, boolean isOneDocument)
+  public static JsonColumnSummary checkJsonValues(StreamedFile file, Charset encoding, boolean isOneDocument)
       throws IOException {
     JsonFactoryBuilder factory = new JsonFactoryBuilder();
     Stream.of(JsonReadFeature.values()).forEach(factory::enable);
+    factory.streamReadConstraints(StreamReadConstraints.builder().maxStringLength(MAX_ROW_LENGTH).build());
+    JsonColumnSummary summary = new JsonColumnSummary(file.name());
     try (FileContent content = new FileContent(file);
         JsonParser parser = factory.build().createParser(openText(content, encoding))) {
       int previousLine = 0;
@@ -72,12 +75,13 @@ public final class TextChecks {
                       ? "in the file; for JSON Lines, omit the option multiLine"
                       : "on the line"));
         }
-        parser.skipChildren();
+        summary.addRows(parser);
         previousLine = parser.currentLocation().getLineNr();
       }
     } catch (JsonProcessingException e) {
-      return;
+      return summary;
     }
+    return summary;
   }
 
   /** Opens the decompressed text of a file that has passed {@link #checkText}. */

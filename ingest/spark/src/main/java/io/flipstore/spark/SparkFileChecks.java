@@ -2,6 +2,7 @@ package io.flipstore.spark;
 
 import io.flipstore.input.FileCalendar;
 import io.flipstore.input.InputException;
+import io.flipstore.input.JsonColumnSummary;
 import io.flipstore.input.TextChecks;
 import io.flipstore.input.row.Header;
 import java.io.IOException;
@@ -117,14 +118,14 @@ final class SparkFileChecks {
    *
    * @param readerOptions the options of Spark's reader, whose keys ignore case
    */
-  static void checkText(
+  static List<JsonColumnSummary> checkText(
       SparkSession session, SparkListing listing, String format, Map<String, String> readerOptions)
       throws IOException {
     TextOptions options = new TextOptions(format.equals("csv"), readerOptions);
     CsvQuoteCheck quoteCheck = new CsvQuoteCheck(readerOptions);
     String encodingName = options.getEncoding().name();
     boolean isOneDocument = options.isEnabled("multiLine");
-    mapFiles(
+    return mapFiles(
         session,
         List.copyOf(listing.createStreamedFiles().keySet()),
         file -> {
@@ -132,9 +133,9 @@ final class SparkFileChecks {
           if (format.equals("csv")) {
             quoteCheck.checkFile(file, Charset.forName(encodingName));
           } else if (format.equals("json")) {
-            TextChecks.checkJsonValues(file, Charset.forName(encodingName), isOneDocument);
+            return TextChecks.checkJsonValues(file, Charset.forName(encodingName), isOneDocument);
           }
-          return true;
+          return new JsonColumnSummary(file.name());
         });
   }
 

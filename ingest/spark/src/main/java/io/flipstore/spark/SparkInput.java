@@ -4,6 +4,7 @@ import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.JsonColumnSummary;
 import io.flipstore.input.StreamedInput;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.directory.PartitionTypes;
@@ -83,6 +84,7 @@ final class SparkInput {
   private final SparkListing listing;
   private final SparkFileChecks.Schemas schemas;
   private final Map<List<String>, HadoopFile> filesByColumnNames;
+  private List<JsonColumnSummary> jsonSummaries = List.of();
 
   /** Lists {@code inputs}, whose format must be a {@link #isFileFormat file format}. */
   SparkInput(
@@ -143,9 +145,7 @@ final class SparkInput {
       return new Selected(input.getSelection(), records);
     }
     RecordTotals expected = records.validateRows(0).totals();
-    if (format.equals("csv")) {
-      prepareSparkParser();
-    }
+    prepareSparkParser();
     Selected converted = selectRows(keyColumn, valueColumns);
     if (!converted.records().validateRows(0).totals().hasSameKeys(expected)) {
       throw new InputException(
@@ -158,7 +158,7 @@ final class SparkInput {
 
   /** Refuses text that Spark's parser would misread, and makes it keep quoted line endings. */
   private void prepareSparkParser() throws IOException {
-    SparkFileChecks.checkText(session, listing, format, createReaderOptions());
+    jsonSummaries = SparkFileChecks.checkText(session, listing, format, createReaderOptions());
     if (format.equals("csv")) {
       SparkFileChecks.findLineSeparator(session, listing, createReaderOptions())
           .ifPresent(separator -> options.put("lineSep", separator));
@@ -303,6 +303,12 @@ final class SparkInput {
     ColumnSelection selection =
         sortDefaultValues(
             ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest));
+    for (JsonColumnSummary summary : jsonSummaries) {
+      summary.checkStrings(selection);
+      if (selection.valueRule() == ColumnSelection.ValueRule.ALL_OTHERS && !Boolean.parseBoolean(options.get("dropFieldIfAllNull"))) {
+        summary.checkNoneDropped(header);
+      }
+    }
     List<String> addedColumns = new ArrayList<>(listing.findDirectoryColumns());
     if (selection.valueRule() == ColumnSelection.ValueRule.REQUESTED) {
       checkInputDirectoryColumns(selection.valueColumns());

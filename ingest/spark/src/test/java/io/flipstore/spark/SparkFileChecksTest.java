@@ -383,6 +383,34 @@ class SparkFileChecksTest {
         .contains("LEGACY");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"multiLine", "primitivesAsString"})
+  void refusesJsonColumnThatSparkWouldDrop(String option) throws IOException {
+    Map<String, String> options = Map.of(option, "true");
+    writeFile("a.json", "{\"key\":\"a\",\"tags\":{},\"x\":\"1\"}");
+    assertThatThrownBy(() -> readRecords(SESSION, "json", options, directory.toString(), "key"))
+        .hasMessageContainingAll("'tags'", "empty objects");
+
+    writeFile("b.json", "{\"key\":\"b\",\"tags\":{\"y\":\"2\"},\"x\":\"1\"}");
+    assertThat(readRecords(SESSION, "json", options, directory.toString(), "key")).hasSize(2);
+  }
+
+  @Test
+  void refusesUnpairedSurrogateOnlyInSelectedJsonColumn() throws IOException {
+    Map<String, String> options = Map.of("multiLine", "true");
+    writeFile(
+        "a.json",
+        """
+        [{"key": "a", "value": "\\ud83d\\ude00", "empty": {}, "other": {"key": ["\\ud83d"]}}]
+        """);
+    assertThat(readRecords(SESSION, "json", options, directory.toString(), "key"))
+        .containsExactly("a=\ud83d\ude00");
+
+    writeFile("b.json", "{\"key\":\"b\\ud83d\",\"value\":\"1\"}");
+    assertThatThrownBy(() -> readRecords(SESSION, "json", options, directory.toString(), "key"))
+        .hasMessageContainingAll("b.json", "'key'", "unpaired surrogate");
+  }
+
   @Test
   void refusesMissingAlternativeOfGlob() throws IOException {
     writeFile("day=1/a.csv", "key\na\n");

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 
 /** Reads one JSON object per line. The columns are the members that occur in the first lines. */
 final class JsonLinesDecoder extends TextDecoder {
@@ -19,6 +20,7 @@ final class JsonLinesDecoder extends TextDecoder {
 
   private final Header header;
   private final Map<Integer, ColumnType> typesByColumn = new ConcurrentHashMap<>();
+  private final ConcurrentMap<Integer, String> lateNamesByColumn = new ConcurrentHashMap<>();
 
   JsonLinesDecoder(FileContent content, InputSettings settings, BufferPool buffers)
       throws IOException {
@@ -47,7 +49,7 @@ final class JsonLinesDecoder extends TextDecoder {
 
   @Override
   void parseSplit(TextSplit split, RowOutput output) throws IOException {
-    JsonLinesParser parser = new JsonLinesParser(split, output, header.getColumnNames().size());
+    JsonLinesParser parser = new JsonLinesParser(split, output, header.getColumnNames().size(), lateNamesByColumn);
     parser.parseLines();
     parser.forEachType((column, type) ->
         typesByColumn.merge(

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +48,19 @@ final class JsonLinesParser {
   private final Map<String, Integer> lateColumnsByName =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  private final int headerColumnCount;
+  private final ConcurrentMap<Integer, String> lateNamesByColumn;
   private final JsonValueReader[] valueReaders;
   private final long[] lastLineByColumn;
   private int parserStart;
 
-  /** The first {@code headerColumnCount} columns occur in the first lines of the file. */
-  JsonLinesParser(TextSplit split, RowOutput output, int headerColumnCount) {
+  /**
+   * @param headerColumnCount the number of columns that occur in the first lines of the file
+   * @param lateNamesByColumn the first name of each other column, shared by the splits of the file
+   */
+  JsonLinesParser(TextSplit split, RowOutput output, int headerColumnCount, ConcurrentMap<Integer, String> lateNamesByColumn) {
+    this.headerColumnCount = headerColumnCount;
+    this.lateNamesByColumn = lateNamesByColumn;
     this.split = split;
     this.output = output;
     text = split.text();
@@ -196,6 +204,13 @@ final class JsonLinesParser {
       return column == null && mapping.isExhaustive() && !ColumnSelection.isMetadataColumn(name)
           ? ColumnSelection.describeExtraColumn(name)
           : null;
+    }
+    if (column >= headerColumnCount) {
+      String firstName = lateNamesByColumn.computeIfAbsent(column, unused -> name);
+      if (!firstName.equals(name)) {
+        return "members " + Header.quoteName(firstName) + " and " + Header.quoteName(name)
+            + " differ only in letter case; move a row with the selected one to the start of the file";
+      }
     }
     if (lastLineByColumn[column] == line) {
       return "column " + Header.quoteName(name) + " appears twice";

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JsonLinesDecoderTest {
   @TempDir Path directory;
@@ -55,6 +56,23 @@ class JsonLinesDecoderTest {
 
     assertThat(readPairs(directory)).contains("a=1", "c=2");
     assertThat(readPairs(directory, selectColumns("key", "VALUE"))).contains("a=1", "c=2");
+  }
+
+  @Test
+  void refusesLateMemberWithTwoSpellings() throws Exception {
+    String filler = "{\"key\":\"a\"}\n".repeat(2000);
+    Path file =
+        writeLines(filler + "{\"key\":\"c\",\"e\":1}\n" + filler + "{\"key\":\"d\",\"E\":2}\n");
+
+    assertRefused(file, selectColumns("key", "e"), "differ only in letter case");
+  }
+
+  @Test
+  @ExpectedToFail("A split cannot know whether another split has the exact name")
+  void exactNameSelectsOneOfTwoLateMembers() throws Exception {
+    Path file = writeLines("{\"key\":\"a\"}\n".repeat(2000) + "{\"key\":\"c\",\"e\":1,\"E\":2}\n");
+
+    assertThat(readPairs(file, selectColumns("key", "e"))).contains("c=1");
   }
 
   @Test

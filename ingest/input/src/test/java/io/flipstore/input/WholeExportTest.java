@@ -273,7 +273,9 @@ class WholeExportTest {
         "users_20270108_%06d.csv",
         "users_20270108_031500_%02d.csv",
         "20270108_users_%02d.csv",
-        "users_by_hour_%02d.csv"
+        "users_by_hour_%02d.csv",
+        "users_20270108_%d000.csv",
+        "users_20270108_%d0000.csv"
       })
   void refusesStalePartAfterPrefixWithDigits(String nameFormat) throws IOException {
     createFiles(today, "a/" + nameFormat.formatted(0), "a/" + nameFormat.formatted(1));
@@ -310,6 +312,15 @@ class WholeExportTest {
     createFiles(yesterday, "a/" + nameFormat.formatted(1));
 
     assertFileCount("a", 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "0, 50000", "000000, 500000", "0000, 0075"})
+  void refusesStalePartWithRowOffsetAfterDate(String first, String second) throws IOException {
+    createFiles(today, "a/users_20270108_" + first + ".csv");
+    createFiles(yesterday, "a/users_20270108_" + second + ".csv");
+
+    assertRefused("a", "and all later parts");
   }
 
   @Test

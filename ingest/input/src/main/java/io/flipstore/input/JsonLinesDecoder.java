@@ -49,7 +49,8 @@ final class JsonLinesDecoder extends TextDecoder {
 
   @Override
   void parseSplit(TextSplit split, RowOutput output) throws IOException {
-    JsonLinesParser parser = new JsonLinesParser(split, output, header.getColumnNames().size(), lateNamesByColumn);
+    JsonLinesParser parser =
+        new JsonLinesParser(split, output, header.getColumnNames().size(), lateNamesByColumn);
     parser.parseLines();
     parser.forEachType((column, type) ->
         typesByColumn.merge(

@@ -58,7 +58,11 @@ final class JsonLinesParser {
    * @param headerColumnCount the number of columns that occur in the first lines of the file
    * @param lateNamesByColumn the first name of each other column, shared by the splits of the file
    */
-  JsonLinesParser(TextSplit split, RowOutput output, int headerColumnCount, ConcurrentMap<Integer, String> lateNamesByColumn) {
+  JsonLinesParser(
+      TextSplit split,
+      RowOutput output,
+      int headerColumnCount,
+      ConcurrentMap<Integer, String> lateNamesByColumn) {
     this.headerColumnCount = headerColumnCount;
     this.lateNamesByColumn = lateNamesByColumn;
     this.split = split;
@@ -208,7 +212,10 @@ final class JsonLinesParser {
     if (column >= headerColumnCount) {
       String firstName = lateNamesByColumn.computeIfAbsent(column, unused -> name);
       if (!firstName.equals(name)) {
-        return "members " + Header.quoteName(firstName) + " and " + Header.quoteName(name)
+        return "members "
+            + Header.quoteName(firstName)
+            + " and "
+            + Header.quoteName(name)
             + " differ only in letter case; move a row with the selected one to the start of the file";
       }
     }

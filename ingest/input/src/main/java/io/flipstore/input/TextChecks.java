@@ -54,11 +54,12 @@ public final class TextChecks {
    * Fails if a JSON value follows another on its line or, if {@code isOneDocument}, anywhere. The
    * check ends at a syntax error, which the other parser reports or is told to accept.
    */
-  public static JsonColumnSummary checkJsonValues(StreamedFile file, Charset encoding, boolean isOneDocument)
-      throws IOException {
+  public static JsonColumnSummary checkJsonValues(
+      StreamedFile file, Charset encoding, boolean isOneDocument) throws IOException {
     JsonFactoryBuilder factory = new JsonFactoryBuilder();
     Stream.of(JsonReadFeature.values()).forEach(factory::enable);
-    factory.streamReadConstraints(StreamReadConstraints.builder().maxStringLength(MAX_ROW_LENGTH).build());
+    factory.streamReadConstraints(
+        StreamReadConstraints.builder().maxStringLength(MAX_ROW_LENGTH).build());
     JsonColumnSummary summary = new JsonColumnSummary(file.name());
     try (FileContent content = new FileContent(file);
         JsonParser parser = factory.build().createParser(openText(content, encoding))) {

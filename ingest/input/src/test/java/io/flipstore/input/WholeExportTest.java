@@ -72,7 +72,6 @@ class WholeExportTest {
   @ParameterizedTest
   @CsvSource({
     "a, a/part-%05d-of-00004",
-    "a, a/day=1/users-%05d-of-00004.csv",
     "day=1, day=1/users-%05d-of-00004.csv",
     "a, a/users-%04d-of-0004.csv"
   })
@@ -85,6 +84,15 @@ class WholeExportTest {
 
     createFiles(today, nameFormat.formatted(2));
     assertFileCount(input, 4);
+  }
+
+  @Test
+  void countedSeriesInPartitionBelowInputNeedsAllPartsOrMarker() throws IOException {
+    createFiles(today, "a/day=1/part-00000-of-00002.csv", "a/day=2/part-00001-of-00002.csv");
+    assertRefused("a", "create or touch");
+
+    createFiles(today, "a/_SUCCESS");
+    assertFileCount("a", 2);
   }
 
   @Test

@@ -305,7 +305,8 @@ final class SparkInput {
             ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest));
     for (JsonColumnSummary summary : jsonSummaries) {
       summary.checkStrings(selection);
-      if (selection.valueRule() == ColumnSelection.ValueRule.ALL_OTHERS && !Boolean.parseBoolean(options.get("dropFieldIfAllNull"))) {
+      if (selection.valueRule() == ColumnSelection.ValueRule.ALL_OTHERS
+          && !Boolean.parseBoolean(options.get("dropFieldIfAllNull"))) {
         summary.checkNoneDropped(header);
       }
     }

@@ -143,12 +143,14 @@ final class PartNumberChecks {
               && !hasCommittedSeries
               && !isMuchOlder(successTime.get(), writeTimes.first())
               && SPARK_NAME.matcher(firstName).matches();
-      boolean hasExactCount =
+      boolean hasCount =
           COUNTED_SUFFIX.matcher(first.suffix()).matches()
               && !WINDOW_NAME.matcher(firstName).find();
       // A task writes only to the partitions for which it has rows.
-      if (hasExactCount
-          || (!isCommitted(series) && !isCopy && !PARTITION_DIRECTORY.matcher(directory).find())) {
+      boolean isPartition = PARTITION_DIRECTORY.matcher(directory).find();
+      boolean isBelowInput = directory.length() > input.length() + 1;
+      boolean hasExactCount = hasCount && !(isPartition && isBelowInput);
+      if (hasExactCount || (!isCommitted(series) && !isCopy && (hasCount || !isPartition))) {
         checkNoGap(series, hasExactCount);
       }
     }

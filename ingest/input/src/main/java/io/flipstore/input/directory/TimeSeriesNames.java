@@ -30,7 +30,8 @@ final class TimeSeriesNames {
       Pattern.compile("(?i)(hour|.*" + DATE + ".*(?<![a-z])(h|hr|hour))[-_=]?");
   private static final Pattern DATE_PREFIX = Pattern.compile("(?i).*" + DATE + "[-_.:= ]*t?");
   private static final Pattern EXTENSIONS = Pattern.compile("(\\.\\w+)*");
-  private static final Pattern ROUND_TIME = Pattern.compile("[0-5][05]|([01]\\d|2[0-3])[0-5][05]([0-5][05])?");
+  private static final Pattern ROUND_TIME =
+      Pattern.compile("[0-5][05]|([01]\\d|2[0-3])[0-5][05]([0-5][05])?");
   private static final Pattern ROUND_OFFSET = Pattern.compile("\\d000");
   private static final int LAST_HOUR = 23;
 
@@ -52,14 +53,18 @@ final class TimeSeriesNames {
                 || (firstName.equals(prefix + "00" + suffix)
                     && DATE_PREFIX.matcher(prefix).matches()));
     int digitCount = firstName.length() - prefix.length() - suffix.length();
-    return hasHours || (CONTAINED_DATE.matcher(prefix).find() && hasRoundTimes(numbers, digitCount));
+    return hasHours
+        || (CONTAINED_DATE.matcher(prefix).find() && hasRoundTimes(numbers, digitCount));
   }
 
   /** The times 0000, 0015 and 0100 are neither consecutive parts nor offsets such as 1000. */
   private static boolean hasRoundTimes(SortedSet<Long> numbers, int digitCount) {
     List<String> texts =
-        numbers.stream().map(number -> String.format(Locale.ROOT, "%0" + digitCount + "d", number)).toList();
-    return texts.stream().allMatch(text -> text.length() == digitCount && ROUND_TIME.matcher(text).matches())
+        numbers.stream()
+            .map(number -> String.format(Locale.ROOT, "%0" + digitCount + "d", number))
+            .toList();
+    return texts.stream()
+            .allMatch(text -> text.length() == digitCount && ROUND_TIME.matcher(text).matches())
         && !texts.stream().allMatch(ROUND_OFFSET.asMatchPredicate());
   }
 

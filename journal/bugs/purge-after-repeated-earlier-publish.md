@@ -11,4 +11,6 @@ An order of idempotency keys was ruled out: a command that is run again has a ne
 
 **Cost.** An operator who deliberately publishes an earlier build after a failure needs `purge --force`. A leader of release 0.3.0 erases the order.
 
+A model testing this fix found that a rejection of the earlier build during the later swap hid that swap's failure. The later of the two now counts.
+
 **Test.** `PublishOrderScenarioTest`.

@@ -8,4 +8,6 @@
 
 **Fix and cost.** The table's routing has an optional flag while a retry waits (`TableRouting.HAS_WAITING_RETRY`). The restore then resumes the cancelled version, with its checks and its key.
 
+A model testing this fix found that it also spared a version that the same rollback had left after a failed canary check. Such a version is marked as rolled back again.
+
 **Test.** `OldDiskRestoreScenarioTest.swapWhoseRetryTheBucketLacksIsResumed`.

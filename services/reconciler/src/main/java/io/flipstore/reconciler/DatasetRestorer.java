@@ -100,11 +100,12 @@ final class DatasetRestorer {
   /** Marks the versions that {@code rollback} left, if it is newer than the bucket's history. */
   private void replayRollback(WitnessedVersion rollback) {
     VersionKind kind = rollback.findKind();
-    if (kind == null && repeatsVersionOfHistory(rollback)) {
+    // A rollback before a retry spares the cancelled version, but not one that failed its check.
+    if (rollback.isProvisionalRollback() || (kind == null && repeatsVersionOfHistory(rollback))) {
       kind = VersionKind.AUTOMATIC_ROLLBACK;
     }
     if (rollback.isInHistory()
-        || rollback.isProvisionalRollback()
+        || (rollback.isProvisionalRollback() && rollback.isIssuedFromOldState())
         || (kind != VersionKind.ROLLBACK && kind != VersionKind.AUTOMATIC_ROLLBACK)) {
       return;
     }

@@ -113,7 +113,7 @@ final class WitnessedVersion {
   }
 
   /** Returns whether a leader with an old disk issued it, unaware of the bucket's history. */
-  private boolean isIssuedFromOldState() {
+  boolean isIssuedFromOldState() {
     return stored == null
         && tables.stream().noneMatch(table -> table.hasPublishRecord(number))
         && tables.stream()

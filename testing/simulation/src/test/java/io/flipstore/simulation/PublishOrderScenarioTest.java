@@ -92,6 +92,19 @@ class PublishOrderScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void rejectionDuringALaterSwapDoesNotHideItsFailure() {
+    BuildDescription earlier = createSmallBuild();
+    recordSlowCheck(earlier);
+    long version = cluster.startSwap(TABLE, createCorruptBuild());
+    getReconciler().recordRejection(createRequest(earlier).toDatasetRequest(), "it is older");
+    assertOutcome(version, SwapOutcome.ROLLED_BACK);
+
+    publishUntilLive(earlier);
+
+    assertPurgeIsRefused();
+  }
+
+  @Test
   void newVersionOfTheLiveBuildKeepsARejection() {
     publishEmptyBuild();
 

@@ -112,7 +112,12 @@ public record TableRecord(
 
   /** Returns the last publish that named this table, if it failed and its build is not served. */
   public @Nullable PublishRejection findFailedPublish() {
-    PublishRejection failure = lastRejection != null ? lastRejection : findFailedSwap();
+    PublishRejection failure = lastRejection;
+    PublishRejection swap = findFailedSwap();
+    if (failure == null
+        || (swap != null && !isServed(swap.buildId()) && precedes(failure, swap.buildId()))) {
+      failure = swap;
+    }
     return failure == null || isServed(failure.buildId()) ? null : failure;
   }
 
@@ -137,6 +142,11 @@ public record TableRecord(
     return failure.reason().equals(MISSING_MANIFEST_REASON)
         || failure.reason().equals(POSSIBLE_DROP_REASON)
         || failure.reason().equals(UNRESTORED_REASON);
+  }
+
+  private boolean precedes(PublishRejection rejection, BuildId buildId) {
+    int index = requestedBuildIds.indexOf(rejection.buildId());
+    return index >= 0 && index < requestedBuildIds.indexOf(buildId) && !isSetByRestore(rejection);
   }
 
   private @Nullable PublishRejection findFailedSwap() {

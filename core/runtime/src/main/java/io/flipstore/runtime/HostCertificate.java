@@ -40,6 +40,7 @@ public final class HostCertificate implements AutoCloseable {
 
   private volatile SSLContext context;
   private volatile Instant expiry;
+  private volatile @Nullable String acceptedHost;
   private volatile TlsSettings.Contents contents;
 
   HostCertificate(TlsSettings settings) {
@@ -86,9 +87,11 @@ public final class HostCertificate implements AutoCloseable {
 
   /**
    * Throws if clients that connect to {@code host} would refuse the loaded certificate, unless it
-   * has expired. A process with an expired one is unready, and waits for the renewal.
+   * has expired. A process with an expired one is unready, and waits for a renewal that names
+   * {@code host}.
    */
   public void checkAcceptance(String host) {
+    acceptedHost = host;
     try {
       checkHandshake(context, context, host, false);
     } catch (DecoderException e) {
@@ -120,7 +123,7 @@ public final class HostCertificate implements AutoCloseable {
     TlsSettings.Contents reloadedContents = settings.readContents();
     SSLContext reloaded = settings.createSslContext();
     Instant reloadedExpiry = settings.readEarliestExpiry();
-    checkHandshake(reloaded, reloaded, null, false);
+    checkHandshake(reloaded, reloaded, acceptedHost, false);
     checkHandshake(initialContext, reloaded, null, false);
     if (reloadedExpiry.isBefore(Instant.now())) {
       throw new ConfigurationException(

@@ -65,12 +65,9 @@ public final class Server implements AutoCloseable {
   /** Starts a server. It answers lookups once the coordinators have granted it leases. */
   public static Server start(NodeContext node, String zone, ServerAddresses addresses)
       throws IOException {
+    // Heartbeats need no certificate, so an unreachable server would count as a replica.
     node.findCertificate()
-        .ifPresent(certificate -> {
-          // Heartbeats need no certificate, so an unreachable server would count as a replica.
-          certificate.checkAcceptance(addresses.advertisedHost());
-          certificate.requireHostName(addresses.advertisedHost());
-        });
+        .ifPresent(certificate -> certificate.checkAcceptance(addresses.advertisedHost()));
     Configuration configuration = node.getConfiguration();
     CoordinatorClient coordinators = CoordinatorClient.create(configuration);
     BlobStore blobStore =

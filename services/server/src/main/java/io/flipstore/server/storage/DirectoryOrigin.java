@@ -134,11 +134,10 @@ record DirectoryOrigin(
       return false;
     }
     // A copy over an existing file keeps its earlier birth time. The reported one also changes if
-    // the kernel or the JDK starts or ceases to report the modification time in its place.
+    // the kernel or the JDK starts to report the modification time in its place.
     long modifiedAtMillis =
         Files.getLastModifiedTime(DataDirectory.getIdentityFile(root)).toMillis();
-    return modifiedAtMillis != reportedBirthMillis
-        && (modifiedAtMillis != birthMillis || BirthTimes.probeSupport(root.resolve(FILE_NAME)));
+    return modifiedAtMillis != birthMillis || BirthTimes.probeSupport(root.resolve(FILE_NAME));
   }
 
   /**

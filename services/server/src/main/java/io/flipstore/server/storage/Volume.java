@@ -341,11 +341,25 @@ public final class Volume implements AutoCloseable {
     return !isPrimary() || !DirectoryLocation.locatePath(root).equals(current.location());
   }
 
+  /** Adds a marker for a replacement whose files do not show that it is a copy, or not yet. */
+  private void markReplacedDirectory() throws IOException {
+    Mount previous = mount;
+    if (previous != null && !DirectoryOrigin.isNewCopy(directory, previous.diskId())) {
+      directory
+          .getMarkers()
+          .addMarker(
+              null,
+              "Directory %s was replaced by a copy while the server ran. Erase the directory that had this path before, unless it is in service"
+                  .formatted(directory.getRoot()));
+    }
+  }
+
   private void readProbeBlock() throws IOException {
     // A copy is initialized once the original's files are out of service, so that it is scanned.
     // The process holds no lock on a copy of the data directory.
     if (mount == null
         || (!isPrimary() && getState() == DiskState.UNAVAILABLE && isReplacedByCopy())) {
+      markReplacedDirectory();
       long diskId = initializer.initializeDirectory(directory);
       Path root = directory.getRoot();
       FileStore store = Files.getFileStore(root);

@@ -140,6 +140,20 @@ class DirectoryOriginTest {
   }
 
   @Test
+  void copyOverAnOlderDirectoryIsMarkedIfItsSourceHasEqualTimes() throws Exception {
+    copyDirectory("-R", original, copy);
+    Files.setLastModifiedTime(
+        DataDirectory.getIdentityFile(copy),
+        FileTime.fromMillis(DirectoryOrigin.readBirthMillis(copy)));
+    openDirectory(copy);
+    deleteMarkers(copy);
+
+    copyDirectory("-aT", copy, original);
+
+    assertThat(openDirectory(original).getMarkers().hasMarkerForAllBuilds()).isTrue();
+  }
+
+  @Test
   void modificationTimeOfTheIdentityAddsNoMarker() throws Exception {
     Files.setLastModifiedTime(
         DataDirectory.getIdentityFile(original), FileTime.from(Instant.now().plusSeconds(60)));

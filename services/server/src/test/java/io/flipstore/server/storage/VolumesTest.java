@@ -50,6 +50,20 @@ class VolumesTest {
   }
 
   @Test
+  void diskThatIsReplacedByAnIncompleteCopyIsMarked() throws Exception {
+    Path link = createLink();
+    try (Volumes volumes = openVolumes(parent.resolve("data"), link)) {
+      Path copy = Files.createDirectory(parent.resolve("copy"));
+      DirectoryOriginTest.copyDirectory("-a", DataDirectory.getIdentityFile(link), copy);
+
+      redirectLink(link, copy);
+
+      waitUntil(volumes.getAll().getLast()::needsLoad);
+      assertThat(primary.getMarkers().hasMarkerForAllBuilds()).isTrue();
+    }
+  }
+
+  @Test
   void dataDirectoryThatIsReplacedByItsCopyIsRefusedUntilItReturns() throws Exception {
     Path link = createLink();
     try (Volumes volumes = openVolumes(link, parent.resolve("disk"))) {

@@ -138,6 +138,34 @@ class CertificateChecksTest {
   }
 
   @Test
+  void expiredCertificateIsReplacedOnlyByOneForItsHost() throws Exception {
+    CertificateAuthority authority = new CertificateAuthority(directory);
+    authority.createIfMissing();
+    KeyPair keys = generateKeys();
+    Files.writeString(directory.resolve("host.pem"), createPem("host", keys, "host", keys, -1));
+    try (PemWriter writer =
+        new PemWriter(Files.newBufferedWriter(directory.resolve("host-key.pem")))) {
+      writer.writeObject(new PemObject("PRIVATE KEY", keys.getPrivate().getEncoded()));
+    }
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            "tls: {ca_file: ca.pem, certificate_file: host.pem, key_file: host-key.pem}");
+    try (NodeContext node = new NodeContext("node", directory, Configuration.load(file), false)) {
+      HostCertificate certificate = node.findCertificate().orElseThrow();
+      certificate.checkAcceptance(HOST);
+      Semaphore reloads = new Semaphore(0);
+      certificate.addReloadListener(reloads::release);
+
+      authority.issueCertificate("other.example.test", true, directory);
+      assertThat(reloads.tryAcquire(3, TimeUnit.SECONDS)).isFalse();
+
+      authority.issueCertificate(HOST, true, directory);
+      assertThat(reloads.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
+  @Test
   void issuesUnderTheCaOfItsKey(@TempDir Path otherDirectory) throws Exception {
     CertificateAuthority authority = new CertificateAuthority(directory);
     authority.createIfMissing();

@@ -8,5 +8,6 @@
 
 **Fix.** A target number is looked up in the named table's history, and then in the dataset's. An outcome comes from a table that has not been dropped.
 A model testing this dropped the table during the wait (`client12-2`), so a command now continues with another table that it named.
+That first took a table's name for its dataset's if both were equal (`client12-4`).
 
-**Tests.** `DatasetOutcomeTest`, `DatasetScenarioTest.rollbackTargetIsNotTheEqualNumberOfADroppedTableThatJoinedLater` and `DatasetCommandsTest.droppedTableDoesNotDecideTheOutcomeOfItsDataset`.
+**Tests.** `DatasetOutcomeTest`, `DatasetCommandsTest.nameThatADatasetSharesWithADroppedTableMeansThatTable`, `DatasetScenarioTest.rollbackTargetIsNotTheEqualNumberOfADroppedTableThatJoinedLater` and `DatasetCommandsTest.droppedTableDoesNotDecideTheOutcomeOfItsDataset`.

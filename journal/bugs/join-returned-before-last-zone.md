@@ -6,6 +6,7 @@
 
 **Cause.** The wait ended once the newest version was no join and no table served a number of its own. A dropped table serves none.
 
-**Fix.** It also waits while any zone is below the number of a join.
+**Fix.** After a superseded join, it waits for the pending version, and then until most servers of each zone have its flip. The first form compared the zones' numbers,
+which a rollback raises without reaching the zone (`client12-5`).
 
-**Test.** `DatasetScenarioTest.joinOfADroppedTableWaitsForEveryZoneAlsoAfterALaterPublish`.
+**Test.** `DatasetScenarioTest.joinOfADroppedTableWaitsForEveryZoneAlsoAfterALaterVersion`.

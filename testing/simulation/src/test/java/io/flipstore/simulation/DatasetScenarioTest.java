@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DatasetScenarioTest extends ScenarioFixture {
   private static final String DATASET = "identity";
@@ -190,9 +191,11 @@ class DatasetScenarioTest extends ScenarioFixture {
         .isEqualTo(first.datasetBuilds());
   }
 
-  @Test
-  void joinOfADroppedTableWaitsForEveryZoneAlsoAfterALaterPublish() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinOfADroppedTableWaitsForEveryZoneAlsoAfterALaterVersion(boolean isRollback) {
     getReconciler().createDataset(new DatasetDefinition(DATASET, List.of(TABLE)));
+    swapTo(createSmallBuild());
     swapTo(createSmallBuild());
     cluster.waitForOutcome(OTHER, cluster.startSwap(OTHER, createSmallBuild()));
     cluster.waitForOutcome(OTHER, cluster.startSwap(OTHER, createSmallBuild()));
@@ -200,7 +203,12 @@ class DatasetScenarioTest extends ScenarioFixture {
     cluster.scheduler.runFor(20_000);
     getReconciler().dropTable(OTHER);
     createDataset();
-    waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
+    cluster.scheduler.runFor(10_000);
+    if (isRollback) {
+      rollBack(1L);
+    } else {
+      waitUntilActive("c", cluster.startSwap(TABLE, createSmallBuild()));
+    }
     cluster.scheduler.runFor(10_000);
 
     assertThat(createDataset().waitReason()).isNotNull();

@@ -3,6 +3,7 @@ package io.flipstore.reconciler.rollout;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.status.DatasetStatus;
+import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
@@ -113,9 +114,14 @@ public final class DatasetJoins {
       return null;
     }
     DatasetVersion newest = dataset.getPlacedVersions().getLast();
+    if (hasUnfinishedJoin(dataset)
+        && !newest.isPending()
+        && retirement.hasStaleZoneMajority(dataset)) {
+      return "waiting for the servers of an unreachable zone to receive the routing";
+    }
     if (newest.isPending()) {
       return newest.kind == VersionKind.JOIN
-              || hasZoneBeforeJoin(dataset)
+              || hasUnfinishedJoin(dataset)
               || dataset.getTables().stream().anyMatch(Table::isJoining)
           ? progress.describeWait(newest)
           : null;
@@ -125,14 +131,14 @@ public final class DatasetJoins {
         : "waiting for the servers to receive the routing";
   }
 
-  /** A later version can supersede a join that an unreachable zone has not flipped to. */
-  private static boolean hasZoneBeforeJoin(Dataset dataset) {
-    return dataset.getVersions().stream()
-        .filter(version -> version.kind == VersionKind.JOIN)
-        .anyMatch(join ->
-            dataset.getTables().stream()
-                .flatMap(table -> table.getActiveVersions().values().stream())
-                .anyMatch(number -> number < join.number));
+  /**
+   * Returns whether a join has been superseded, and no swap has reached every zone since. A
+   * rollback does not count, because it waits for no unreachable zone.
+   */
+  private static boolean hasUnfinishedJoin(Dataset dataset) {
+    return dataset.getVersions().reversed().stream()
+        .takeWhile(version -> version.isRollback() || !version.hasOutcome(SwapOutcome.LIVE))
+        .anyMatch(version -> version.kind == VersionKind.JOIN);
   }
 
   private static AdminException createRejection(String name, String reason) {

@@ -147,6 +147,10 @@ public final class DatasetVersion {
     return outcome == SwapOutcome.PENDING;
   }
 
+  boolean hasOutcome(SwapOutcome expected) {
+    return outcome == expected;
+  }
+
   boolean isRollback() {
     return kind == VersionKind.ROLLBACK || kind == VersionKind.AUTOMATIC_ROLLBACK;
   }

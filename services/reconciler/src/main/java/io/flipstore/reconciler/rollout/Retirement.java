@@ -72,6 +72,11 @@ public final class Retirement {
                 zone -> !newest.isActiveIn(zone) && !dataset.getActiveVersions(zone).isEmpty())) {
       return false;
     }
+    return hasStaleZoneMajority(dataset);
+  }
+
+  /** Returns whether most servers of a zone lack the last flip, and may still hold leases. */
+  boolean hasStaleZoneMajority(Dataset dataset) {
     long flipRevision = clampToTerm(dataset.lastFlipRevision);
     Predicate<Server> isStale =
         server ->

@@ -97,6 +97,18 @@ class DatasetCommandsTest {
   }
 
   @Test
+  void nameThatADatasetSharesWithADroppedTableMeansThatTable() throws Exception {
+    runCommand("dataset create shared shared remaining");
+    runCommand(
+        "dataset publish shared --wait",
+        "shared=" + buildValue("shared", "value"),
+        "remaining=" + buildValue("remaining", "value"));
+    runCommand("drop shared --yes");
+
+    assertError("wait shared", 1, "was dropped");
+  }
+
+  @Test
   void invalidRequestsGetClearErrors() throws Exception {
     runCommand("dataset create empty member");
     String buildId = buildValue("outsider", "value");

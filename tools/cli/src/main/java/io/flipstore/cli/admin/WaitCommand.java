@@ -30,7 +30,7 @@ final class WaitCommand extends TableOrDatasetCommand {
             timeout,
             awaited.table(),
             awaited.version(),
-            _ -> name.equals(awaited.dataset()))
+            _ -> !name.equals(awaited.table()))
         .printAndCheck(output, false);
   }
 

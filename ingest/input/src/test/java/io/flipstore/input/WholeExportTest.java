@@ -3,6 +3,7 @@ package io.flipstore.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,17 @@ class WholeExportTest {
     createFiles(today, "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
 
     assertPrefixRefused("a/users-", "failed or is still running");
+  }
+
+  @Test
+  void wholeSeriesOfDifferentDaysExcuseUncommittedOutput() throws IOException {
+    createFiles(yesterday, "a/users-0-00000-of-00001");
+    createFiles(today, "a/users-1-00000-of-00001", "a/.temp-beam-1/0a1b");
+    DirectoryChecks checks = new DirectoryChecks("a");
+    timesByKey.forEach((key, time) -> checks.addEntry(key.substring("a/".length()), time));
+
+    checks.checkCommittedFiles(
+        Set.of("users-0-00000-of-00001", "users-1-00000-of-00001"), Set.of());
   }
 
   @Test

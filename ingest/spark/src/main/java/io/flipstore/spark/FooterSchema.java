@@ -1,10 +1,10 @@
 package io.flipstore.spark;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
@@ -29,22 +29,32 @@ final class FooterSchema {
         && String.valueOf(metadata.getCreatedBy()).startsWith("parquet-mr");
   }
 
-  /** Returns the top-level columns that the copy lacks, or in which it has another type. */
+  /** Returns the top-level columns that only one of the schemas has, or whose types differ. */
   static Set<String> findOutdatedColumns(FileMetaData metadata) {
     String json = metadata.getKeyValueMetaData().get(METADATA_KEY);
     if (json == null || isWrittenBySpark(metadata)) {
       return Set.of();
     }
+    StructType copy;
+    try {
+      copy = (StructType) DataType.fromJson(json);
+    } catch (Exception e) { // Spark then uses the file's own schema. The exception is undeclared.
+      return Set.of();
+    }
     Map<String, String> typesByName = new HashMap<>();
-    for (StructField field : ((StructType) DataType.fromJson(json)).fields()) {
+    for (StructField field : copy.fields()) {
       typesByName.put(
           field.name(), COLLATION.matcher(field.dataType().catalogString()).replaceAll(""));
     }
     ParquetToSparkSchemaConverter converter = new ParquetToSparkSchemaConverter(SQLConf.get());
-    return metadata.getSchema().getFields().stream()
-        .filter(field -> !describeType(converter, field).equals(typesByName.get(field.getName())))
-        .map(Type::getName)
-        .collect(Collectors.toSet());
+    Set<String> names = new HashSet<>();
+    for (Type field : metadata.getSchema().getFields()) {
+      if (!describeType(converter, field).equals(typesByName.remove(field.getName()))) {
+        names.add(field.getName());
+      }
+    }
+    names.addAll(typesByName.keySet());
+    return names;
   }
 
   private static String describeType(ParquetToSparkSchemaConverter converter, Type field) {

@@ -341,7 +341,7 @@ final class SparkInput {
   /** Spark orders the columns by the sorted paths, but the first input decides. */
   private ColumnSelection sortDefaultValues(ColumnSelection selection) {
     if (selection.valueRule() != ColumnSelection.ValueRule.ALL_OTHERS
-        || filesByColumnNames.size() < 2) {
+        || filesByColumnNames.isEmpty()) {
       return selection;
     }
     Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);

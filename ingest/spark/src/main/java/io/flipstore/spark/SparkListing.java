@@ -45,7 +45,7 @@ import org.apache.spark.util.SerializableConfiguration;
 final class SparkListing {
   private static final String STREAMING_LOG = "_spark_metadata";
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[{}\\[\\]*?\\\\]");
-  private static final Pattern ALTERNATIVES = Pattern.compile("([^{}]*)\\{([^{}]*)}(.*)");
+  private static final Pattern ALTERNATIVES = Pattern.compile("([^{}]*)\\{([^{}]*)}([^{}]*)");
   private static final List<String> FILTER_OPTIONS =
       List.of("pathGlobFilter", "modifiedBefore", "modifiedAfter");
 

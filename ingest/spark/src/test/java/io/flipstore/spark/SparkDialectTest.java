@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV options and directory names that Spark's readers interpret differently from Flipstore's. */
 class SparkDialectTest {
@@ -148,6 +149,21 @@ class SparkDialectTest {
             readRecords(SESSION, "parquet", Map.of("nullValue", ""), directory.toString(), "key"))
         .containsExactlyInAnyOrder(
             "a={\"x\":1,\"year\":\"2027\"}", "b={\"x\":2,\"year\":\"NULL\"}");
+  }
+
+  @Test
+  @ExpectedToFail("Spark's parser takes a quoted LF in the header for the line ending")
+  void readsHeaderWithQuotedLineFeedAboveOtherLineEndings() throws IOException {
+    assertThat(readCsv("inferSchema=true", "key,\"price\n(EUR)\"\r\na,1.5\r\n"))
+        .containsExactly("a=1.5");
+  }
+
+  @Test
+  @ExpectedToFail("The checks of line endings are skipped with lineSep")
+  void refusesCommentThatWouldIncludeARowWithLineSeparator() {
+    assertThatThrownBy(
+            () -> readCsv("comment=# lineSep=\r\n", "key,value\r\n# note\na,1\r\nb,2\r\n"))
+        .isInstanceOf(InputException.class);
   }
 
   @Test

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Inputs in which Spark's own readers would change or omit rows without an error. */
 class SparkFileChecksTest {
@@ -419,6 +420,62 @@ class SparkFileChecksTest {
     assertThatThrownBy(() -> readCsv("day={1,2,3}")).hasMessageContaining("day=3: no file");
     assertThat(readCsv("day={1,2}")).hasSize(2);
     assertThat(readCsv("day={1,2}/*.{csv,tsv}")).hasSize(2);
+  }
+
+  @Test
+  void acceptsMissingCombinationOfAlternatives() throws IOException {
+    writeFile("2026/12/a.csv", "key\na\n");
+    writeFile("2027/01/b.csv", "key\nb\n");
+
+    assertThat(readCsv("{2026,2027}/{12,01}")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("Only a glob without wildcards has its alternatives checked")
+  void refusesMissingAlternativeBeforeWildcard() throws IOException {
+    writeFile("day=1/a.csv", "key\na\n");
+
+    assertThatThrownBy(() -> readCsv("day={1,2}/*.csv")).isInstanceOf(InputException.class);
+  }
+
+  @Test
+  @ExpectedToFail("Only a whole input is tested for a literal name")
+  void existingDirectoryBeforeWildcardIsNotGlob() throws IOException {
+    writeFile("export[1]/a.csv", "key\na\n");
+    writeFile("export1/a.csv", "key\nb\n");
+
+    assertThat(readCsv("export[1]/*.csv")).containsExactly("a=");
+  }
+
+  @Test
+  @ExpectedToFail("One rebase mode applies to all files")
+  void readsOldDatesOfBothCalendars() throws IOException {
+    writeFirstDate("a", Map.of("writer.date.proleptic", "false"));
+    writeFirstDate("b", Map.of());
+
+    assertThat(readRecords(SESSION, "parquet", Map.of(), directory.toString(), "key"))
+        .containsExactlyInAnyOrder("a=0001-01-01", "b=0000-12-30");
+  }
+
+  /**
+   * The file has the columns key, y and z, and Spark's schema in its footer has key, x, z and y.
+   */
+  @Test
+  void refusesColumnThatOnlyTheSparkSchemaHas() throws IOException {
+    String file = Path.of("src/test/resources/dropped-column.parquet").toAbsolutePath().toString();
+    SparkInput input = new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, file);
+
+    assertThatThrownBy(() -> input.selectRecords("key", List.of("x", "y")))
+        .hasMessageContainingAll("'x'", "outdated type");
+  }
+
+  @Test
+  void ignoresSparkSchemaWithUnknownType() throws IOException {
+    String file =
+        Path.of("src/test/resources/unknown-spark-type.parquet").toAbsolutePath().toString();
+
+    assertThat(readRecords(SESSION, "parquet", Map.of(), file, "key"))
+        .containsExactly("a={\"y\":3,\"z\":4}");
   }
 
   @Test

@@ -162,6 +162,7 @@ final class PartNumberChecks {
    */
   static boolean hasAllCountedParts(Set<String> names, Map<String, Instant> timesByName) {
     Map<String, Integer> missingCountsByTemplate = new HashMap<>();
+    Map<String, NavigableSet<Instant>> timesByTemplate = new HashMap<>();
     for (String name : names) {
       Matcher match = PART_NUMBER_AND_COUNT.matcher(name);
       if (!match.find()) {
@@ -171,11 +172,13 @@ final class PartNumberChecks {
       int missingCount =
           missingCountsByTemplate.getOrDefault(template, Integer.parseInt(match.group(1)));
       missingCountsByTemplate.put(template, missingCount - 1);
+      timesByTemplate
+          .computeIfAbsent(template, unused -> new TreeSet<>())
+          .add(timesByName.getOrDefault(name, Instant.MIN));
     }
-    List<Instant> times =
-        names.stream().map(name -> timesByName.getOrDefault(name, Instant.MIN)).sorted().toList();
     return !names.isEmpty()
-        && !isMuchOlder(times.get(0), times.get(times.size() - 1))
+        && timesByTemplate.values().stream()
+            .noneMatch(times -> isMuchOlder(times.first(), times.last()))
         && missingCountsByTemplate.values().stream().allMatch(count -> count == 0);
   }
 

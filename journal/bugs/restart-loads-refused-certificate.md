@@ -6,7 +6,7 @@
 
 **Cause.** Only a reload checked the certificate, and heartbeats need none.
 
-**Fix.** A server makes a handshake with itself at its start, for its advertised host, and exits if that fails. An expired certificate still only makes it unready, and its renewal must name the host too (`client12-3`). Gateways may use another CA, and a coordinator with such a certificate cannot join its ensemble, so neither is checked.
+**Fix.** A server makes a handshake with itself at its start, for its advertised host, and exits if that fails. An expired certificate still only makes it unready, and its renewal must name the host too (`client12-3`). Gateways may use another CA, so they are not checked. [Neither are coordinators](coordinator-starts-without-its-host-name.md).
 
 **Cost.** One handshake at the start. A server's own CA must be in its `tls.ca_file`, as a reload and copies between peers already required.
 

@@ -14,4 +14,4 @@ A first form waited for the dataset's last flip. That also delayed the outcome a
 
 **Tests.** `ZoneMajorityScenarioTest.publishIsNotLiveWhileNoServerKnowsOfItsFlip` and `FaultSimulationTest.rollbackAfterARestoreKeepsAVersionThatWentLiveWithoutItsServers`.
 
-**The other failing seed.** In 4,968,926 the checker was wrong. A restore lost the outcome of a cancelled version, so the checker no longer counted the deadline from its publish. It now does so as before the restore.
+**The other failing seed.** In 4,968,926 the checker was wrong. A restore lost the outcome of a cancelled version, so the checker no longer counted the deadline from its publish. It now does so as before the restore, unless that version is served again; a model reviewing the change asked for that condition.

@@ -13,8 +13,8 @@ A model testing this fix got past the wait with a rollback, an idle table of the
 Decommissioning the dead zone moved the clients without a check (`swaps12-2`), and now counts as a flip. The first form also held back forced publishes, and those of tables with too few distinct keys for any verdict (`swaps12-4`).
 
 A restore shortly after the publish repeats the version with nearly the same deadline (`swaps12-5`). P3 makes the repetition flip before the dead zone does, so no client ever reads the judged version.
-The repetition now has the baseline of the version that it repeats.
+The repetition now has the baseline of the version that it repeats. The first form also judged a repeated rollback, and so undid it (`swaps13-1`).
 
 **Cost.** That publish waits until the zone returns or the deadline passes. Its clients could not have read it earlier. A rollback does not wait. Until then, the baseline's files cannot be evicted.
 
-**Tests.** `CanaryScenarioTest.publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor`, `publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive`, `swapThatARestoreRepeatsInAZoneOutageIsJudged`, `versionIsJudgedAfterADeadZoneHasBeenDecommissioned` and `publishInAZoneOutageDoesNotWaitIfItIsForcedOrNoVerdictCanFollow`.
+**Tests.** `CanaryScenarioTest.publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor`, `publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive`, `swapThatARestoreRepeatsInAZoneOutageIsJudged`, `rollbackThatARestoreRepeatsIsNotJudged`, `versionIsJudgedAfterADeadZoneHasBeenDecommissioned` and `publishInAZoneOutageDoesNotWaitIfItIsForcedOrNoVerdictCanFollow`.

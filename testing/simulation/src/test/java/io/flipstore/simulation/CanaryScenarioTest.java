@@ -352,6 +352,22 @@ class CanaryScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void rollbackThatARestoreRepeatsIsNotJudged() {
+    BuildDescription target = createBadBuild();
+    swapTo(target);
+    swapTo(createSmallBuild());
+    getServersOfZone("c").forEach(SimulatedServer::killProcess);
+    checker.recordUncertainty("c", cluster.getNowMillis());
+    waitUntilActive("b", cluster.requestRollback(RollbackRequest.create(TABLE)).version());
+    cluster.scheduler.runFor(500);
+
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(35 * MINUTE_MILLIS);
+
+    assertThat(getTableStatus().versions().getLast().buildId()).isEqualTo(target.buildId());
+  }
+
+  @Test
   @ExpectedToFail("A flip would take the zone's replicas of the right build out of service")
   void rollbackDoesNotWaitForADeadZoneThatNeverHadTheCancelledVersion() {
     swapTo(createSmallBuild());

@@ -169,7 +169,10 @@ final class RollbackInvariantChecker {
   private boolean isOutOfTime(TableRecord table, List<VersionRecord> activated) {
     long servedNumber =
         activated.stream()
-            .filter(older -> !isCancelled(older) && !cancelledVersions.contains(getName(older)))
+            .filter(older ->
+                !isCancelled(older)
+                    && !(older.stage() == VersionState.REMOVED
+                        && cancelledVersions.contains(getName(older))))
             .mapToLong(RollbackInvariantChecker::getNumber)
             .findFirst()
             .orElse(0);

@@ -117,11 +117,15 @@ public final class Table {
         .orElse(null);
   }
 
-  /** Does not count an interrupted swap whose builds {@code upper} repeats after a restore. */
+  /**
+   * Does not count an interrupted publish whose builds {@code upper} repeats after a restore. A
+   * rollback counts, so that its repetition is never compared with the version that it left.
+   */
   boolean hasActivatedVersionBetween(long lowerNumber, DatasetVersion upper) {
     return versions.subMap(lowerNumber, false, upper.number, false).values().stream()
         .filter(version ->
             upper.kind != VersionKind.RESTORE
+                || version.datasetVersion.isRollback()
                 || !version.datasetVersion.getBuilds().equals(upper.getBuilds()))
         .anyMatch(version -> version.datasetVersion.wasActivated());
   }

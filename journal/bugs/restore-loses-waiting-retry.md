@@ -10,4 +10,4 @@
 
 A model testing this fix found that it also spared a version that the same rollback had left after a failed canary check. Such a version is marked as rolled back again.
 
-**Test.** `OldDiskRestoreScenarioTest.swapWhoseRetryTheBucketLacksIsResumed`.
+**Tests.** `OldDiskRestoreScenarioTest.swapWhoseRetryTheBucketLacksIsResumed` and `RestoreScenarioTest.failedCanaryCheckSurvivesARestoreWhileALaterRetryWaits`.

@@ -22,6 +22,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OldDiskRestoreScenarioTest extends ScenarioFixture {
   private static final String OTHER = "segments";
   private static final Pattern ADVISED_ROLLBACK = Pattern.compile("rollback (\\w+) --to (\\d+)");
+  private static final String DRAIN_WARNING =
+      "The last leader wrote no list of servers, as in release 0.3.0 or in a bucket outage. Apply its drains again";
 
   private ClusterState oldState;
   private long oldRevision;
@@ -142,6 +144,44 @@ class OldDiskRestoreScenarioTest extends ScenarioFixture {
     assertThat(getReconciler().getStatus().servers()).hasSize(11);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableThatTheOldLeaderDroppedIsNotServed(boolean hasNewLeader) {
+    swapTo(createSmallBuild());
+    copyDisk();
+    BuildDescription build = createSmallBuild();
+    swapTo(build);
+
+    runOldLeader();
+    getReconciler().dropTable(TABLE);
+    cluster.scheduler.runFor(5_000);
+    if (hasNewLeader) {
+      cluster.electLeader();
+      cluster.scheduler.runFor(10_000);
+    }
+    restoreCoordinators();
+
+    assertThat(getServedBuilds(TABLE)).isEmpty();
+    assertThat(cluster.restoreWarnings).singleElement().asString().contains("repeat its drop");
+    runAdvisedRollbacks();
+    assertThat(getServedBuilds(TABLE)).containsOnly(build.buildId());
+  }
+
+  @Test
+  void tableThatWasPublishedAfterADropOnTheOldDiskIsServed() {
+    swapTo(createSmallBuild());
+    getReconciler().dropTable(TABLE);
+    copyDisk();
+    BuildDescription build = createSmallBuild();
+    swapTo(build);
+
+    runOldLeader();
+    restoreCoordinators();
+
+    assertThat(getServedBuilds(TABLE)).containsOnly(build.buildId());
+    assertThat(cluster.restoreWarnings).isEmpty();
+  }
+
   @Test
   void tableThatTheOldDiskLackedIsServedWithItsInterruptedSwap() {
     copyDisk();
@@ -236,9 +276,10 @@ class OldDiskRestoreScenarioTest extends ScenarioFixture {
   private void runAdvisedRollbacks() {
     for (String warning : cluster.restoreWarnings) {
       Matcher command = ADVISED_ROLLBACK.matcher(warning);
-      if (!command.find()) {
+      if (warning.equals(DRAIN_WARNING)) {
         continue;
       }
+      assertThat(command.find()).as(warning).isTrue();
       cluster.requestRollback(
           new RollbackRequest(
               command.group(1), Long.valueOf(command.group(2)), cluster.createIdempotencyKey()));

@@ -105,6 +105,32 @@ class PublishOrderScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void forcedEarlierPublishThatSupersedesALaterSwapIsAFailureOfThatSwap() {
+    BuildDescription earlier = createSmallBuild();
+    recordSlowCheck(earlier);
+    BuildDescription later = createLargeBuild(30);
+    long version = cluster.startSwap(TABLE, later);
+
+    publishForcedUntilLive(earlier);
+
+    assertOutcome(version, SwapOutcome.SUPERSEDED);
+    assertPurgeIsRefused();
+    publishForcedUntilLive(later);
+    assertThat(getReconciler().purgeTable(TABLE, false)).contains(earlier.buildId());
+  }
+
+  @Test
+  void laterPublishThatSupersedesASwapLeavesNoFailure() {
+    BuildDescription earlier = createLargeBuild(30);
+    long version = cluster.startSwap(TABLE, earlier);
+
+    publishForcedUntilLive(createSmallBuild());
+
+    assertOutcome(version, SwapOutcome.SUPERSEDED);
+    assertThat(getReconciler().purgeTable(TABLE, false)).contains(earlier.buildId());
+  }
+
+  @Test
   void newVersionOfTheLiveBuildKeepsARejection() {
     publishEmptyBuild();
 
@@ -169,6 +195,12 @@ class PublishOrderScenarioTest extends ScenarioFixture {
 
   private void publishUntilLive(BuildDescription build) {
     assertOutcome(cluster.publishBuild(createRequest(build)).version(), SwapOutcome.LIVE);
+  }
+
+  private void publishForcedUntilLive(BuildDescription build) {
+    PublishRequest request =
+        new PublishRequest(TABLE, build.buildId(), true, cluster.createIdempotencyKey(), null);
+    assertOutcome(cluster.publishBuild(request).version(), SwapOutcome.LIVE);
   }
 
   /** Uses the key of {@link #requestPublish}. */

@@ -342,6 +342,32 @@ class RestoreScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void failedCanaryCheckSurvivesARestoreWhileALaterRetryWaits() {
+    swapToBuilds(1);
+    BuildDescription bad = createSmallBuild();
+    BuildDescription later = createLargeBuild(300);
+    cluster.scheduler.runFor(1_000);
+    killZone("c");
+    cluster.startSwap(TABLE, bad);
+    waitUntilActive("b", 2);
+    cluster.startSwap(TABLE, later);
+    cluster.scheduler.runFor(1_000);
+    cluster.blobStore.isDown = true;
+    startTraffic(bad.buildId());
+    assertOutcome(2, SwapOutcome.ROLLED_BACK);
+    getServersOfZone("c").forEach(SimulatedServer::startProcess);
+    assertOutcome(4, SwapOutcome.LIVE);
+    cluster.scheduler.runFor(5_000);
+    TableRouting routed = cluster.committedRouting.tables().get(TABLE);
+    assertThat(routed.fields().getValue(TableRouting.HAS_WAITING_RETRY)).isTrue();
+
+    cluster.blobStore.isDown = false;
+    restoreAndWait();
+
+    assertOutcome(2, SwapOutcome.ROLLED_BACK);
+  }
+
+  @Test
   void restoredNumberExceedsThatOfALostRollbackAfterAGap() {
     swapToBuilds(2);
     cluster.blobStore.isDown = true;
@@ -579,6 +605,9 @@ class RestoreScenarioTest extends ScenarioFixture {
         () -> {
           for (SimulatedServer server : cluster.servers) {
             TableRouting table = server.routing.tables().get(TABLE);
+            if (table == null) {
+              continue; // The server is stopped.
+            }
             long version = table.activeVersions().get(server.zone);
             boolean isSparse = table.findVersion(version).buildId().equals(sparseBuild);
             server.lookupRates.clear();

@@ -243,7 +243,7 @@ public final class PublishService {
   private static AdminException createDeletionError(String table, BuildId buildId) {
     return new AdminException(
         AdminException.Code.REJECTED,
-        "Build %s of table '%s' is being deleted, because it has expired or was purged; build the table again"
+        "Build %s of table '%s' is being deleted or was deleted, because it has expired or was purged. A copy of its objects cannot be published either; build the table again with a new build id"
             .formatted(buildId, table));
   }
 

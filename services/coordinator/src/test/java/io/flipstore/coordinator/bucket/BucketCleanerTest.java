@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketCleanerTest {
   private static final String TABLE = "table";
@@ -281,6 +282,33 @@ class BucketCleanerTest {
     assertThat(repository.deriveBuildId(TABLE, "key")).isNotEqualTo(buildId);
     assertThat(publishBuild(writeBuild(buildId.value())).state())
         .isEqualTo(PublishResult.State.REJECTED);
+  }
+
+  @Test
+  void refusalOfACopiedBuildAdvisesANewBuild() throws IOException {
+    assertThat(publishBuild(deleteAndCopyBackBuild()).reason())
+        .contains("was deleted", "build the table again with a new build id");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The id of a deleted build stays retired, because a DELETE can arrive at any time",
+      withExceptions = AssertionError.class)
+  void deletedBuildThatIsCopiedBackCanBePublished() throws IOException {
+    assertThat(publishBuild(deleteAndCopyBackBuild()).reason()).contains("waiting for servers");
+  }
+
+  private BuildId deleteAndCopyBackBuild() throws IOException {
+    BuildId buildId = writeBuild(1);
+    String partitionKey = BucketLayout.getPartitionKey(TABLE, buildId, 0);
+    String manifestKey = BucketLayout.getManifestKey(TABLE, buildId);
+    byte[] partition = store.get(partitionKey).orElseThrow();
+    byte[] manifest = store.get(manifestKey).orElseThrow();
+    assertThat(cleanAfter(RETENTION.plusHours(1))).isEmpty();
+
+    store.put(partitionKey, partition);
+    store.put(manifestKey, manifest);
+    return buildId;
   }
 
   @Test

@@ -105,7 +105,7 @@ public final class Publisher {
     return describeVersion(firstTable.getVersion(version.number));
   }
 
-  /** Stores a failed swap that must be kept, since only the newest publish's outcome is read. */
+  /** Stores a failed swap that must be kept, since a later publish can hide its outcome. */
   private static void recordAdmission(Table table, BuildId buildId) {
     table.addRequestedBuild(buildId);
     if (table.toRecord().keepsFailedPublish(buildId)) {

@@ -328,7 +328,7 @@ public final class Table {
     return isDropped;
   }
 
-  long getDroppedVersion() {
+  public long getDroppedVersion() {
     return droppedVersion;
   }
 

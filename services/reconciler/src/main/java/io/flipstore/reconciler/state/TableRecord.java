@@ -10,6 +10,8 @@ import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,21 +151,40 @@ public record TableRecord(
     return index >= 0 && index < requestedBuildIds.indexOf(buildId) && !isSetByRestore(rejection);
   }
 
+  /** Checks the publish whose build was requested last, and then the newest publish. */
   private @Nullable PublishRejection findFailedSwap() {
-    return versions.reversed().stream()
-        .filter(version ->
-            version.publication().kind() == VersionKind.PUBLISH
-                && !version.publication().isCarried()
-                && version.publication().version() > droppedVersion)
-        .findFirst()
+    List<VersionRecord> publishes =
+        versions.stream()
+            .filter(version ->
+                version.publication().kind() == VersionKind.PUBLISH
+                    && !version.publication().isCarried()
+                    && version.publication().version() > droppedVersion)
+            .toList();
+    if (publishes.isEmpty()) {
+      return null;
+    }
+    VersionRecord newest = publishes.getLast();
+    Optional<VersionRecord> lastRequested =
+        publishes.stream()
+            .reduce(
+                (older, newer) -> getRequestIndex(older) > getRequestIndex(newer) ? older : newer)
+            .filter(version ->
+                getRequestIndex(newest) >= 0 && !isServed(version.publication().build().buildId()));
+    return Stream.concat(lastRequested.stream(), Stream.of(newest))
         .filter(version ->
             version.outcome() != SwapOutcome.PENDING && version.outcome() != SwapOutcome.LIVE)
+        .findFirst()
         .map(version ->
             new PublishRejection(
                 version.publication().build().buildId(),
                 requireNonNullElse(version.reason(), "it did not go live"),
                 requireNonNullElse(version.finishedAtMillis(), 0L)))
         .orElse(null);
+  }
+
+  /** Returns -1 if {@code requestedBuildIds} lacks the version's build. */
+  private int getRequestIndex(VersionRecord version) {
+    return requestedBuildIds.indexOf(version.publication().build().buildId());
   }
 
   /** A build that a rollback is replacing does not count. */

@@ -1,0 +1,13 @@
+# `purge` succeeded after an earlier build had superseded a later one
+
+**Found by** a model testing the fix of [an earlier bug](purge-after-repeated-earlier-publish.md).
+
+**How it showed.** The swap of a build without some record was pending, and `publish --force` of an earlier build superseded it. `purge --wait` succeeded, although the live build had the record.
+
+**Cause.** `TableRecord.findFailedSwap` read only the outcome of the newest publish.
+
+**Fix.** It first reads the outcome of the publish whose build was requested last.
+
+**Cost.** An operator who deliberately supersedes a later build needs `purge --force`.
+
+**Tests.** `PublishOrderScenarioTest.forcedEarlierPublishThatSupersedesALaterSwapIsAFailureOfThatSwap` and `laterPublishThatSupersedesASwapLeavesNoFailure`.

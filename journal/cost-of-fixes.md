@@ -36,3 +36,16 @@ On f4fa34fc, which ranks the sample by lookup, they were 0.739 (0.707 to 0.919) 
 
 On 6b86b41f, 600 clients behind a link with 50% spare capacity recovered from a one-second dip in three of three runs. No lookup failed from 5 s after the dip.
 Before that, 0, 7 and 11 of about 75,000 failed, against 3, 4 and 8 with 0.3.0.
+
+Commit 644baf8f was timed in the same way. The lookups are `bench swap --keys 100000 --clients-per-zone 8 --rate 20000`, in windows of 4 s. No lookup failed.
+
+| Measure | 0.3.0 | 644baf8f |
+|---|---|---|
+| `build`, s | 3.45 (3.23 to 5.39) | 3.64 (3.40 to 4.45) |
+| `publish`, s | 2.21 (2.17 to 2.66) | 2.37 (2.32 to 2.76) |
+| Before the swap, p90, ms | 0.393 (0.383 to 0.403) | 0.419 (0.399 to 0.421) |
+| The same, p99 | 1.14 (1.12 to 1.30) | 1.37 (1.27 to 1.66) |
+| Worst window of the swap, p90 | 0.555 (0.523 to 0.571) | 0.747 (0.703 to 0.767) |
+| The same, p99 | 2.04 (2.02 to 2.48) | 2.61 (2.35 to 2.64) |
+
+Only the ranges of p90 during the swap do not overlap, but the publish and the lookups were slower in each pair of runs. Spark, Parquet and the gateway were not timed.

@@ -15,6 +15,11 @@ Decommissioning the dead zone moved the clients without a check (`swaps12-2`), a
 A restore shortly after the publish repeats the version with nearly the same deadline (`swaps12-5`). P3 makes the repetition flip before the dead zone does, so no client ever reads the judged version.
 The repetition now has the baseline of the version that it repeats. The first form also judged a repeated rollback, and so undid it (`swaps13-1`).
 
+A forced publish of another table carried an unjudged build along (`swaps13-2`), and now waits. A restore retired a kept baseline before the version that it repeats (`swaps13-3`); the newer one now retires first.
+Their tests are `forcedPublishOfAnotherTableWaitsForTheCheckOfTheBuildThatItCarries` and `restoreKeepsTheBaselineOfAnUnjudgedVersion`.
+
+**Open.** A kept baseline cannot be evicted, so on full disks it delays even a forced publish (`swaps13-4`). The fix stays, because an unjudged build is worse. `baselineYieldsItsSpaceToAForcedPublish` is expected to fail.
+
 **Cost.** That publish waits until the zone returns or the deadline passes. Its clients could not have read it earlier. A rollback does not wait. Until then, the baseline's files cannot be evicted.
 
 **Tests.** `CanaryScenarioTest.publishWaitsWhileTheClientsOfAnUnjudgedVersionReadItsPredecessor`, `publishAfterARollbackInAZoneOutageIsJudgedWhenItsClientsArrive`, `swapThatARestoreRepeatsInAZoneOutageIsJudged`, `rollbackThatARestoreRepeatsIsNotJudged`, `versionIsJudgedAfterADeadZoneHasBeenDecommissioned` and `publishInAZoneOutageDoesNotWaitIfItIsForcedOrNoVerdictCanFollow`.

@@ -3,15 +3,20 @@ package io.flipstore.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -365,6 +370,70 @@ class CanaryScenarioTest extends ScenarioFixture {
     cluster.scheduler.runFor(35 * MINUTE_MILLIS);
 
     assertThat(getTableStatus().versions().getLast().buildId()).isEqualTo(target.buildId());
+  }
+
+  @Test
+  void forcedPublishOfAnotherTableWaitsForTheCheckOfTheBuildThatItCarries() {
+    traffic.hasZonelessClients = true;
+    getReconciler().createDataset(new DatasetDefinition("pair", List.of(TABLE, "other")));
+    swapTo(createSmallBuild());
+    killZone("c");
+    long bad = cluster.startSwap(TABLE, createBadBuild());
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    PublishResult result =
+        cluster.requestPublish(
+            new DatasetPublishRequest(
+                "pair",
+                new TreeMap<>(Map.of("other", createSmallBuild().buildId())),
+                true,
+                "forced",
+                null,
+                bad,
+                false));
+
+    assertThat(result.state()).as("%s", result).isEqualTo(PublishResult.State.WAITING);
+  }
+
+  @Test
+  void restoreKeepsTheBaselineOfAnUnjudgedVersion() {
+    BuildDescription bad = createBadBuild();
+    publishTwiceInAnIdleZoneOutage(bad);
+
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    traffic.zones.addAll(ZONES);
+    getServersOfZone("c").forEach(SimulatedServer::startProcess);
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+
+    assertThat(getTableStatus().versions().getLast().buildId()).isNotEqualTo(bad.buildId());
+  }
+
+  @Test
+  @ExpectedToFail("A baseline stays active, and only a retained version can be evicted")
+  void baselineYieldsItsSpaceToAForcedPublish() {
+    publishTwiceInAnIdleZoneOutage(createSmallBuild());
+    cluster.servers.forEach(
+        server -> server.disk.capacityBytes = server.disk.getUsedBytes() * 7 / 6);
+    cluster.scheduler.runFor(3_000);
+    long startMillis = cluster.getNowMillis();
+
+    PublishResult result =
+        cluster.publishBuild(
+            new PublishRequest(TABLE, createSmallBuild().buildId(), true, "forced", null));
+
+    assertThat(result.state()).isEqualTo(PublishResult.State.PUBLISHED);
+    assertThat(cluster.getNowMillis() - startMillis).isLessThan(MINUTE_MILLIS);
+  }
+
+  private void publishTwiceInAnIdleZoneOutage(BuildDescription second) {
+    traffic.hasZonelessClients = true;
+    traffic.zones.clear();
+    swapTo(createSmallBuild());
+    killZone("c");
+    waitUntilActive("b", cluster.startSwap(TABLE, createSmallBuild()));
+    waitUntilActive("b", cluster.startSwap(TABLE, second));
+    cluster.scheduler.runFor(10_000);
   }
 
   @Test

@@ -199,10 +199,19 @@ final class Admission {
                       LeaseIssuer.estimateSwapExpiryMillis(version) - cluster.nowMillis);
       case ACTIVE ->
           Rollout.waitsOnlyForUnreachableZones(cluster, version)
-              && (request.isForced() || !version.isAwaitingClients());
+              && (!version.isAwaitingClients() || forcesAwaitedTables(request, version));
 
       case RESERVED, RETAINED, REMOVED -> false;
     };
+  }
+
+  /** A build that a request only carries must still be judged. */
+  private static boolean forcesAwaitedTables(
+      DatasetPublishRequest request, DatasetVersion version) {
+    return request.isForced()
+        && version.getTableVersions().stream()
+            .filter(pending -> pending.isAwaitingClients)
+            .allMatch(pending -> request.builds().containsKey(pending.table.name));
   }
 
   /**

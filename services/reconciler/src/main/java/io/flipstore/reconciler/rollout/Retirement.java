@@ -33,7 +33,9 @@ public final class Retirement {
     }
     boolean isAwaitingZoneMajority = isAwaitingZoneMajority(newest);
     newest.isAwaitingZoneMajority = isAwaitingZoneMajority;
-    for (DatasetVersion version : activeVersions) {
+    // Newest first, because the baseline of a repeated swap lies before the version that it
+    // repeats.
+    for (DatasetVersion version : activeVersions.reversed()) {
       if (version.number < newest.number
           && cluster.fleet.getZones().stream().noneMatch(version::isActiveIn)
           && (!isAwaitingZoneMajority

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was tried. The candidate is to call `HostCertificate.checkAcceptance` at the start, [as a server does](restart-loads-refused-certificate.md).
 
-**Test.** None.
+**Test.** `CoordinatorTest.refusesCertificateWithoutItsHostBeforeBinding` is expected to fail.

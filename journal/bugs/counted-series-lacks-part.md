@@ -12,4 +12,4 @@
 
 **Cost.** To build without a part, the files must be named as inputs.
 
-**Test.** `WholeExportTest.refusesGapInCountedSeriesDespiteMarker`, which replaces the case of `gapInPartNumbersNeedsMarker` that accepted three of four parts, and `markerExcusesOmittedPartsOfWindow`.
+**Test.** `WholeExportTest.refusesGapInCountedSeriesDespiteMarker`, which replaces the case of `gapInPartNumbersNeedsMarker` that accepted three of four parts, and `markerExcusesOmittedPartsOfWindow`. `refusesGapInRddOutputInPartitionDirectory` and `refusesGapInCountedSeriesWithHashes` are expected to fail.

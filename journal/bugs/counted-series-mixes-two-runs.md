@@ -10,4 +10,4 @@
 
 **Cost.** A slower complete export is refused beside another job's temporary directory. Runs less than an hour apart are not told apart.
 
-**Test.** `WholeExportTest.countedPartsOfTwoRunsDoNotExcuseUncommittedOutput`.
+**Test.** `WholeExportTest.countedPartsOfTwoRunsDoNotExcuseUncommittedOutput`. `refusesCountedPartsOfTwoRunsWithinAnHour` is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** Only expansions without wildcards are tested, and every combination had to exist.
 
-**Fix.** Only a single pair of braces is checked, so the last glob builds again. The other cases are open, and no fix was tried.
+**Fix.** Only the first pair of braces is expanded, so the last glob builds again. The directories of each expansion must exist up to its next glob character. An existing parent with glob characters is escaped.
 
-**Cost.** None known.
+**Open.** Nested braces, braces or brackets after a wildcard or other braces, and braces in a name with a wildcard are not checked. Requiring a match for every alternative would refuse `*.{csv,tsv}`.
 
-**Test.** `SparkFileChecksTest.acceptsMissingCombinationOfAlternatives`. `refusesMissingAlternativeBeforeWildcard` and `existingDirectoryBeforeWildcardIsNotGlob` are expected to fail.
+**Cost.** One request for each alternative, and for each parent with a glob character. A glob that lists a directory that does not exist yet is refused.
+
+**Test.** `SparkFileChecksTest.acceptsMissingCombinationOfAlternatives`, `refusesMissingAlternativeBeforeWildcard`, `existingDirectoryBeforeWildcardIsNotGlob` and `checksAlternativesBelowExistingDirectoryWithGlobCharacters`. `refusesMissingAlternativeAfterWildcard` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** The check now decodes strings, and options that only convert values cost that pass too. An empty object inside a nested object is still dropped.
 
-**Test.** `SparkFileChecksTest.refusesJsonColumnThatSparkWouldDrop` and `refusesUnpairedSurrogateOnlyInSelectedJsonColumn`.
+**Test.** `SparkFileChecksTest.refusesJsonColumnThatSparkWouldDrop` and `refusesUnpairedSurrogateOnlyInSelectedJsonColumn`. `keepsNestedEmptyJsonObject` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** The checks of line endings apply only if the parser detects the line ending.
 
-**Fix.** Open, and no fix was tried.
+**Fix.** The check for a stored CR also applies if `lineSep` is LF, and the check of comments if it is CR LF or CR. With `multiLine=false` and a `mode` other than `FAILFAST`, no line is checked, so that case is open.
 
-**Cost.** None.
+**Cost.** One more pass with `comment` and such a `lineSep`. With a `lineSep` of LF, a last value that ends with a CR must be quoted.
 
-**Test.** `SparkDialectTest.refusesCommentThatWouldIncludeARowWithLineSeparator` is expected to fail.
+**Test.** `SparkDialectTest.refusesCommentThatWouldIncludeARowWithLineSeparator`, `refusesCommentThatWouldIncludeARowWithoutMultiLine` and `refusesCarriageReturnThatLineSeparatorOmits`. `refusesCommentThatWouldIncludeARowInPermissiveMode` is expected to fail.

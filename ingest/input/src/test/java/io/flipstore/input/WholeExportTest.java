@@ -113,6 +113,32 @@ class WholeExportTest {
   }
 
   @Test
+  @ExpectedToFail("Parts that are under an hour apart count as one run")
+  void refusesCountedPartsOfTwoRunsWithinAnHour() throws IOException {
+    createFiles(today.minus(Duration.ofMinutes(40)), "a/users-00000-of-00002");
+    createFiles(today, "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
+
+    assertPrefixRefused("a/users-", "failed or is still running");
+  }
+
+  @Test
+  @ExpectedToFail("The gap looks like a task that had no rows for the partition")
+  void refusesGapInRddOutputInPartitionDirectory() throws IOException {
+    createFiles(today, "day=1/part-00000", "day=1/part-00002");
+
+    assertRefused("day=1", "has no part 1");
+  }
+
+  @Test
+  @ExpectedToFail("Names with different hashes form no series")
+  void refusesGapInCountedSeriesWithHashes() throws IOException {
+    createFiles(
+        today, "a/train-00000-of-00003-0a1b2c3d.csv", "a/train-00002-of-00003-4e5f6a7b.csv");
+
+    assertRefused("a", "has no part 1");
+  }
+
+  @Test
   void wholeSeriesOfDifferentDaysExcuseUncommittedOutput() throws IOException {
     createFiles(yesterday, "a/users-0-00000-of-00001");
     createFiles(today, "a/users-1-00000-of-00001", "a/.temp-beam-1/0a1b");

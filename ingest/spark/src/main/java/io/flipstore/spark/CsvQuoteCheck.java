@@ -60,6 +60,8 @@ final class CsvQuoteCheck implements Serializable {
     long rowCount = 0;
     // Without multiLine, Spark splits a file at every CR, LF and CR LF before it parses the lines.
     boolean hasAnyLineEnding = !isMultiLine && !options.containsKey("lineSep");
+    String lineSeparatorOption = options.getOrDefault("lineSep", "");
+    boolean detectsLineEnding = isMultiLine && settings.isLineSeparatorDetectionEnabled();
     try (Reader content = TextChecks.openReader(file, encoding);
         SuffixedReader text =
             new SuffixedReader(hasAnyLineEnding ? new LineFeedReader(content) : content, suffix)) {
@@ -90,15 +92,16 @@ final class CsvQuoteCheck implements Serializable {
           }
         }
         // The parser takes the first line ending of a file for that of all lines.
-        if (isMultiLine
-            && settings.isLineSeparatorDetectionEnabled()
+        if ((detectsLineEnding || lineSeparatorOption.equals("\n"))
             && parser.getContext().lineSeparator().length == 1
             && rowText.endsWith("\r\n")
             && lastField != null
             && lastField.endsWith("\r")) {
           throw new InputException(
               describePosition(file, lastValidLine)
-                  + ", the line ending changes from LF to CR LF, and Spark would store the CR; use one line ending in the whole file");
+                  + (detectsLineEnding
+                      ? ", the line ending changes from LF to CR LF, and Spark would store the CR; use one line ending in the whole file"
+                      : ", a line ends with CR LF, but the option lineSep is LF, and Spark would store the CR; omit lineSep"));
         }
         if (rowCount > 0
             && row[0] != null
@@ -112,10 +115,9 @@ final class CsvQuoteCheck implements Serializable {
         rowCount += rowText.equals(suffix) ? 0 : 1;
         text.rowLength = 0;
       }
-      // A comment extends to the next line ending that equals the file's first.
-      if (isMultiLine
+      // A comment extends to the next line ending that equals lineSep or the file's first.
+      if ((detectsLineEnding || lineSeparatorOption.startsWith("\r"))
           && sparkOptions.isCommentSet()
-          && settings.isLineSeparatorDetectionEnabled()
           && rowCount != countRowsWithAnyLineEnding(file, encoding, settings, suffix)) {
         throw new InputException(
             file.name()
@@ -141,7 +143,9 @@ final class CsvQuoteCheck implements Serializable {
   private static long countRowsWithAnyLineEnding(
       StreamedFile file, Charset encoding, CsvParserSettings settings, String suffix)
       throws IOException {
-    CsvParser parser = new CsvParser(settings);
+    CsvParserSettings lineFeedSettings = settings.clone();
+    lineFeedSettings.getFormat().setLineSeparator("\n");
+    CsvParser parser = new CsvParser(lineFeedSettings);
     long rowCount = 0;
     try (SuffixedReader text =
         new SuffixedReader(new LineFeedReader(TextChecks.openReader(file, encoding)), suffix)) {

@@ -45,7 +45,7 @@ import org.apache.spark.util.SerializableConfiguration;
 final class SparkListing {
   private static final String STREAMING_LOG = "_spark_metadata";
   private static final Pattern GLOB_CHARACTER = Pattern.compile("[{}\\[\\]*?\\\\]");
-  private static final Pattern ALTERNATIVES = Pattern.compile("([^{}]*)\\{([^{}]*)}([^{}]*)");
+  private static final Pattern ALTERNATIVES = Pattern.compile("([^{}]*)\\{([^{}]*)}(.*)");
   private static final List<String> FILTER_OPTIONS =
       List.of("pathGlobFilter", "modifiedBefore", "modifiedAfter");
 
@@ -196,8 +196,8 @@ final class SparkListing {
   }
 
   /**
-   * Escapes the name of an existing file or directory. Fails if braces list a missing one, which
-   * Hadoop would skip.
+   * Escapes the name of an existing file or directory, or of an existing parent of a glob. Fails if
+   * braces list a missing one, which Hadoop would skip.
    */
   private String resolveGlob(String input) throws IOException {
     if (!GLOB_CHARACTER.matcher(input).find()) {
@@ -208,18 +208,38 @@ final class SparkListing {
     if (fileSystem.exists(path)) {
       return escapePath(path);
     }
-    checkAlternatives(fileSystem, input);
+    for (Path parent = path.getParent(); parent != null; parent = parent.getParent()) {
+      if (GLOB_CHARACTER.matcher(parent.getName()).find() && fileSystem.exists(parent)) {
+        String glob = path.toString().substring(parent.toString().length());
+        checkAlternatives(fileSystem, parent.toString(), glob);
+        return escapePath(parent) + glob;
+      }
+    }
+    checkAlternatives(fileSystem, "", input);
     return input;
   }
 
-  private static void checkAlternatives(FileSystem fileSystem, String glob) throws IOException {
+  /**
+   * Expands the first braces of {@code glob}, which follows {@code literalPrefix}. Each expansion
+   * must exist, or else its directories before the next glob character.
+   */
+  private static void checkAlternatives(FileSystem fileSystem, String literalPrefix, String glob)
+      throws IOException {
     Matcher braces = ALTERNATIVES.matcher(glob);
-    if (braces.matches()) {
-      for (String alternative : braces.group(2).split(",", -1)) {
-        checkAlternatives(fileSystem, braces.group(1) + alternative + braces.group(3));
+    if (!braces.matches()) {
+      return;
+    }
+    for (String alternative : braces.group(2).split(",", -1)) {
+      String expansion = braces.group(1) + alternative + braces.group(3);
+      Matcher globCharacter = GLOB_CHARACTER.matcher(expansion);
+      int literalLength =
+          globCharacter.find()
+              ? expansion.lastIndexOf('/', globCharacter.start()) + 1
+              : expansion.length();
+      String name = literalPrefix + expansion.substring(0, literalLength);
+      if (!name.isEmpty() && !fileSystem.exists(new Path(name))) {
+        throw new InputException(name + ": no file or directory has this name");
       }
-    } else if (!GLOB_CHARACTER.matcher(glob).find() && !fileSystem.exists(new Path(glob))) {
-      throw new InputException(glob + ": no file or directory has this name");
     }
   }
 

@@ -158,8 +158,50 @@ class SparkDialectTest {
         .containsExactly("a=1.5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"comment=#", "inferSchema=true", "comment=# multiLine=false"})
+  void refusesCarriageReturnThatLineSeparatorOmits(String options) {
+    assertThatThrownBy(() -> readCsv(options + " lineSep=\n", "key,value\r\na,x\r\n"))
+        .isInstanceOf(InputException.class)
+        .hasMessageContainingAll("a.csv", "store the CR", "lineSep");
+  }
+
   @Test
-  @ExpectedToFail("The checks of line endings are skipped with lineSep")
+  @ExpectedToFail("With multiLine=false, only the mode FAILFAST has its lines checked")
+  void refusesCommentThatWouldIncludeARowInPermissiveMode() {
+    String options = "comment=# lineSep=\r\n multiLine=false mode=PERMISSIVE";
+
+    assertThatThrownBy(() -> readCsv(options, "key,value\r\n# note\na,1\r\nb,2\r\n"))
+        .isInstanceOf(InputException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r", ";"})
+  void readsCommentsWithMatchingLineSeparator(String separator) throws IOException {
+    String text = "# a\nkey,value\n\n# b\na,1\nb,2\n".replace("\n", separator);
+
+    for (String options : List.of("comment=#", "comment=# multiLine=false")) {
+      assertThat(readCsv(options + " lineSep=" + separator, text))
+          .containsExactlyInAnyOrder("a=1", "b=2");
+    }
+  }
+
+  @Test
+  void keepsOtherLineEndingsInValuesWithLineSeparator() throws IOException {
+    assertThat(readCsv("comment=# lineSep=\n", "key,value\na,1\r2\n")).containsExactly("a=1\r2");
+    assertThat(readCsv("comment=# lineSep=\r\n", "key,value\r\na,\"1\n#2\"\r\n"))
+        .containsExactly("a=1\n#2");
+  }
+
+  @Test
+  void refusesCommentThatWouldIncludeARowWithoutMultiLine() {
+    String options = "comment=# lineSep=\r\n multiLine=false";
+
+    assertThatThrownBy(() -> readCsv(options, "key,value\r\n# note\na,1\r\nb,2\r\n"))
+        .hasMessageContaining("omit a row after a comment");
+  }
+
+  @Test
   void refusesCommentThatWouldIncludeARowWithLineSeparator() {
     assertThatThrownBy(
             () -> readCsv("comment=# lineSep=\r\n", "key,value\r\n# note\na,1\r\nb,2\r\n"))

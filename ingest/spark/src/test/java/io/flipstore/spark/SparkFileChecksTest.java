@@ -397,6 +397,16 @@ class SparkFileChecksTest {
   }
 
   @Test
+  @ExpectedToFail("Spark's schema inference removes empty structs, and only columns are checked")
+  void keepsNestedEmptyJsonObject() throws IOException {
+    writeFile("a.json", "{\"key\":\"a\",\"value\":{\"tags\":{},\"x\":1}}");
+
+    assertThat(
+            readRecords(SESSION, "json", Map.of("multiLine", "true"), directory.toString(), "key"))
+        .containsExactly("a={\"tags\":{},\"x\":1}");
+  }
+
+  @Test
   void refusesUnpairedSurrogateOnlyInSelectedJsonColumn() throws IOException {
     Map<String, String> options = Map.of("multiLine", "true");
     writeFile(
@@ -431,7 +441,6 @@ class SparkFileChecksTest {
   }
 
   @Test
-  @ExpectedToFail("Only a glob without wildcards has its alternatives checked")
   void refusesMissingAlternativeBeforeWildcard() throws IOException {
     writeFile("day=1/a.csv", "key\na\n");
 
@@ -439,7 +448,25 @@ class SparkFileChecksTest {
   }
 
   @Test
-  @ExpectedToFail("Only a whole input is tested for a literal name")
+  void checksAlternativesBelowExistingDirectoryWithGlobCharacters() throws IOException {
+    writeFile("export[1]/day=1/a.csv", "key\na\n");
+    writeFile("export[1]/day=2/b.csv", "key\nb\n");
+
+    assertThat(readCsv("export[1]/day={1,2}/*.csv")).hasSize(2);
+    assertThat(readCsv("export\\[1\\]/day={1,2}/*.csv")).hasSize(2);
+    assertThatThrownBy(() -> readCsv("export[1]/day={1,3}/*.{csv,tsv}"))
+        .hasMessageContaining("day=3/: no file");
+  }
+
+  @Test
+  @ExpectedToFail("Only the first pair of braces is checked, up to the next glob character")
+  void refusesMissingAlternativeAfterWildcard() throws IOException {
+    writeFile("a/day=1/a.csv", "key\na\n");
+
+    assertThatThrownBy(() -> readCsv("*/day={1,2}")).isInstanceOf(InputException.class);
+  }
+
+  @Test
   void existingDirectoryBeforeWildcardIsNotGlob() throws IOException {
     writeFile("export[1]/a.csv", "key\na\n");
     writeFile("export1/a.csv", "key\nb\n");

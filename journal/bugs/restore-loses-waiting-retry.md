@@ -10,4 +10,8 @@
 
 A model testing this fix found that it also spared a version that the same rollback had left after a failed canary check. Such a version is marked as rolled back again.
 
-**Tests.** `OldDiskRestoreScenarioTest.swapWhoseRetryTheBucketLacksIsResumed` and `RestoreScenarioTest.failedCanaryCheckSurvivesARestoreWhileALaterRetryWaits`.
+A model testing this found that a rollback which had not flipped was discarded too, so the bad build was served for the retry's whole download (`history13-1`). That rollback is now repeated instead.
+
+**Open.** In that case the retry is lost again, because a restore publishes one version. `restoreResumesTheRetryBehindARollbackThatHasNotFlipped` is expected to fail.
+
+**Tests.** `RestoreScenarioTest.restoreRepeatsARollbackThatHasNotFlippedAtOnce`, `OldDiskRestoreScenarioTest.swapWhoseRetryTheBucketLacksIsResumed` and `RestoreScenarioTest.failedCanaryCheckSurvivesARestoreWhileALaterRetryWaits`.

@@ -1,4 +1,4 @@
-# A restore served a table that a leader with an old disk had dropped
+# A restore serves a table that a leader with an old disk had dropped (open)
 
 **Found by** a model testing the fix of [an earlier bug](restore-follows-routing-of-old-disk.md), which caused it.
 
@@ -6,9 +6,7 @@
 
 **Cause.** That leader's routing looked the same after a drop as when its disk lacked the table, and the restore assumed the latter.
 
-**Fix.** Until it has checked the bucket, a leader lists its drops in the routing (`Routing.DROPPED_VERSIONS`). If the bucket lacks one, the restore keeps the table unserved and says to repeat the drop or to roll back.
-It does not complete the drop, because that leader did not know the table's later versions.
+**Tried and undone.** The leader listed its drops in the routing, and the restore kept such a table unserved. A model testing that found the other tables of its dataset unserved and unprotected,
+so that `purge` deleted their last build (`restore14-1`). It also missed a second drop (`restore14-2`). The earlier fix stays, because its bug lost saved versions, whereas this `drop` has exited with 1.
 
-**Cost.** One optional routing field, which is absent once the bucket has been checked. The restore reads it only if no table of the dataset is still routed.
-
-**Tests.** `OldDiskRestoreScenarioTest.tableThatTheOldLeaderDroppedIsNotServed` and `tableThatWasPublishedAfterADropOnTheOldDiskIsServed`.
+**Tests.** `OldDiskRestoreScenarioTest.tableThatTheOldLeaderDroppedIsNotServed`, which is expected to fail, and `tableThatWasPublishedAfterADropOnTheOldDiskIsServed`.

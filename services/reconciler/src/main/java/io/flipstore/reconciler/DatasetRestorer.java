@@ -135,7 +135,9 @@ final class DatasetRestorer {
       return Map.of();
     }
     Map<String, WitnessedVersion> newest =
-        findNewestVersions(version -> version.mayBePublished() && !version.isProvisionalRollback());
+        findNewestVersions(version ->
+            version.mayBePublished()
+                && (!version.isProvisionalRollback() || isRollbackDue(version)));
     boolean isComplete = true;
     for (WitnessedTable table : tables) {
       isComplete &= checkNewestVersion(table, newest.get(table.name));
@@ -158,6 +160,13 @@ final class DatasetRestorer {
       return findNewestVersions(version -> version.state == VersionState.ACTIVE);
     }
     return newest;
+  }
+
+  /** Returns whether zones serve an abandoned version that {@code rollback} has yet to replace. */
+  private boolean isRollbackDue(WitnessedVersion rollback) {
+    List<WitnessedVersion> active =
+        versions.stream().filter(version -> version.state == VersionState.ACTIVE).toList();
+    return !rollback.isIssuedFromOldState() && !active.isEmpty() && active.getLast().isAbandoned();
   }
 
   /** Returns true, after a warning, if no table is routed and some may have been dropped. */

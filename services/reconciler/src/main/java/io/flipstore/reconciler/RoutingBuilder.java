@@ -25,7 +25,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +97,9 @@ final class RoutingBuilder {
                     table.name, table.getActiveVersions(), versions, createTableFields(table))));
       }
     }
-    TaggedFields fields = createRoutingFields();
+    TaggedFields fields =
+        TaggedFields.EMPTY.withValue(
+            Routing.UNCHECKED_AFTER_REVISION, cluster.historyGaps.uncheckedAfterRevision);
     if (routing.revision() == 0
         || !fields.equals(routing.fields())
         || cluster.revision < cluster.requestedRevision
@@ -109,22 +110,6 @@ final class RoutingBuilder {
           new Routing(cluster.id, ++cluster.revision, servers, transferGroups, tables, fields);
       cluster.revisionMillis = cluster.nowMillis;
     }
-  }
-
-  private TaggedFields createRoutingFields() {
-    long uncheckedAfterRevision = cluster.historyGaps.uncheckedAfterRevision;
-    if (uncheckedAfterRevision == 0) {
-      return TaggedFields.EMPTY;
-    }
-    Map<String, Long> droppedVersions = new TreeMap<>();
-    for (Table table : cluster.tables.values()) {
-      if (table.getDroppedVersion() > 0) {
-        droppedVersions.put(table.name, table.getDroppedVersion());
-      }
-    }
-    return TaggedFields.EMPTY
-        .withValue(Routing.UNCHECKED_AFTER_REVISION, uncheckedAfterRevision)
-        .withValue(Routing.DROPPED_VERSIONS, droppedVersions);
   }
 
   private Map<Integer, ServerInfo> getServers() {

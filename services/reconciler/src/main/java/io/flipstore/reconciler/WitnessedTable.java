@@ -89,13 +89,12 @@ final class WitnessedTable {
   /**
    * Returns the last live version if a later leader's routing lacks the table. Either the bucket
    * lacks a drop, or that leader had an old disk and, like release 0.3.0, did not mark its routing.
-   * Also returns it if a leader with an old disk dropped the table, unaware of its later versions.
    */
   @Nullable Publication findPossiblyDroppedVersion() {
     PublishRejection failure = witness.settings().failedPublish();
     boolean isUnresolved =
         failure != null && failure.reason().equals(TableRecord.POSSIBLE_DROP_REASON);
-    return isUnresolved || isMissingFromNewerRouting() || isDroppedFromOldState()
+    return isUnresolved || isMissingFromNewerRouting()
         ? getLiveVersions()
             .map(VersionRecord::publication)
             .max(Comparator.comparingLong(Publication::version))
@@ -108,12 +107,6 @@ final class WitnessedTable {
     return isRoutingNewer()
         && (routed == null || !routed.hasPublishedVersion())
         && getLiveVersions().anyMatch(version -> version.stage() == VersionState.ACTIVE);
-  }
-
-  private boolean isDroppedFromOldState() {
-    return routing.hasSkippedSnapshot(getHistoryRevision())
-        && routing.fields().getValue(Routing.DROPPED_VERSIONS).getOrDefault(name, 0L)
-            > droppedVersion;
   }
 
   private Stream<VersionRecord> getLiveVersions() {

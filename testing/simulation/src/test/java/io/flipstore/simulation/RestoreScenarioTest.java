@@ -342,6 +342,52 @@ class RestoreScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void restoreRepeatsARollbackThatHasNotFlippedAtOnce() {
+    BuildId good = swapToBuilds(1).getFirst();
+
+    restoreBeforeTheFlipOfAnAutomaticRollback(createLargeBuild(300));
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    long active = getTableStatus().activeVersions().get("a");
+    assertThat(getReconciler().getVersionStatus(TABLE, active).buildId()).isEqualTo(good);
+  }
+
+  @Test
+  @ExpectedToFail("A restore publishes only one version, and the rollback comes first")
+  void restoreResumesTheRetryBehindARollbackThatHasNotFlipped() {
+    swapToBuilds(1);
+    BuildDescription later = createLargeBuild(300);
+
+    restoreBeforeTheFlipOfAnAutomaticRollback(later);
+    cluster.scheduler.runFor(35 * MINUTE_MILLIS);
+
+    assertThat(getTableStatus().versions().getLast().buildId()).isEqualTo(later.buildId());
+  }
+
+  private void restoreBeforeTheFlipOfAnAutomaticRollback(BuildDescription later) {
+    BuildDescription bad = createSmallBuild();
+    cluster.scheduler.runFor(1_000);
+    killZone("c");
+    cluster.startSwap(TABLE, bad);
+    waitUntilActive("b", 2);
+    cluster.startSwap(TABLE, later);
+    cluster.scheduler.runFor(1_000);
+    cluster.blobStore.isDown = true;
+    getServersOfZone("b").forEach(server -> server.dropsRequests = true);
+    checker.recordUncertainty("b", cluster.getNowMillis());
+    startTraffic(bad.buildId());
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> getTableStatus().versions().getLast().version() >= 4, MINUTE_MILLIS, 1))
+        .isTrue();
+    cluster.scheduler.runFor(500);
+    assertThat(getTableStatus().activeVersions()).containsEntry("a", 2L);
+    getServersOfZone("b").forEach(server -> server.dropsRequests = false);
+    cluster.blobStore.isDown = false;
+    cluster.restoreFromWitnesses();
+  }
+
+  @Test
   void failedCanaryCheckSurvivesARestoreWhileALaterRetryWaits() {
     swapToBuilds(1);
     BuildDescription bad = createSmallBuild();

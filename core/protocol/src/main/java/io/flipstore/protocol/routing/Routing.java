@@ -1,9 +1,7 @@
 package io.flipstore.protocol.routing;
 
-import io.flipstore.protocol.wire.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The desired state of a cluster, as servers and clients see it. Immutable.
@@ -32,14 +30,6 @@ public record Routing(
    */
   public static final TaggedField<Long> UNCHECKED_AFTER_REVISION =
       new TaggedField<>(1, 0L, ByteBuf::writeLong, ByteBuf::readLong);
-
-  /**
-   * By dropped table, its highest version number at the drop. Set only together with {@link
-   * #UNCHECKED_AFTER_REVISION}, so that a restore can tell a drop from a table that the disk
-   * lacked.
-   */
-  public static final TaggedField<Map<String, Long>> DROPPED_VERSIONS =
-      new TaggedField<>(2, Map.of(), Routing::writeVersions, Routing::readVersions);
 
   /** The state of a process that has received no routing. */
   public static final Routing EMPTY = new Routing("", 0, Map.of(), Map.of(), Map.of());
@@ -86,22 +76,5 @@ public record Routing(
   public boolean hasTransferTurn(ServerInfo server) {
     Integer group = transferGroups.get(server.zone());
     return group != null && group == server.group();
-  }
-
-  private static void writeVersions(ByteBuf out, Map<String, Long> versionsByTable) {
-    Fields.writeVarint(out, versionsByTable.size());
-    new TreeMap<>(versionsByTable)
-        .forEach((table, version) -> {
-          Fields.writeString(out, table);
-          out.writeLong(version);
-        });
-  }
-
-  private static Map<String, Long> readVersions(ByteBuf in) {
-    Map<String, Long> versionsByTable = new TreeMap<>();
-    for (int remaining = Fields.readCount(in); remaining > 0; remaining--) {
-      versionsByTable.put(Fields.readString(in), in.readLong());
-    }
-    return versionsByTable;
   }
 }

@@ -328,7 +328,7 @@ public final class Table {
     return isDropped;
   }
 
-  public long getDroppedVersion() {
+  long getDroppedVersion() {
     return droppedVersion;
   }
 

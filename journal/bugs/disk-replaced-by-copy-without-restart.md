@@ -6,7 +6,7 @@
 
 **Cause.** A volume checked its origin only at its first probe. Later checks compared only the disk id, which a copy shares.
 
-**Fix.** Each check of a volume's identity compares the birth time of `identity.json` too. A copy makes the disk unavailable. The next probe then registers it as a start would, which adds the marker, and its files are scanned. An incomplete copy may lack `origin.json`, so the volume then adds a marker itself (`servers12-4`). A copy of the data directory stays unavailable until a restart, because the process holds no lock on it, and the leader learns of copies only at a start.
+**Fix.** Each check of a volume's identity compares the birth time of `identity.json` too. A copy makes the disk unavailable. The next probe then registers it as a start would, which adds the marker, and its files are scanned. An incomplete copy may lack `origin.json`, so the volume then adds a marker itself (`servers12-4`), [unless the disk was empty at the start](copy-onto-empty-disk-undetected.md). A copy of the data directory stays unavailable until a restart, because the process holds no lock on it, and the leader learns of copies only at a start.
 
 **Cost.** One more `stat` for each check. Redirecting the data directory's path to a copy now needs a restart.
 

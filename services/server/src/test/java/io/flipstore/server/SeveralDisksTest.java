@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeveralDisksTest extends ServerFixture {
   private TestServer server;
@@ -125,6 +126,38 @@ class SeveralDisksTest extends ServerFixture {
     server.start();
 
     waitUntil(() -> assertThat(Files.exists(stale) && Files.exists(intact)).isFalse());
+    assertThat(intact).exists();
+    server.waitUntilReady(build);
+    assertThat(blobStore.requestOffsets).hasSize(6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "File times select the duplicate to delete, and the kept one is not scrubbed first",
+      withExceptions = AssertionError.class)
+  void restartKeepsTheIntactFileOfACopiedDiskBesideACorruptOne() throws Exception {
+    server.stop();
+    Path corrupt = server.getFile(build, "00000.partition");
+    Path relativePath = server.getDataDirectory().relativize(corrupt);
+    Path disk = Files.exists(firstDisk.resolve(relativePath)) ? firstDisk : secondDisk;
+    Path intact = disk.resolve(relativePath);
+    byte[] content = Files.readAllBytes(intact);
+    // This byte is in the records, which are not verified when a file is opened.
+    content[100] ^= 1;
+    Files.write(corrupt, content);
+    Instant now = Instant.now();
+    Files.setLastModifiedTime(corrupt, FileTime.from(now.plusMillis(1)));
+    Files.setLastModifiedTime(intact, FileTime.from(now.plusMillis(2)));
+    Path original = Files.move(disk, directory.resolve("original"));
+    // File times have the resolution of the kernel's tick.
+    Thread.sleep(50);
+    new ProcessBuilder("cp", "-a", original.toString(), disk.toString()).start().waitFor();
+    // A file system without birth times reports the modification time in their place.
+    Files.setLastModifiedTime(disk.resolve("identity.json"), FileTime.from(Instant.now()));
+
+    server.start();
+
+    waitUntil(() -> assertThat(Files.exists(corrupt) && Files.exists(intact)).isFalse());
     assertThat(intact).exists();
     server.waitUntilReady(build);
     assertThat(blobStore.requestOffsets).hasSize(6);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.flipstore.adminapi.heartbeat.DiskState;
 import io.flipstore.runtime.Configuration;
 import io.flipstore.server.config.ServerSettings;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the directories and file systems beneath open volumes. */
 class VolumesTest {
@@ -59,6 +61,28 @@ class VolumesTest {
       redirectLink(link, copy);
 
       waitUntil(volumes.getAll().getLast()::needsLoad);
+      assertThat(primary.getMarkers().hasMarkerForAllBuilds()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a disk that was available since the start is compared with its replacement",
+      withExceptions = AssertionError.class)
+  void incompleteCopyOntoADiskThatWasEmptyAtTheStartIsMarked() throws Exception {
+    Path link = createLink();
+    openVolumes(parent.resolve("data"), link).close();
+    Path copy = Files.createDirectory(parent.resolve("copy"));
+    DirectoryOriginTest.copyDirectory("-a", DataDirectory.getIdentityFile(link), copy);
+    redirectLink(link, Files.createDirectory(parent.resolve("empty")));
+
+    try (Volumes volumes = createVolumes(parent.resolve("data"), link)) {
+      Volume volume = volumes.getAll().getLast();
+      waitUntil(() -> volume.getState() == DiskState.UNAVAILABLE);
+
+      redirectLink(link, copy);
+
+      waitUntil(volume::needsLoad);
       assertThat(primary.getMarkers().hasMarkerForAllBuilds()).isTrue();
     }
   }
@@ -107,15 +131,19 @@ class VolumesTest {
     }
   }
 
-  /** Returns healthy volumes. */
-  private Volumes openVolumes(Path dataDirectory, Path... disks) throws IOException {
+  private Volumes createVolumes(Path dataDirectory, Path... disks) throws IOException {
     primary = new DataDirectory(dataDirectory, "cluster", "server");
     primary.initializeDirectory();
     ServerSettings settings =
         Configuration.createEmpty()
             .withOverrides(List.of("server.disks=" + List.of(disks)))
             .getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
-    Volumes volumes = new Volumes(primary, settings);
+    return new Volumes(primary, settings);
+  }
+
+  /** Returns healthy volumes. */
+  private Volumes openVolumes(Path dataDirectory, Path... disks) throws IOException {
+    Volumes volumes = createVolumes(dataDirectory, disks);
     for (Volume volume : volumes.getAll()) {
       waitUntil(volume::needsLoad);
       volume.getHealth().recordLoad(null);

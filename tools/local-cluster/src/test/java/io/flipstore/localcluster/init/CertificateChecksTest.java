@@ -9,6 +9,7 @@ import io.flipstore.runtime.ConfigurationException;
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.NodeContext;
 import io.flipstore.runtime.TlsSettings;
+import io.flipstore.runtime.WatchedFiles;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Date;
+import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CertificateChecksTest {
   private static final String HOST = "node.example.test";
@@ -141,17 +145,7 @@ class CertificateChecksTest {
   void expiredCertificateIsReplacedOnlyByOneForItsHost() throws Exception {
     CertificateAuthority authority = new CertificateAuthority(directory);
     authority.createIfMissing();
-    KeyPair keys = generateKeys();
-    Files.writeString(directory.resolve("host.pem"), createPem("host", keys, "host", keys, -1));
-    try (PemWriter writer =
-        new PemWriter(Files.newBufferedWriter(directory.resolve("host-key.pem")))) {
-      writer.writeObject(new PemObject("PRIVATE KEY", keys.getPrivate().getEncoded()));
-    }
-    Path file =
-        Files.writeString(
-            directory.resolve("node.yaml"),
-            "tls: {ca_file: ca.pem, certificate_file: host.pem, key_file: host-key.pem}");
-    try (NodeContext node = new NodeContext("node", directory, Configuration.load(file), false)) {
+    try (NodeContext node = createNodeWithExpiredCertificate()) {
       HostCertificate certificate = node.findCertificate().orElseThrow();
       certificate.checkAcceptance(HOST);
       Semaphore reloads = new Semaphore(0);
@@ -162,6 +156,25 @@ class CertificateChecksTest {
 
       authority.issueCertificate(HOST, true, directory);
       assertThat(reloads.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A reload waives each check that the loaded certificate fails",
+      withExceptions = AssertionError.class)
+  void expiryWaivesNoRequiredHostName() throws Exception {
+    CertificateAuthority authority = new CertificateAuthority(directory);
+    authority.createIfMissing();
+    try (NodeContext node = createNodeWithExpiredCertificate()) {
+      HostCertificate certificate = node.findCertificate().orElseThrow();
+      certificate.requireHostName("host");
+      Instant expiry = certificate.getExpiry();
+
+      authority.issueCertificate("other.example.test", true, directory);
+
+      waitForFilePolls();
+      assertThat(certificate.getExpiry()).isEqualTo(expiry);
     }
   }
 
@@ -216,5 +229,33 @@ class CertificateChecksTest {
       writer.writeObject(new PemObject("CERTIFICATE", certificate));
     }
     return text.toString();
+  }
+
+  /** The certificate's common name is {@code host}. */
+  private NodeContext createNodeWithExpiredCertificate() throws Exception {
+    KeyPair keys = generateKeys();
+    Files.writeString(directory.resolve("host.pem"), createPem("host", keys, "host", keys, -1));
+    try (PemWriter writer =
+        new PemWriter(Files.newBufferedWriter(directory.resolve("host-key.pem")))) {
+      writer.writeObject(new PemObject("PRIVATE KEY", keys.getPrivate().getEncoded()));
+    }
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            "tls: {ca_file: ca.pem, certificate_file: host.pem, key_file: host-key.pem}");
+    return new NodeContext("node", directory, Configuration.load(file), false);
+  }
+
+  /** Returns once a whole poll of each watched file has run. All polls share one thread. */
+  private void waitForFilePolls() throws Exception {
+    for (int round = 0; round < 2; round++) {
+      Path file = Files.writeString(directory.resolve("watched"), "before");
+      WatchedFiles files = new WatchedFiles("watched", List.of(file));
+      Files.writeString(file, "after");
+      Semaphore reloads = new Semaphore(0);
+      Future<?> polling = files.startPolling(reloads::release);
+      reloads.acquire();
+      polling.cancel(false);
+    }
   }
 }

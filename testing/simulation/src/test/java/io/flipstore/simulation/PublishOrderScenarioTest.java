@@ -8,6 +8,8 @@ import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.reconciler.BuildDescription;
+import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.TableRecord;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,44 @@ class PublishOrderScenarioTest extends ScenarioFixture {
     assertPurgeIsRefused();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unfinishedPublishReplacesAnEarlierFailureAcrossAnElection(boolean isFailedSwap) {
+    BuildDescription earlier = isFailedSwap ? createLargeBuild(30) : createSmallBuild();
+    if (isFailedSwap) {
+      cluster.startSwap(TABLE, earlier);
+      rollBack(1L);
+    } else {
+      getReconciler().recordRejection(createRequest(earlier).toDatasetRequest(), "it is frozen");
+    }
+    cluster.scheduler.runFor(1_000);
+    cluster.electLeader();
+    assertThat(requestPublish(TABLE, createSmallBuild()).state())
+        .isEqualTo(PublishResult.State.WAITING);
+    cluster.scheduler.runFor(1_000);
+    cluster.electLeader();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    publishForcedUntilLive(earlier);
+
+    assertPurgeIsRefused();
+    publishUntilLive(createSmallBuild());
+    assertThat(getReconciler().purgeTable(TABLE, false)).contains(earlier.buildId());
+  }
+
+  @Test
+  void rejectionOfTheLiveBuildAfterAnUpgradeDoesNotHideAFailedSwap() {
+    electLeaderWithoutRequestOrder();
+    long version = cluster.startSwap(TABLE, createCorruptBuild());
+    getReconciler().recordRejection(createRequest(liveBuild).toDatasetRequest(), "it is older");
+
+    assertOutcome(version, SwapOutcome.ROLLED_BACK);
+
+    assertPurgeIsRefused();
+    publishUntilLive(createSmallBuild());
+    assertThat(getReconciler().purgeTable(TABLE, false)).contains(liveBuild.buildId());
+  }
+
   @Test
   void forcedEarlierPublishThatSupersedesALaterSwapIsAFailureOfThatSwap() {
     BuildDescription earlier = createSmallBuild();
@@ -187,6 +227,31 @@ class PublishOrderScenarioTest extends ScenarioFixture {
     publishUntilLive(build);
 
     assertThat(getReconciler().getState().tables().getFirst().lastRejection()).isNull();
+  }
+
+  /** Release 0.3.0 does not store {@code requestedBuildIds}. */
+  private void electLeaderWithoutRequestOrder() {
+    cluster.scheduler.runFor(1_000);
+    ClusterState state = cluster.committedState;
+    TableRecord table = state.tables().getFirst();
+    TableRecord releasedTable =
+        new TableRecord(
+            table.name(),
+            table.highestVersion(),
+            table.isFrozen(),
+            table.isDropped(),
+            table.policy(),
+            table.activeVersions(),
+            table.versions());
+    cluster.committedState =
+        new ClusterState(
+            state.servers(),
+            List.of(releasedTable),
+            state.placements(),
+            state.events(),
+            state.control());
+    cluster.electLeader();
+    cluster.scheduler.runFor(MINUTE_MILLIS);
   }
 
   private void recordSlowCheck(BuildDescription build) {

@@ -193,7 +193,7 @@ public final class Publisher {
           table.addRequestedBuild(buildId);
           PublishRejection failure = table.toRecord().findFailedPublish();
           if (failure == null
-              || (failure.reason().equals(TableRecord.UNFINISHED_REASON)
+              || (!TableRecord.isSetByRestore(failure)
                   && !failure.buildId().equals(buildId)
                   && !table.toRecord().keepsFailedPublish(buildId))) {
             table.setLastRejection(

@@ -117,7 +117,9 @@ public record TableRecord(
     PublishRejection failure = lastRejection;
     PublishRejection swap = findFailedSwap();
     if (failure == null
-        || (swap != null && !isServed(swap.buildId()) && precedes(failure, swap.buildId()))) {
+        || (swap != null
+            && !isServed(swap.buildId())
+            && (isServed(failure.buildId()) || precedes(failure, swap.buildId())))) {
       failure = swap;
     }
     return failure == null || isServed(failure.buildId()) ? null : failure;

@@ -18,6 +18,9 @@ The repetition now has the baseline of the version that it repeats. The first fo
 A forced publish of another table carried an unjudged build along (`swaps13-2`), and now waits. A restore retired a kept baseline before the version that it repeats (`swaps13-3`); the newer one now retires first.
 Their tests are `forcedPublishOfAnotherTableWaitsForTheCheckOfTheBuildThatItCarries` and `restoreKeepsTheBaselineOfAnUnjudgedVersion`.
 
+A pause in the lookups ended the wait (`swaps14-1`), which now lasts until the version has its lookups. A restore took a rollback of 0.3.0 for a publish and judged it (`restore14-3`); no version is now compared with an abandoned one.
+Their tests are `pauseInTheLookupsAdmitsNoPublishBehindAnUnjudgedVersion` and `rollbackThatARestoreRepeatsIsNotJudged`.
+
 **Open.** A kept baseline cannot be evicted, so on full disks it delays even a forced publish (`swaps13-4`). The fix stays, because an unjudged build is worse. `baselineYieldsItsSpaceToAForcedPublish` is expected to fail.
 
 **Cost.** That publish waits until the zone returns or the deadline passes. Its clients could not have read it earlier. A rollback does not wait. Until then, the baseline's files cannot be evicted.

@@ -356,8 +356,10 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertThat(getTableStatus().versions().getLast().buildId()).isNotEqualTo(bad.buildId());
   }
 
-  @Test
-  void rollbackThatARestoreRepeatsIsNotJudged() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackThatARestoreRepeatsIsNotJudged(boolean isReleased) {
+    cluster.blobStore.hasOnlyReleasedRecords = isReleased;
     BuildDescription target = createBadBuild();
     swapTo(target);
     swapTo(createSmallBuild());
@@ -393,6 +395,21 @@ class CanaryScenarioTest extends ScenarioFixture {
                 false));
 
     assertThat(result.state()).as("%s", result).isEqualTo(PublishResult.State.WAITING);
+  }
+
+  @Test
+  void pauseInTheLookupsAdmitsNoPublishBehindAnUnjudgedVersion() {
+    traffic.hasZonelessClients = true;
+    swapTo(createSmallBuild());
+    killZone("c");
+    cluster.startSwap(TABLE, createBadBuild());
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+
+    traffic.zones.clear();
+    cluster.scheduler.runFor(10_000);
+
+    assertThat(requestPublish(TABLE, createSmallBuild()).state())
+        .isEqualTo(PublishResult.State.WAITING);
   }
 
   @Test

@@ -204,10 +204,7 @@ public final class Rollout {
 
   /** Judges each table whose build changes by its own policy. One failure rolls all tables back. */
   public void checkCanary(DatasetVersion version) {
-    for (Version next : version.getTableVersions()) {
-      next.isAwaitingCanaryResults = false;
-      next.isAwaitingClients = false;
-    }
+    version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
     DatasetVersion successor = version.getDataset().findNewest(VersionState.STAGING);
     if (!version.isPending()
         || version.isRollback()
@@ -215,6 +212,9 @@ public final class Rollout {
       return;
     }
     List<Version> predecessors = version.getDataset().getPredecessors(version);
+    if (predecessors.stream().anyMatch(previous -> previous.hasFlag(Flag.ABANDONED))) {
+      return; // It is a rollback whose kind the restore could not read from a record of 0.3.0.
+    }
 
     for (Version previous : predecessors) {
       Version next = previous.table.findVersion(version.number);

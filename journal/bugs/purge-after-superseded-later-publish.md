@@ -8,6 +8,8 @@
 
 **Fix.** It first reads the outcome of the publish whose build was requested last.
 
+A model testing this found that a build from before an upgrade counted as requested last (`restore14-4`). The order now starts with the builds of the table's versions.
+
 **Cost.** An operator who deliberately supersedes a later build needs `purge --force`.
 
-**Tests.** `PublishOrderScenarioTest.forcedEarlierPublishThatSupersedesALaterSwapIsAFailureOfThatSwap` and `laterPublishThatSupersedesASwapLeavesNoFailure`.
+**Tests.** `PublishOrderScenarioTest.forcedEarlierPublishThatSupersedesALaterSwapIsAFailureOfThatSwap`, `forcedPublishOfTheLiveBuildAfterAnUpgradeIsAFailureOfTheSwapThatItSupersedes` and `laterPublishThatSupersedesASwapLeavesNoFailure`.

@@ -229,6 +229,17 @@ class PublishOrderScenarioTest extends ScenarioFixture {
     assertThat(getReconciler().getState().tables().getFirst().lastRejection()).isNull();
   }
 
+  @Test
+  void forcedPublishOfTheLiveBuildAfterAnUpgradeIsAFailureOfTheSwapThatItSupersedes() {
+    electLeaderWithoutRequestOrder();
+    long version = cluster.startSwap(TABLE, createLargeBuild(30));
+
+    publishForcedUntilLive(liveBuild);
+
+    assertOutcome(version, SwapOutcome.SUPERSEDED);
+    assertPurgeIsRefused();
+  }
+
   /** Release 0.3.0 does not store {@code requestedBuildIds}. */
   private void electLeaderWithoutRequestOrder() {
     cluster.scheduler.runFor(1_000);

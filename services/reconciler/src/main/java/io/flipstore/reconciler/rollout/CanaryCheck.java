@@ -81,12 +81,15 @@ final class CanaryCheck {
 
   /**
    * Returns whether the version has too few lookups for a verdict, while the flipped zones get
-   * enough in older versions. Those clients have no zone, or one that has not flipped. A pause in their lookups does not end the wait.
+   * enough in older versions. Those clients have no zone, or one that has not flipped. A pause in
+   * their lookups does not end the wait.
    */
   boolean isAwaitingClients() {
     return !version.isJudged
         && countLookups() < policy.minLookupCount()
-        && (version.isAwaitingClients || predictOlderLookupCount(getFlippedServers()) >= Math.max(1, policy.minLookupCount()));
+        && (version.isAwaitingClients
+            || predictOlderLookupCount(getFlippedServers())
+                >= Math.max(1, policy.minLookupCount()));
   }
 
   private List<Server> getFlippedServers() {

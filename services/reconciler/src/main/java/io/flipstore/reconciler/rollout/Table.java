@@ -284,10 +284,15 @@ public final class Table {
   /** Notes that a publish names {@code buildId}. A repeated request keeps its position. */
   void addRequestedBuild(BuildId buildId) {
     if (!requestedBuildIds.contains(buildId)) {
+      // Release 0.3.0 stores no order of requests, so its versions give the order.
+      Stream<BuildId> earlierBuildIds =
+          requestedBuildIds.isEmpty()
+              ? versions.values().stream().map(version -> version.buildId)
+              : requestedBuildIds.stream();
+      List<BuildId> buildIds =
+          Stream.concat(earlierBuildIds, Stream.of(buildId)).distinct().toList();
       requestedBuildIds =
-          Stream.concat(requestedBuildIds.stream(), Stream.of(buildId))
-              .skip(Math.max(0, requestedBuildIds.size() + 1 - MAX_REQUESTED_BUILD_COUNT))
-              .toList();
+          buildIds.stream().skip(Math.max(0, buildIds.size() - MAX_REQUESTED_BUILD_COUNT)).toList();
       markChanged();
     }
   }

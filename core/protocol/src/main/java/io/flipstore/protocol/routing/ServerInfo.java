@@ -27,6 +27,10 @@ public record ServerInfo(
   public static final TaggedField<Boolean> HAS_PREDECESSOR =
       new TaggedField<>(13, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
 
+  /** Whether it answers datagrams at {@code lookupAddress}. */
+  public static final TaggedField<Boolean> ACCEPTS_DATAGRAMS =
+      new TaggedField<>(20, false, ByteBuf::writeBoolean, ByteBuf::readBoolean);
+
   public ServerInfo(
       int number,
       String id,

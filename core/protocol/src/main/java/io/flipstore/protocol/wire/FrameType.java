@@ -45,5 +45,19 @@ public enum FrameType {
   /** The reply that asks to repeat the lookup in {@link Lane#LARGE_VALUE}. No payload. */
   LARGE_VALUE,
   /** {@link LookupReport}, sent only if {@link HelloReply#acceptsReports}. It has no reply. */
-  REPORT
+  REPORT,
+  /** Asks for a {@link #TICKET}, only if {@link HelloReply#issuesTickets}. No payload. */
+  TICKET_REQUEST,
+  /** {@link io.flipstore.protocol.datagram.Ticket}, or no payload if the server can issue none. */
+  TICKET,
+  /**
+   * Lookups of this connection or request datagram wait for a disk. It answers none of them, and
+   * has id 0 and no payload. On a connection it is sent only if {@link Hello#acceptsPending}.
+   */
+  PENDING,
+  /**
+   * The reply to a lookup in a datagram whose value does not fit in one. It asks to repeat the
+   * lookup on a connection, in the same lane. No payload.
+   */
+  USE_CONNECTION
 }

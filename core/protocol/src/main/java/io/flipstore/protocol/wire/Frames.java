@@ -52,6 +52,14 @@ public final class Frames {
       LOOKUP_KEY_OFFSET + Limits.MAX_KEY_BYTES + TRAILER_BYTES;
   public static final int MAX_REPLY_BYTES = HEADER_BYTES + Limits.MAX_VALUE_BYTES;
 
+  /**
+   * A server sends {@link FrameType#PENDING} once a lookup has waited about this long for a disk.
+   */
+  public static final long PENDING_DELAY_NANOS = 25_000_000;
+
+  /** It repeats the frame at this interval while the lookup waits. */
+  public static final long PENDING_INTERVAL_NANOS = 100_000_000;
+
   private static final FrameType[] TYPES = FrameType.values();
   private static final Lane[] LANES = Lane.values();
 
@@ -162,7 +170,8 @@ public final class Frames {
   }
 
   /** Writes a frame whose payload {@code payloadWriter} appends to {@code out}. */
-  static void writeFrame(ByteBuf out, FrameType type, int requestId, Runnable payloadWriter) {
+  public static void writeFrame(
+      ByteBuf out, FrameType type, int requestId, Runnable payloadWriter) {
     int frameIndex = out.writerIndex();
     writeHeader(out, type, requestId, 0);
     payloadWriter.run();

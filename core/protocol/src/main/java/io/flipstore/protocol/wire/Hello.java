@@ -3,21 +3,32 @@ package io.flipstore.protocol.wire;
 import io.netty.buffer.ByteBuf;
 
 /**
- * The payload of {@link FrameType#HELLO}: magic number, protocol version and token. Further bytes,
- * which clients of release 0.2.0 send, are ignored.
+ * The payload of {@link FrameType#HELLO}: magic number, protocol version and token, and optionally
+ * a zero byte and a byte of flags. Other bytes after the token are ignored.
  *
  * @param token the bearer token, or the empty string for none
+ * @param acceptsPending whether the client knows {@link FrameType#PENDING}
  */
-public record Hello(String token) {
+public record Hello(String token, boolean acceptsPending) {
+  private static final int ACCEPTS_PENDING_FLAG = 1;
 
   private static final int MAGIC = 0x464C4950; // "FLIP"
+
+  public Hello(String token) {
+    this(token, false);
+  }
 
   public void writeFrame(ByteBuf out) {
     Frames.writeFrame(
         out,
         FrameType.HELLO,
         Frames.CONNECTION_REQUEST_ID,
-        () -> Fields.writeString(out.writeInt(MAGIC).writeShort(Frames.PROTOCOL_VERSION), token));
+        () -> {
+          Fields.writeString(out.writeInt(MAGIC).writeShort(Frames.PROTOCOL_VERSION), token);
+          if (acceptsPending) {
+            out.writeByte(0).writeByte(ACCEPTS_PENDING_FLAG);
+          }
+        });
   }
 
   public static Hello readPayload(ByteBuf payload) {
@@ -28,7 +39,9 @@ public record Hello(String token) {
           String.format("Magic number is %08x, expected %08x", magic, MAGIC));
     }
     Frames.checkProtocolVersion(payload.readUnsignedShort());
-    return new Hello(Fields.readString(payload));
+    String token = Fields.readString(payload);
+    int flags = payload.isReadable(2) && payload.readByte() == 0 ? payload.readByte() : 0;
+    return new Hello(token, (flags & ACCEPTS_PENDING_FLAG) != 0);
   }
 
   @Override

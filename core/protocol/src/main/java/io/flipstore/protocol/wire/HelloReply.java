@@ -5,12 +5,17 @@ import io.netty.buffer.ByteBuf;
 /**
  * The payload of {@link FrameType#HELLO_REPLY}: the identity of the server.
  *
- * @param acceptsReports whether it knows {@link FrameType#REPORT}. Servers of release 0.1.0 omit
- *     the field
+ * @param acceptsReports whether it knows {@link FrameType#REPORT}
+ * @param issuesTickets whether it knows {@link FrameType#TICKET_REQUEST}
  */
-public record HelloReply(String clusterId, String serverId, boolean acceptsReports) {
+public record HelloReply(
+    String clusterId, String serverId, boolean acceptsReports, boolean issuesTickets) {
   public HelloReply(String clusterId, String serverId) {
     this(clusterId, serverId, false);
+  }
+
+  public HelloReply(String clusterId, String serverId, boolean acceptsReports) {
+    this(clusterId, serverId, acceptsReports, false);
   }
 
   public void writeFrame(ByteBuf out) {
@@ -21,7 +26,7 @@ public record HelloReply(String clusterId, String serverId, boolean acceptsRepor
         () -> {
           Fields.writeString(out, clusterId);
           Fields.writeString(out, serverId);
-          out.writeBoolean(acceptsReports);
+          out.writeBoolean(acceptsReports).writeBoolean(issuesTickets);
         });
   }
 
@@ -29,6 +34,7 @@ public record HelloReply(String clusterId, String serverId, boolean acceptsRepor
     return new HelloReply(
         Fields.readString(payload),
         Fields.readString(payload),
+        payload.isReadable() && payload.readBoolean(),
         payload.isReadable() && payload.readBoolean());
   }
 }

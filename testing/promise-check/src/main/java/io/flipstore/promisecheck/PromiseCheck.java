@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sun.management.OperatingSystemMXBean;
 import io.flipstore.promisecheck.cluster.Command;
 import io.flipstore.promisecheck.cluster.Installation;
+import io.flipstore.promisecheck.cluster.LoopDisk;
 import io.flipstore.promisecheck.cluster.Network;
 import io.flipstore.promisecheck.scenarios.ScenarioDefinition;
 import java.io.IOException;
@@ -195,12 +196,14 @@ public final class PromiseCheck implements Callable<Integer> {
             initialDirectory.toAbsolutePath().toString(),
             installationDirectory.toAbsolutePath().toString()));
     long startNanos = System.nanoTime();
-    Process process =
-        new ProcessBuilder(commandLine)
-            .directory(Files.createDirectory(directory).toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("scenario.log").toFile())
-            .start();
+    List<Process> pipeline =
+        ProcessBuilder.startPipeline(
+            List.of(
+                new ProcessBuilder(commandLine)
+                    .directory(Files.createDirectory(directory).toFile())
+                    .redirectErrorStream(true),
+                LoopDisk.createThawProcess(directory, directory.resolve("scenario.log"))));
+    Process process = pipeline.getFirst();
     return process
         .onExit()
         .completeOnTimeout(process, SCENARIO_TIMEOUT.toSeconds(), TimeUnit.SECONDS)

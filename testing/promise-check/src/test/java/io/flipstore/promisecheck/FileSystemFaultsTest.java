@@ -1,15 +1,19 @@
 package io.flipstore.promisecheck;
 
+import static io.flipstore.promisecheck.check.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.flipstore.promisecheck.cluster.Command;
+import io.flipstore.promisecheck.cluster.LoopDisk;
 import io.flipstore.promisecheck.cluster.Network;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,12 +30,63 @@ class FileSystemFaultsTest {
       fsfreeze --unfreeze "$1/mount"
       """;
 
-  @Test
-  void swapsFinishWhileFileSystemFails(@TempDir Path directory) throws Exception {
+  /** Freezes a file system in the working directory, and blocks in a write to it. */
+  static final class BlockedScenario {
+    public static void main(String[] arguments) {
+      LoopDisk disk = LoopDisk.mountImage(Path.of("disk").toAbsolutePath());
+      disk.freezeDuring(() -> {
+        Command writer = new Command(List.of("touch", "disk/file"));
+        System.out.println("blocked");
+        writer.expectSuccess();
+      });
+    }
+  }
+
+  @BeforeAll
+  static void assumeLoopDevices(@TempDir Path directory) {
     Optional<String> missingSupport = Network.findMissingSupport();
     assumeTrue(missingSupport.isEmpty(), missingSupport::get);
     Command probe = startIsolatedScript(LOOP_DEVICE_PROBE, directory);
     assumeTrue(probe.isSuccessful(), probe::getAllOutput);
+  }
+
+  @Test
+  void killedScenarioLeavesNoFrozenFileSystem(@TempDir Path directory) throws Exception {
+    List<String> commandLine = Network.getIsolationPrefix();
+    commandLine.addAll(
+        List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "-cp",
+            System.getProperty("java.class.path"),
+            BlockedScenario.class.getName()));
+    Path logFile = Files.createFile(directory.resolve("scenario.log"));
+    List<Process> pipeline =
+        ProcessBuilder.startPipeline(
+            List.of(
+                new ProcessBuilder(commandLine)
+                    .directory(directory.toFile())
+                    .redirectErrorStream(true),
+                LoopDisk.createThawProcess(directory, logFile)));
+    try {
+      waitUntil(
+          "the scenario blocks",
+          () -> Command.runProgram("cat", logFile.toString()).contains("blocked"));
+    } finally {
+      pipeline.getFirst().destroyForcibly();
+    }
+
+    assertThat(pipeline.getLast().waitFor()).as(Files.readString(logFile)).isZero();
+    // A frozen file system keeps its device even when it is not mounted.
+    waitUntil(
+        "the loop device is released",
+        () ->
+            startIsolatedScript("losetup --associated \"$1/disk.image\"", directory)
+                .getAllOutput()
+                .isBlank());
+  }
+
+  @Test
+  void swapsFinishWhileFileSystemFails(@TempDir Path directory) throws Exception {
     List<String> commandLine =
         new ArrayList<>(
             List.of(

@@ -53,7 +53,8 @@ public final class Command {
   public int getExitCode() {
     process.onExit().completeOnTimeout(process, TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     if (process.isAlive()) {
-      killProcess();
+      // A process that is blocked on a disk does not exit before the caller thaws that disk.
+      process.toHandle().destroyForcibly();
       throw new AssertionError("Expected an exit within " + TIMEOUT.toSeconds() + " s: " + this);
     }
     return process.exitValue();

@@ -20,6 +20,7 @@ public record Disk(Path directory) {
 
   /** Returns the files whose path contains a match of the shell pattern. */
   public List<Path> findFiles(String pattern) {
+    LoopDisk.expectNoFreeze();
     // The exit code is ignored: find reports files that the node deletes during the search.
     return new Command(
             List.of(

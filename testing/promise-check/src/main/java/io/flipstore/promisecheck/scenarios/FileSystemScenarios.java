@@ -111,9 +111,9 @@ record FileSystemScenarios(Cluster cluster, Operator operator, Load load) {
     LoopDisk.mountImage(disk.directory(), backing.directory().resolve("image"));
     server.configureDisks();
     operator.completeSwap(SECOND);
-    load.allowErrors("gateway");
+    Runnable repairCheck = server.createRepairCheck(disk, SECOND);
     backing.freezeDuring(() -> {
-      server.expectRepair(disk, SECOND, () -> {});
+      repairCheck.run();
       operator.completeSwap(THIRD);
       load.expectServed(THIRD);
     });

@@ -39,18 +39,26 @@ record MultiDiskServer(Cluster cluster, Operator operator, Load load) {
 
   /** Runs {@code fault}, and expects the server to download exactly the files of {@code disk}. */
   void expectRepair(Disk disk, Content expected, Runnable fault) {
+    Runnable repairCheck = createRepairCheck(disk, expected);
+    fault.run();
+    repairCheck.run();
+  }
+
+  /** Measures {@code disk} before a fault. The returned check does not access the disk. */
+  Runnable createRepairCheck(Disk disk, Content expected) {
     long lostBytes =
         disk.findFiles(".partition").stream().mapToLong(file -> file.toFile().length()).sum();
     long initialBytes = cluster.sumServerMetric("downloaded_bytes_total", ID);
     load.allowErrors("gateway");
-    fault.run();
-    waitForUnavailableDisks(1);
-    waitForProblem(disk.directory() + " is unavailable");
-    load.expectRecovery(expected);
-    long repairBytes = cluster.sumServerMetric("downloaded_bytes_total", ID) - initialBytes;
-    expectTrue(
-        repairBytes == lostBytes,
-        "a download of the " + lostBytes + " lost bytes, got " + repairBytes);
+    return () -> {
+      waitForUnavailableDisks(1);
+      waitForProblem(disk.directory() + " is unavailable");
+      load.expectRecovery(expected);
+      long repairBytes = cluster.sumServerMetric("downloaded_bytes_total", ID) - initialBytes;
+      expectTrue(
+          repairBytes == lostBytes,
+          "a download of the " + lostBytes + " lost bytes, got " + repairBytes);
+    };
   }
 
   long getFreeBytes() {

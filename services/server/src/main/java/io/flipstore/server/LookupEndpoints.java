@@ -1,5 +1,6 @@
 package io.flipstore.server;
 
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.runtime.HostCertificate;
 import io.flipstore.runtime.NodeContext;
@@ -10,7 +11,6 @@ import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.ReadAuthorizer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a process's TLS and token configuration to its lookup port. */
@@ -30,8 +30,8 @@ final class LookupEndpoints {
             : ReadAuthorizer.ALLOW_ALL);
   }
 
-  private static @Nullable Predicate<String> findReadableTables(TokenStore tokens, String token) {
+  private static @Nullable ReadableTables findReadableTables(TokenStore tokens, String token) {
     Principal principal = tokens.getSnapshot().authenticate(token).orElse(null);
-    return principal == null ? null : table -> principal.hasRight(Right.READ, table);
+    return principal == null ? null : new ReadableTables(principal.listTables(Right.READ));
   }
 }

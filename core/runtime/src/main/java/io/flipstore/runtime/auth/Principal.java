@@ -27,10 +27,16 @@ public record Principal(String name, String sha256, List<Right> rights, List<Str
     tables.stream().filter(table -> !table.equals(ALL_TABLES)).forEach(Limits::checkTableName);
   }
 
-  public boolean hasRight(Right right, String table) {
+  /** Returns the tables on which the token has {@code right}, which may be {@link #ALL_TABLES}. */
+  public List<String> listTables(Right right) {
     boolean isGranted =
         rights.contains(right) || (right != Right.NODE && rights.contains(Right.ADMIN));
-    return isGranted && (tables.contains(ALL_TABLES) || tables.contains(table));
+    return isGranted ? tables : List.of();
+  }
+
+  public boolean hasRight(Right right, String table) {
+    List<String> granted = listTables(right);
+    return granted.contains(ALL_TABLES) || granted.contains(table);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.flipstore.server.lookup;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
@@ -51,7 +52,7 @@ final class WarmUp {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new HelloReply("", ""),
             null,
-            presented -> presented.equals(warmUp.token) ? table -> true : null);
+            presented -> presented.equals(warmUp.token) ? ReadableTables.ALL : null);
     // Buffered reads keep the warm-up off the disk.
     LookupSettings privateSettings =
         new LookupSettings(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
@@ -119,11 +120,10 @@ class LookupLoopsTest {
   private InetSocketAddress startServer(LookupTransport transport, Callable<IoUring> ringOpener)
       throws IOException {
     ReadAuthorizer authorizer =
-        token ->
-            table -> {
-              answeringThreadNames.add(Thread.currentThread().getName());
-              return true;
-            };
+        token -> {
+          answeringThreadNames.add(Thread.currentThread().getName());
+          return ReadableTables.ALL;
+        };
     server =
         new LookupServer(
             new LookupSettings(LOOP_COUNT, transport, true, new ByteSize(4096), 0),

@@ -10,6 +10,7 @@ import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -91,7 +92,7 @@ class LookupServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new HelloReply("cluster", "server"),
             null,
-            token -> token.equals(acceptedToken) ? "table"::equals : null);
+            token -> token.equals(acceptedToken) ? ReadableTables.of("table") : null);
     server =
         new LookupServer(
             new LookupSettings(1, transport, true, new ByteSize(1 << 20), 20),

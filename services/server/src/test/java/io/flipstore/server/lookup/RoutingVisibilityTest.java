@@ -2,6 +2,7 @@ package io.flipstore.server.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
@@ -41,7 +42,7 @@ class RoutingVisibilityTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new HelloReply("cluster", "server"),
             null,
-            _ -> "table"::equals);
+            _ -> ReadableTables.of("table"));
     LookupSettings settings = new LookupSettings(1, LookupTransport.NIO, false, new ByteSize(0), 0);
     RoutingLog clientLog = new RoutingLog();
     try (LookupServer server = new LookupServer(settings, endpoint, serverLog, (_, _) -> {});

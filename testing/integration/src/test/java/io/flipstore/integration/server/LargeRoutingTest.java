@@ -8,6 +8,7 @@ import io.flipstore.client.FlipstoreClient;
 import io.flipstore.client.UnavailableException;
 import io.flipstore.client.UnknownTableException;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.ReplicaLists;
 import io.flipstore.protocol.routing.Routing;
@@ -51,7 +52,7 @@ class LargeRoutingTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new HelloReply("cluster", "server"),
             null,
-            _ -> _ -> true);
+            _ -> ReadableTables.ALL);
     LookupSettings settings =
         new LookupSettings(1, LookupTransport.NIO, false, new ByteSize(1 << 20), 0);
     try (LookupServer server = new LookupServer(settings, endpoint, log, (_, _) -> {})) {

@@ -1,13 +1,13 @@
 package io.flipstore.server.lookup.endpoint;
 
-import java.util.function.Predicate;
+import io.flipstore.protocol.routing.ReadableTables;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which tables a token may read. Called on event loops, so it must not block. */
 @FunctionalInterface
 public interface ReadAuthorizer {
-  ReadAuthorizer ALLOW_ALL = token -> table -> true;
+  ReadAuthorizer ALLOW_ALL = token -> ReadableTables.ALL;
 
-  /** Returns a test of table names, or null if {@code token} is not accepted. */
-  @Nullable Predicate<String> findReadableTables(String token);
+  /** Returns null if {@code token} is not accepted. */
+  @Nullable ReadableTables findReadableTables(String token);
 }

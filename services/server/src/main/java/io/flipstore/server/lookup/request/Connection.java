@@ -3,6 +3,7 @@ package io.flipstore.server.lookup.request;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -23,7 +24,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,7 @@ public final class Connection extends ByteToMessageDecoder {
   private final LookupWorker worker;
   private int pendingLookupCount;
   private @Nullable String token;
-  private Predicate<String> readableTables = table -> false;
+  private ReadableTables readableTables = ReadableTables.of();
   private long authorizationExpiryNanos;
   private @Nullable Future<?> clientTimeout;
   private final LoadSignal reportedLoad = new LoadSignal();
@@ -208,7 +208,7 @@ public final class Connection extends ByteToMessageDecoder {
                   channel,
                   replies,
                   shared.relay,
-                  () -> renewAuthorization(shared.clock.getAsLong()));
+                  () -> renewAuthorization(shared.clock.getAsLong()) ? readableTables : null);
         }
         subscriber.start(Subscription.readPayload(payload));
       }
@@ -233,7 +233,7 @@ public final class Connection extends ByteToMessageDecoder {
   }
 
   private boolean authorizeToken(String presented, long nowNanos) {
-    Predicate<String> tables = shared.endpoint.authorizer().findReadableTables(presented);
+    ReadableTables tables = shared.endpoint.authorizer().findReadableTables(presented);
     if (tables == null) {
       closeWithError(ErrorCode.UNAUTHENTICATED, "The token is missing, unknown or revoked");
       return false;

@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.routing;
 
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.protocol.wire.Subscription.LargeUpdateMode;
@@ -11,7 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one connection's ROUTING frames, one push at a time. The relay's thread encodes the
@@ -26,7 +28,7 @@ public final class RoutingSubscriber {
   private final EventLoop eventLoop;
   private final ReplyWriter replies;
   private final RoutingRelay relay;
-  private final BooleanSupplier isAuthorized;
+  private final Supplier<@Nullable ReadableTables> authorizer;
   private LargeUpdateMode mode = LargeUpdateMode.OMIT;
   private volatile long pushedRevision;
   private boolean acceptsRepliesAsKeepAlives;
@@ -41,14 +43,17 @@ public final class RoutingSubscriber {
   private boolean isKeepAliveScheduled;
   private boolean isCancelled;
 
-  /** Before each push, {@code isAuthorized} checks the connection's token. */
+  /** Before each push, {@code authorizer} checks the token, and returns null if it was revoked. */
   public RoutingSubscriber(
-      Channel channel, ReplyWriter replies, RoutingRelay relay, BooleanSupplier isAuthorized) {
+      Channel channel,
+      ReplyWriter replies,
+      RoutingRelay relay,
+      Supplier<@Nullable ReadableTables> authorizer) {
     this.channel = channel;
     eventLoop = channel.eventLoop();
     this.replies = replies;
     this.relay = relay;
-    this.isAuthorized = isAuthorized;
+    this.authorizer = authorizer;
   }
 
   /**
@@ -118,7 +123,7 @@ public final class RoutingSubscriber {
   // A client whose replies have backed up catches up at the first keep-alive after they drain.
   private void startPush() {
     isPushDue = isPushing;
-    if (!isPushing && !isCancelled && channel.isWritable() && isAuthorized.getAsBoolean()) {
+    if (!isPushing && !isCancelled && channel.isWritable() && authorizer.get() != null) {
       isPushing = true;
       isPushObsolete = false;
       long startNanos = BootClock.readNanos();

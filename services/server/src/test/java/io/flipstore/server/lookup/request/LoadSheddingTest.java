@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
@@ -85,7 +86,7 @@ class LoadSheddingTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new HelloReply("cluster", "server"),
                 null,
-                token -> "table"::equals),
+                token -> ReadableTables.of("table")),
             new RoutingRelay(new RoutingLog()),
             new RecordCache(0),
             (damaged, failure) -> {});

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
@@ -55,7 +56,7 @@ class ReadPathFaultTest {
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
               new HelloReply("cluster", "server"),
               null,
-              token -> "table"::equals),
+              token -> ReadableTables.of("table")),
           new RoutingRelay(new RoutingLog()),
           new RecordCache(0),
           (damaged, failure) -> {});

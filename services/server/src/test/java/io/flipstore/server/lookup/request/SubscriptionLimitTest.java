@@ -3,6 +3,7 @@ package io.flipstore.server.lookup.request;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -39,7 +40,7 @@ class SubscriptionLimitTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new HelloReply("cluster", "server"),
                 null,
-                _ -> isRevoked ? null : "table"::equals),
+                _ -> isRevoked ? null : ReadableTables.of("table")),
             new RoutingRelay(new RoutingLog()),
             new RecordCache(0),
             (_, _) -> {});

@@ -24,6 +24,20 @@ has no custom partitioner in 3.5. The job therefore finds, for each partition, a
 partitioning sends there. The writer refuses a hash outside its range, so a change in Spark fails loudly. The two were
 not timed against each other.
 
+## Text is read only by Flipstore's readers
+
+An option that Flipstore's readers lacked, such as `comment` or `inferSchema`, used to select Spark's parser. A dozen entries in `bugs/`
+(`spark-*`) each added a check for one way in which that parser drops or changes a value, and three known issues remained.
+
+| Option | Verdict |
+|---|---|
+| More checks | Each check reimplements part of univocity's or Jackson's behaviour, and costs a pass. No list of checks was ever complete |
+| Add the options to Flipstore's readers | Possible one at a time, for both builders, when users ask. Type inference would change keys such as `02134` |
+| Refuse the option, and name the DataFrame API | Chosen. The user who calls `spark.read` sees and owns the parser's result. The formats `text` and `xml` go the same way |
+
+Positional column names (`header=false`, `enforceSchema=true`) came from Spark's schema inference, which took file names for globs.
+They now come from the first row as Flipstore's tokenizer reads it.
+
 ## What went wrong
 
 - With `spark.serializer` set to Kryo, task results failed: Kryo's field serializer cannot handle records. Results now

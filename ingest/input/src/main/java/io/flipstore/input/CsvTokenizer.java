@@ -50,25 +50,40 @@ final class CsvTokenizer {
   /** Moves to the next record that has more than spaces and delimiters, or returns false. */
   boolean readRecord() {
     while (position < end) {
-      position = CsvSyntax.skipByteOrderMarks(text, position, end);
-      int recordStart = position;
-      line = nextLine++;
-      fieldCount = 0;
-      isBlank = true;
-      hasBackslashQuote = false;
-      problem = null;
-      readField();
-      while (position < end && text[position] == syntax.delimiter()) {
-        position++;
-        readField();
-      }
-      recordBytes = position - recordStart;
-      position = Lines.skipLineBreak(text, position, end);
+      readFields();
       if (!isBlank) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Moves to the next record that has more than spaces, or returns false. */
+  boolean readRecordOrDelimiters() {
+    while (position < end) {
+      readFields();
+      if (!isBlank || fieldCount > 1) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void readFields() {
+    position = CsvSyntax.skipByteOrderMarks(text, position, end);
+    int recordStart = position;
+    line = nextLine++;
+    fieldCount = 0;
+    isBlank = true;
+    hasBackslashQuote = false;
+    problem = null;
+    readField();
+    while (position < end && text[position] == syntax.delimiter()) {
+      position++;
+      readField();
+    }
+    recordBytes = position - recordStart;
+    position = Lines.skipLineBreak(text, position, end);
   }
 
   /** Returns the line on which the record starts. */

@@ -50,6 +50,27 @@ public final class StreamedInput {
     partitionColumns.resolveTypes(selection, liveManifest);
   }
 
+  /** Returns the fields of the first row of CSV files, or none if no file has a row. */
+  public static List<String> readFirstRow(Iterable<StreamedFile> files, InputSettings settings)
+      throws IOException {
+    CsvSyntax syntax = new CsvSyntax(settings.csv(), ',');
+    BufferPool buffers = new BufferPool(FileSource.SPLIT_BYTES);
+    for (StreamedFile file : files) {
+      try (FileContent content = new FileContent(file)) {
+        TextSplitter splitter = new TextSplitter(content, settings, syntax, buffers);
+        for (TextSplit split = splitter.readSplit(); split != null; split = splitter.readSplit()) {
+          CsvTokenizer tokenizer = new CsvTokenizer(syntax, split);
+          if (tokenizer.readRecordOrDelimiters()) {
+            return tokenizer.getFieldStrings();
+          }
+        }
+      } catch (IOException | RuntimeException e) {
+        throw DecoderFactory.describeFailure(file, e);
+      }
+    }
+    return List.of();
+  }
+
   public ColumnSelection getSelection() {
     return selection;
   }

@@ -50,7 +50,8 @@ public final class SparkBuildMain implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "Spark data source. Default: parquet.")
+      description =
+          "csv, json, parquet, orc, avro, or a table source such as delta. Default: parquet.")
   private String format = "parquet";
 
   @Option(

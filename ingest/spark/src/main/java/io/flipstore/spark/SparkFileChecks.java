@@ -2,13 +2,10 @@ package io.flipstore.spark;
 
 import io.flipstore.input.FileCalendar;
 import io.flipstore.input.InputException;
-import io.flipstore.input.JsonColumnSummary;
-import io.flipstore.input.TextChecks;
 import io.flipstore.input.row.Header;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
-import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -112,48 +109,6 @@ final class SparkFileChecks {
   }
 
   private SparkFileChecks() {}
-
-  /**
-   * Fails on damaged text, on JSON values that Spark would ignore, and on unclosed quotes of CSV.
-   *
-   * @param readerOptions the options of Spark's reader, whose keys ignore case
-   */
-  static List<JsonColumnSummary> checkText(
-      SparkSession session, SparkListing listing, String format, Map<String, String> readerOptions)
-      throws IOException {
-    TextOptions options = new TextOptions(format.equals("csv"), readerOptions);
-    CsvQuoteCheck quoteCheck = new CsvQuoteCheck(readerOptions);
-    String encodingName = options.getEncoding().name();
-    boolean isOneDocument = options.isEnabled("multiLine");
-    return mapFiles(
-        session,
-        List.copyOf(listing.createStreamedFiles().keySet()),
-        file -> {
-          TextChecks.checkText(file, Charset.forName(encodingName));
-          if (format.equals("csv")) {
-            quoteCheck.checkFile(file, Charset.forName(encodingName));
-          } else if (format.equals("json")) {
-            return TextChecks.checkJsonValues(file, Charset.forName(encodingName), isOneDocument);
-          }
-          return new JsonColumnSummary(file.name());
-        });
-  }
-
-  /** Returns the option lineSep with which Spark keeps the quoted line endings of CSV files. */
-  static Optional<String> findLineSeparator(
-      SparkSession session, SparkListing listing, Map<String, String> readerOptions)
-      throws IOException {
-    TextOptions options = new TextOptions(/* isCsv= */ true, readerOptions);
-    if (readerOptions.containsKey("lineSep") || !options.isEnabled("multiLine")) {
-      return Optional.empty();
-    }
-    String encodingName = options.getEncoding().name();
-    return CsvLineEndings.chooseSeparator(
-        mapFiles(
-            session,
-            List.copyOf(listing.createStreamedFiles().keySet()),
-            file -> CsvLineEndings.readFile(file, Charset.forName(encodingName), readerOptions)));
-  }
 
   /**
    * Fails on a file without a valid schema, such as an empty one, which Spark would skip.

@@ -1,10 +1,9 @@
 package io.flipstore.spark;
 
-import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.InputException;
-import io.flipstore.input.JsonColumnSummary;
+import io.flipstore.input.StreamedFile;
 import io.flipstore.input.StreamedInput;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.directory.PartitionTypes;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Column;
@@ -44,35 +44,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads the input files of {@link SparkBuildMain}, with the checks of {@code flipstore build}. */
 final class SparkInput {
-  // Spark's defaults would store the header, misread doubled quotes, turn bad rows into nulls and
-  // take the columns from an arbitrary file.
-  private static final Map<String, Map<String, String>> FILE_FORMAT_OPTIONS =
+  // Spark's defaults would take the columns from an arbitrary file.
+  private static final Map<String, Map<String, String>> SCHEMA_FORMAT_OPTIONS =
       Map.of(
-          "csv",
-          Map.ofEntries(
-              entry("header", "true"),
-              entry("enforceSchema", "false"),
-              entry("escape", "\""),
-              entry("multiLine", "true"),
-              entry("mode", "FAILFAST")),
-          "json",
-          Map.of("mode", "FAILFAST"),
           "parquet",
           Map.of("mergeSchema", "true", "parquet.page.verify-checksum.enabled", "true"),
           "orc",
           Map.of("mergeSchema", "true"),
           "avro",
-          Map.of(),
-          "text",
-          Map.of(),
-          "xml",
-          Map.of("mode", "FAILFAST"));
+          Map.of());
+
+  /** The short names, packages and classes of the sources that parse text. */
+  private static final Pattern TEXT_SOURCE =
+      Pattern.compile("(?i)(.*\\.)?(csv|json|text|xml)(\\..*)?");
 
   /** Spark decodes each percent escape as one character, but PyArrow and DuckDB escape UTF-8. */
   private static final Charset SPARK_PATH_CHARSET = StandardCharsets.ISO_8859_1;
 
   private static final int MAX_BATCH_VALUE_COUNT = 512 * 1024;
-  private static final Set<String> SCHEMA_FORMATS = Set.of("parquet", "orc", "avro");
 
   /** The records of the input, and the columns that they come from. */
   record Selected(ColumnSelection selection, SparkRecords records) {}
@@ -84,7 +73,7 @@ final class SparkInput {
   private final SparkListing listing;
   private final SparkFileChecks.Schemas schemas;
   private final Map<List<String>, HadoopFile> filesByColumnNames;
-  private List<JsonColumnSummary> jsonSummaries = List.of();
+  private final @Nullable TextOptions textOptions;
 
   /** Lists {@code inputs}, whose format must be a {@link #isFileFormat file format}. */
   SparkInput(
@@ -98,9 +87,20 @@ final class SparkInput {
     this.format = format.toLowerCase(Locale.ROOT);
     this.liveManifest = liveManifest;
     options.putAll(userOptions);
+    if (SCHEMA_FORMAT_OPTIONS.containsKey(this.format)) {
+      textOptions = null;
+    } else if (this.format.equals("csv") || this.format.equals("json")) {
+      textOptions = new TextOptions(this.format.equals("csv"), options);
+    } else {
+      throw new InputException(
+          "--format "
+              + format
+              + " is not supported, because Flipstore's readers of text are csv and json. Use one of these, or "
+              + TextOptions.DATA_FRAME_HINT);
+    }
     listing = SparkListing.listInputs(session, options, List.of(inputs));
     schemas =
-        SCHEMA_FORMATS.contains(this.format)
+        textOptions == null
             ? SparkFileChecks.readSchemas(session, listing, this.format)
             : new SparkFileChecks.Schemas(Map.of(), Map.of(), false);
     filesByColumnNames = schemas.filesByColumnNames();
@@ -118,51 +118,23 @@ final class SparkInput {
 
   /** Returns false for a source that decides itself which files it reads, such as Delta Lake. */
   static boolean isFileFormat(String format) {
-    return FILE_FORMAT_OPTIONS.containsKey(format.toLowerCase(Locale.ROOT));
+    return SCHEMA_FORMAT_OPTIONS.containsKey(format.toLowerCase(Locale.ROOT))
+        || TEXT_SOURCE.matcher(format).matches();
   }
 
-  /** Reads text with Flipstore's readers, unless an option needs Spark's parser. */
+  /** Reads text with Flipstore's readers, and the other formats with Spark's. */
   Selected selectRecords(@Nullable String keyColumn, List<String> valueColumns) throws IOException {
-    if (SCHEMA_FORMATS.contains(format)) {
+    if (textOptions == null) {
       return selectRows(keyColumn, valueColumns);
     }
-    TextOptions text = new TextOptions(format.equals("csv"), options);
-    if (!(format.equals("csv") || format.equals("json")) || !text.hasSupportedSyntax()) {
-      prepareSparkParser();
-      return selectRows(keyColumn, valueColumns);
-    }
+    Map<StreamedFile, String> files = listing.createStreamedFiles();
     StreamedInput input =
         new StreamedInput(
-            listing.createStreamedFiles(),
-            text.createSettings(
-                keyColumn,
-                valueColumns,
-                text.hasPositionalColumns() ? readPositionalNames() : List.of()),
-            text.getDirectoryNullTexts(),
+            files,
+            textOptions.createSettings(files.keySet(), keyColumn, valueColumns),
+            textOptions.getDirectoryNullTexts(),
             liveManifest);
-    TextRecords records = TextRecords.distributeFiles(session, input);
-    if (text.findSparkOptions().isEmpty()) {
-      return new Selected(input.getSelection(), records);
-    }
-    RecordTotals expected = records.validateRows(0).totals();
-    prepareSparkParser();
-    Selected converted = selectRows(keyColumn, valueColumns);
-    if (!converted.records().validateRows(0).totals().hasSameKeys(expected)) {
-      throw new InputException(
-          "With the options "
-              + text.findSparkOptions()
-              + ", Spark's parser changes keys of the input, such as 02134 to 2134. Omit these options, or build from a DataFrame with a schema");
-    }
-    return converted;
-  }
-
-  /** Refuses text that Spark's parser would misread, and makes it keep quoted line endings. */
-  private void prepareSparkParser() throws IOException {
-    jsonSummaries = SparkFileChecks.checkText(session, listing, format, createReaderOptions());
-    if (format.equals("csv")) {
-      SparkFileChecks.findLineSeparator(session, listing, createReaderOptions())
-          .ifPresent(separator -> options.put("lineSep", separator));
-    }
+    return new Selected(input.getSelection(), TextRecords.distributeFiles(session, input));
   }
 
   /** Fails if a file was added, removed or modified since the listing. */
@@ -170,22 +142,18 @@ final class SparkInput {
     listing.checkUnchanged();
   }
 
-  /** Loads the files with Spark's reader. */
+  /** Loads Parquet, ORC or Avro files with Spark's reader. */
   Dataset<Row> loadRows() throws IOException {
     Set<String> sharedColumns = findSharedColumns();
     if (!sharedColumns.isEmpty()) {
       return loadRowsWithSharedColumns(sharedColumns);
     }
-    DataFrameReader reader =
-        createReader(createReaderOptions(), listing.getRelativePaths().keySet());
+    DataFrameReader reader = createReader();
     Dataset<Row> rows = loadFiles(reader);
     limitBatchSize(rows.columns().length);
     StructType schema = correctDirectoryTypes(rows.schema());
     if (!schema.equals(rows.schema())) {
       rows = loadFiles(reader.schema(schema));
-    }
-    if (format.equals("csv")) {
-      SparkCsvChecks.checkRows(rows, options);
     }
     return castIntegerDirectories(
         convertNullDirectories(decodeDirectories(rows), options.get("nullValue"), Set.of()),
@@ -194,21 +162,14 @@ final class SparkInput {
 
   /** Returns the directory columns that the files have too. */
   private Set<String> findSharedColumns() throws InputException {
-    Set<String> directoryColumns = listing.findDirectoryColumns();
     Set<String> names = new HashSet<>();
-    if (directoryColumns.isEmpty()) {
-      return names;
-    }
-    Set<List<String>> columnLists =
-        SCHEMA_FORMATS.contains(format)
-            ? filesByColumnNames.keySet()
-            : Set.of(List.of(loadFileColumns().columns()));
-    for (String name : directoryColumns) {
-      if (columnLists.stream().flatMap(List::stream).noneMatch(name::equalsIgnoreCase)) {
-        continue;
+    for (String name : listing.findDirectoryColumns()) {
+      if (filesByColumnNames.keySet().stream()
+          .flatMap(List::stream)
+          .anyMatch(name::equalsIgnoreCase)) {
+        names.add(name);
+        checkAllFilesHaveColumn(name);
       }
-      names.add(name);
-      checkAllFilesHaveColumn(name);
     }
     return names;
   }
@@ -216,57 +177,25 @@ final class SparkInput {
   private void checkAllFilesHaveColumn(String name) throws InputException {
     for (Map.Entry<List<String>, HadoopFile> file : filesByColumnNames.entrySet()) {
       if (file.getKey().stream().noneMatch(name::equalsIgnoreCase)) {
-        throw createSharedColumnError(file.getValue().getName(), name, "");
+        throw new InputException(
+            file.getValue().getName()
+                + ": column "
+                + Header.quoteName(name)
+                + " is only in this file's directory name, but other files have it, and Spark cannot combine the two. Write all files with that column or all without it, or use 'flipstore build'");
       }
     }
   }
 
-  private static InputException createSharedColumnError(
-      String fileName, String columnName, String alternative) {
-    return new InputException(
-        fileName
-            + ": column "
-            + Header.quoteName(columnName)
-            + " is only in this file's directory name"
-            + alternative
-            + ", but other files have it, and Spark cannot combine the two. Write all files with that column or all without it, or use 'flipstore build'");
-  }
-
-  /** Loads the files without the columns of their directories. */
-  private Dataset<Row> loadFileColumns() throws InputException {
-    return loadFiles(
-        createReader(createReaderOptions(), listing.getRelativePaths().keySet())
-            .option("recursiveFileLookup", true));
-  }
-
   /** Spark's partition discovery would replace the files' values of {@code sharedColumns}. */
   private Dataset<Row> loadRowsWithSharedColumns(Set<String> sharedColumns) throws IOException {
-    Dataset<Row> rows = loadFileColumns();
+    Dataset<Row> rows = loadFiles(createReader().option("recursiveFileLookup", true));
     limitBatchSize(rows.columns().length);
-    if (format.equals("csv")) {
-      SparkCsvChecks.checkRows(rows, options);
-    }
-    Header header = new Header("DataFrame", List.of(rows.columns()), "");
-    StructField[] fields = rows.schema().fields();
     Column fileUrl = getFileUrl(rows);
     Set<String> stringColumns = findStringColumns();
     for (String name : listing.findDirectoryColumns()) {
-      Column text = createDirectoryColumn(fileUrl, name);
       if (!sharedColumns.contains(name)) {
+        Column text = createDirectoryColumn(fileUrl, name);
         rows = rows.withColumn(name, stringColumns.contains(name) ? text : text.cast("long"));
-      } else if (format.equals("json") || format.equals("xml")) {
-        // In these formats, Spark reads a column that a file lacks as it reads a column of nulls.
-        Column values = getColumn(fields[header.getColumnIndex(name)].name());
-        List<Row> ambiguousFiles =
-            rows.filter(text.isNotNull())
-                .groupBy(fileUrl)
-                .agg(functions.count(values).as("value_count"))
-                .filter("value_count = 0")
-                .takeAsList(1);
-        if (!ambiguousFiles.isEmpty()) {
-          throw createSharedColumnError(
-              ambiguousFiles.get(0).getString(0), name, " or is null in all its rows");
-        }
       }
     }
     return castIntegerDirectories(
@@ -303,13 +232,6 @@ final class SparkInput {
     ColumnSelection selection =
         sortDefaultValues(
             ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest));
-    for (JsonColumnSummary summary : jsonSummaries) {
-      summary.checkStrings(selection);
-      if (selection.valueRule() == ColumnSelection.ValueRule.ALL_OTHERS
-          && !Boolean.parseBoolean(options.get("dropFieldIfAllNull"))) {
-        summary.checkNoneDropped(header);
-      }
-    }
     List<String> addedColumns = new ArrayList<>(listing.findDirectoryColumns());
     if (selection.valueRule() == ColumnSelection.ValueRule.REQUESTED) {
       checkInputDirectoryColumns(selection.valueColumns());
@@ -392,19 +314,13 @@ final class SparkInput {
     // A cluster's defaults must not drop files.
     readerOptions.put("ignoreCorruptFiles", "false");
     readerOptions.put("ignoreMissingFiles", "false");
-    readerOptions.putAll(requireNonNull(FILE_FORMAT_OPTIONS.get(format)));
+    readerOptions.putAll(requireNonNull(SCHEMA_FORMAT_OPTIONS.get(format)));
     readerOptions.putAll(options);
     return readerOptions;
   }
 
-  private DataFrameReader createReader(Map<String, String> readerOptions, Set<HadoopFile> files)
-      throws InputException {
-    // With pruning, Spark does not count the fields of a row.
-    session.conf().set("spark.sql.csv.parser.columnPruning.enabled", false);
-    DataFrameReader reader = session.read().format(format).options(readerOptions);
-    return MultiLineSchema.inferSchema(session, format, readerOptions, files)
-        .map(reader::schema)
-        .orElse(reader);
+  private DataFrameReader createReader() {
+    return session.read().format(format).options(createReaderOptions());
   }
 
   /** Spark's readers allocate the same number of rows for every column, however many there are. */
@@ -418,21 +334,15 @@ final class SparkInput {
   }
 
   /** Returns the columns of one file, without those of its directories. */
-  private StructType readSchema(HadoopFile file) throws InputException {
+  private StructType readSchema(HadoopFile file) {
     Map<String, String> fileOptions = createReaderOptions();
     fileOptions.remove("basePath");
-    return createReader(fileOptions, Set.of(file)).load(SparkListing.escapeGlob(file)).schema();
-  }
-
-  private List<String> readPositionalNames() throws InputException {
-    for (HadoopFile file : listing.getRelativePaths().keySet()) {
-      List<String> names =
-          file.sizeBytes() > 0 ? List.of(readSchema(file).fieldNames()) : List.of();
-      if (!names.isEmpty()) {
-        return names;
-      }
-    }
-    return List.of();
+    return session
+        .read()
+        .format(format)
+        .options(fileOptions)
+        .load(Globs.escapePath(file.getPath()))
+        .schema();
   }
 
   private Dataset<Row> loadFiles(DataFrameReader reader) throws InputException {

@@ -19,11 +19,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -44,8 +41,6 @@ import org.apache.spark.util.SerializableConfiguration;
 /** The data files of the input paths, listed with the checks of {@code flipstore build}. */
 final class SparkListing {
   private static final String STREAMING_LOG = "_spark_metadata";
-  private static final Pattern GLOB_CHARACTER = Pattern.compile("[{}\\[\\]*?\\\\]");
-  private static final Pattern ALTERNATIVES = Pattern.compile("([^{}]*)\\{([^{}]*)}(.*)");
   private static final List<String> FILTER_OPTIONS =
       List.of("pathGlobFilter", "modifiedBefore", "modifiedAfter");
 
@@ -89,7 +84,7 @@ final class SparkListing {
     this.options = options;
     this.inputs = inputs;
     for (String input : inputs) {
-      addInput(resolveGlob(input));
+      addInput(Globs.resolveGlob(input, configuration.value().value()));
     }
     removeNamedMetadata();
     if (isStreamingOutput || FILTER_OPTIONS.stream().anyMatch(options::containsKey)) {
@@ -126,7 +121,8 @@ final class SparkListing {
       // Spark cannot exclude a file. The base path keeps the columns of name=value directories.
       reader.option(
           "basePath", options.getOrDefault("basePath", metadataDirectories.get(0).toString()));
-      paths = relativePaths.keySet().stream().map(SparkListing::escapeGlob).toList();
+      paths =
+          relativePaths.keySet().stream().map(HadoopFile::getPath).map(Globs::escapePath).toList();
     }
     if (findDirectoryColumns().isEmpty() && !isStreamingOutput) {
       // Spark otherwise skips subdirectories.
@@ -149,14 +145,6 @@ final class SparkListing {
               + ": Spark would read this file, which is not a data file of the input");
     }
     return rows;
-  }
-
-  static String escapeGlob(HadoopFile file) {
-    return escapePath(file.getPath());
-  }
-
-  private static String escapePath(Path path) {
-    return GLOB_CHARACTER.matcher(path.toString()).replaceAll("\\\\$0");
   }
 
   /**
@@ -195,54 +183,6 @@ final class SparkListing {
     }
   }
 
-  /**
-   * Escapes the name of an existing file or directory, or of an existing parent of a glob. Fails if
-   * braces list a missing one, which Hadoop would skip.
-   */
-  private String resolveGlob(String input) throws IOException {
-    if (!GLOB_CHARACTER.matcher(input).find()) {
-      return input;
-    }
-    Path path = new Path(input);
-    FileSystem fileSystem = path.getFileSystem(configuration.value().value());
-    if (fileSystem.exists(path)) {
-      return escapePath(path);
-    }
-    for (Path parent = path.getParent(); parent != null; parent = parent.getParent()) {
-      if (GLOB_CHARACTER.matcher(parent.getName()).find() && fileSystem.exists(parent)) {
-        String glob = path.toString().substring(parent.toString().length());
-        checkAlternatives(fileSystem, parent.toString(), glob);
-        return escapePath(parent) + glob;
-      }
-    }
-    checkAlternatives(fileSystem, "", input);
-    return input;
-  }
-
-  /**
-   * Expands the first braces of {@code glob}, which follows {@code literalPrefix}. Each expansion
-   * must exist, or else its directories before the next glob character.
-   */
-  private static void checkAlternatives(FileSystem fileSystem, String literalPrefix, String glob)
-      throws IOException {
-    Matcher braces = ALTERNATIVES.matcher(glob);
-    if (!braces.matches()) {
-      return;
-    }
-    for (String alternative : braces.group(2).split(",", -1)) {
-      String expansion = braces.group(1) + alternative + braces.group(3);
-      Matcher globCharacter = GLOB_CHARACTER.matcher(expansion);
-      int literalLength =
-          globCharacter.find()
-              ? expansion.lastIndexOf('/', globCharacter.start()) + 1
-              : expansion.length();
-      String name = literalPrefix + expansion.substring(0, literalLength);
-      if (!name.isEmpty() && !fileSystem.exists(new Path(name))) {
-        throw new InputException(name + ": no file or directory has this name");
-      }
-    }
-  }
-
   private void addInput(String input) throws IOException {
     Path pattern = new Path(input);
     FileSystem fileSystem = pattern.getFileSystem(configuration.value().value());
@@ -250,27 +190,25 @@ final class SparkListing {
     for (Path path = fileSystem.makeQualified(pattern);
         isLocal(fileSystem) && !path.isRoot();
         path = path.getParent()) {
-      if (GLOB_CHARACTER.matcher(path.getName()).find()) {
-        for (FileStatus parent : findMatches(fileSystem, path.getParent().toString())) {
+      if (Globs.isGlob(path.getName())) {
+        for (FileStatus parent : Globs.findMatches(fileSystem, path.getParent().toString())) {
           if (parent.isDirectory()) {
             checkLocalNames(fileSystem, parent.getPath());
           }
         }
       }
     }
-    FileStatus[] matches = findMatches(fileSystem, input);
+    FileStatus[] matches = Globs.findMatches(fileSystem, input);
     if (matches.length == 0) {
       throw new InputException(
           input
               + ": no file or directory has this name"
-              + (findMatches(fileSystem, input + "*").length > 0
+              + (Globs.findMatches(fileSystem, input + "*").length > 0
                   ? ". To read the names that start with it, append *"
                   : ""));
     }
     Set<Path> metadataFiles =
-        GLOB_CHARACTER.matcher(pattern.getName()).find()
-            ? checkMatchedFiles(fileSystem, input, matches)
-            : Set.of();
+        Globs.isGlob(pattern.getName()) ? checkMatchedFiles(fileSystem, input, matches) : Set.of();
     if (metadataFiles.isEmpty()) {
       loadPaths.add(input);
     }
@@ -283,7 +221,7 @@ final class SparkListing {
         continue;
       }
       if (!metadataFiles.isEmpty()) {
-        loadPaths.add(escapePath(path));
+        loadPaths.add(Globs.escapePath(path));
       }
       matchCount++;
       DirectoryChecks checks = new DirectoryChecks(path.toString());
@@ -323,7 +261,7 @@ final class SparkListing {
         addToAncestors(match, file.getKey(), dataPathsByAncestor);
       }
     }
-    if (GLOB_CHARACTER.matcher(input).find()) {
+    if (Globs.isGlob(input)) {
       checkAncestorManifests(fileSystem, input, ancestorChecks, dataPathsByAncestor);
     }
   }
@@ -476,10 +414,6 @@ final class SparkListing {
     return Stream.of(rows.inputFiles())
         .map(url -> new Path(URI.create(url)))
         .collect(Collectors.toCollection(HashSet::new));
-  }
-
-  private static FileStatus[] findMatches(FileSystem fileSystem, String glob) throws IOException {
-    return Objects.requireNonNullElse(fileSystem.globStatus(new Path(glob)), new FileStatus[0]);
   }
 
   private static void addEntries(

@@ -5,8 +5,12 @@ import io.flipstore.input.CsvSettings;
 import io.flipstore.input.InputException;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.StreamedFile;
+import io.flipstore.input.StreamedInput;
 import io.flipstore.input.directory.PartitionPath;
+import java.io.IOException;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the options of Spark's CSV and JSON sources to the settings of Flipstore's readers. */
 final class TextOptions {
+  static final String DATA_FRAME_HINT =
+      "read the files with spark.read and pass the DataFrame to io.flipstore.spark.SparkTableBuilder, which builds whatever Spark's parser returns";
+
   /**
    * The options that {@link #createSettings} or the listing applies, with the values that it can.
    */
@@ -42,11 +49,6 @@ final class TextOptions {
                   + "|maxColumns|maxCharsPerColumn|inputBufferSize|compression",
               ".*"));
 
-  /** The options that change values, but not which rows and fields a file has. */
-  private static final Pattern CONVERSION_OPTION =
-      Pattern.compile(
-          "(?i)inferSchema|inferTimestamp|primitivesAsString|prefersDecimal|dropFieldIfAllNull|emptyValue");
-
   /** The name that Spark gives to a column whose header field is empty. */
   private static final Pattern GENERATED_NAME = Pattern.compile("_c\\d+");
 
@@ -71,47 +73,71 @@ final class TextOptions {
   private final boolean isCsv;
   private final Map<String, String> options;
 
-  /** {@code options} must ignore the case of its keys. */
-  TextOptions(boolean isCsv, Map<String, String> options) {
+  /** {@code options} must ignore the case of its keys. Fails on one that the readers lack. */
+  TextOptions(boolean isCsv, Map<String, String> options) throws InputException {
     this.isCsv = isCsv;
     this.options = options;
+    List<String> unsupported =
+        options.entrySet().stream()
+            .filter(option -> !isSupported(option.getKey(), option.getValue()))
+            .map(option -> option.getKey() + "=" + option.getValue())
+            .toList();
+    if (!unsupported.isEmpty()) {
+      throw new InputException(
+          "Flipstore's readers of CSV and JSON Lines do not support --option "
+              + String.join(", ", unsupported)
+              + ". Omit the option, or "
+              + DATA_FRAME_HINT);
+    }
+    if (isEnabled("ignoreLeadingWhiteSpace") != isEnabled("ignoreTrailingWhiteSpace")) {
+      throw new InputException(
+          "Flipstore's readers trim both ends of a field or neither. Give ignoreLeadingWhiteSpace and ignoreTrailingWhiteSpace the same value, or "
+              + DATA_FRAME_HINT);
+    }
   }
 
-  /** Returns whether Flipstore's readers find the rows and fields that the options describe. */
-  boolean hasSupportedSyntax() {
-    return findSparkOptions().stream().allMatch(CONVERSION_OPTION.asMatchPredicate())
-        && (isCsv || !isEnabled("multiLine"))
-        && isEnabled("ignoreLeadingWhiteSpace") == isEnabled("ignoreTrailingWhiteSpace");
+  /** Reads the first row of {@code files} if the options name the columns by their position. */
+  InputSettings createSettings(
+      Iterable<StreamedFile> files, @Nullable String keyColumn, List<String> valueColumns)
+      throws IOException {
+    InputSettings settings = createSettings(keyColumn, valueColumns, List.of());
+    if (!isCsv || (hasHeader() && !isEnabled("enforceSchema"))) {
+      return settings;
+    }
+    return createSettings(
+        keyColumn, valueColumns, nameColumns(StreamedInput.readFirstRow(files, settings)));
   }
 
-  /** Returns the names of the options that only Spark's parser implements. */
-  List<String> findSparkOptions() {
-    return options.entrySet().stream()
-        .filter(option ->
-            EQUIVALENT_VALUES.entrySet().stream()
-                .noneMatch(equivalent ->
-                    option.getKey().matches("(?i)" + equivalent.getKey())
-                        && option.getValue().matches("(?is)" + equivalent.getValue())))
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Returns the names that Spark gives to the columns, which are distinct and not empty. */
+  private List<String> nameColumns(List<String> firstRow) {
+    List<String> names = new ArrayList<>();
+    for (String field : firstRow) {
+      if (!hasHeader() || field.isEmpty() || field.equals(options.get("nullValue"))) {
+        names.add("_c" + names.size());
+      } else {
+        boolean isRepeated = firstRow.stream().filter(field::equalsIgnoreCase).count() > 1;
+        names.add(isRepeated ? field + names.size() : field);
+      }
+    }
+    return names;
   }
 
-  /** Returns whether the columns of CSV files are positional, with the names that Spark gives. */
-  boolean hasPositionalColumns() {
-    return isCsv && (!hasHeader() || isEnabled("enforceSchema"));
+  private boolean isSupported(String name, String value) {
+    if (!isCsv && name.equalsIgnoreCase("multiLine")) {
+      return value.equalsIgnoreCase("false");
+    }
+    return EQUIVALENT_VALUES.entrySet().stream()
+        .anyMatch(equivalent ->
+            name.matches("(?i)" + equivalent.getKey())
+                && value.matches("(?is)" + equivalent.getValue()));
   }
 
-  boolean isEnabled(String name) {
+  private boolean isEnabled(String name) {
     return Boolean.parseBoolean(options.get(name));
   }
 
-  Charset getEncoding() {
-    return Charset.forName(
-        options.getOrDefault("encoding", options.getOrDefault("charset", "UTF-8")));
-  }
-
   /** {@code columnNames} is empty unless the columns are positional. */
-  InputSettings createSettings(
+  private InputSettings createSettings(
       @Nullable String keyColumn, List<String> valueColumns, List<String> columnNames) {
     String delimiter = options.getOrDefault("sep", options.getOrDefault("delimiter", ","));
     Character character = delimiter.equals("\\t") ? '\t' : delimiter.charAt(0);
@@ -128,8 +154,8 @@ final class TextOptions {
         keyColumn,
         valueColumns,
         isCsv ? InputFormat.CSV : InputFormat.JSONL,
-        getEncoding(),
-        hasPositionalColumns() && hasHeader() && !replacesHeader ? 1 : 0,
+        Charset.forName(options.getOrDefault("encoding", options.getOrDefault("charset", "UTF-8"))),
+        !columnNames.isEmpty() && hasHeader() && !replacesHeader ? 1 : 0,
         new CsvSettings(
             options.containsKey("sep") || options.containsKey("delimiter") ? character : null,
             hasQuoting,

@@ -85,15 +85,8 @@ class BuilderParityTest {
   @TestFactory
   Stream<DynamicTest> sparkGivesSameRecordsOrRefuses() {
     return expectations.stream()
-        .filter(expectation -> !expectation.test().table().equals(ParityCases.OPEN_QUOTE_TABLE))
         .map(expectation ->
             DynamicTest.dynamicTest(expectation.test().table(), () -> checkCase(expectation)));
-  }
-
-  @Test
-  void unclosedQuoteIsRefusedWithSyntaxOption() throws IOException {
-    assertThat(Files.readString(directory.resolve(ParityCases.OPEN_QUOTE_TABLE + ".result")))
-        .contains("a quote is not closed");
   }
 
   @Test

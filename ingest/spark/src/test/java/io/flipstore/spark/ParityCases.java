@@ -30,8 +30,6 @@ final class ParityCases {
   /** The expected outcome of a sample: whatever {@code flipstore build} does, or a refusal. */
   static final String SAMPLE = "sample";
 
-  static final String OPEN_QUOTE_TABLE = "comment_quote";
-
   /**
    * @param localInput what {@code flipstore build} reads, with the dialect {@code csv}
    * @param expectedError empty if both builders must give the same records
@@ -51,7 +49,6 @@ final class ParityCases {
   List<Expectation> createCases(Path samples) throws IOException {
     addValidText();
     addInvalidText();
-    addSparkParserCases();
     addParquet();
     if (Files.isDirectory(samples)) {
       addSamples(samples);
@@ -157,6 +154,12 @@ final class ParityCases {
   private void addInvalidText() throws IOException {
     addText("two_objects", "json", "exactly one JSON object", "a.json", "{\"key\":1}{\"key\":2}\n");
     addText("open_quote", "csv", "a quote is not closed", "a.csv", "key,value\na,\"1\nb,2\n");
+    addCase(
+        "comment",
+        "csv",
+        directory.resolve("open_quote"),
+        Map.of("comment", "#"),
+        "do not support --option comment=#");
     addText("zero_tail", "csv", "zero byte", "a.csv", "key,value\na,1" + "\0".repeat(999));
     addText("escapes", "csv", "--option 'escape=\\'", "a.csv", "key,value\na,\"x\\\\y\"\n");
     addText(
@@ -233,63 +236,6 @@ final class ParityCases {
         writeText("appended/day=2/part-00000", "key\na\n").getParent(),
         Map.of(),
         "failed or is still running");
-  }
-
-  private void addSparkParserCases() throws IOException {
-    Map<String, String> inference = Map.of("inferSchema", "true");
-    addCase("inferred", "csv", writeText("inferred/a.csv", "key,value\n1,2\n"), inference, "");
-    addCase(
-        "inferred_key",
-        "csv",
-        writeText("inferred_key/a.csv", "key,value\n02134,2\n"),
-        inference,
-        "changes keys");
-    addCase(
-        "inferred_quote",
-        "csv",
-        directory.resolve("open_quote"),
-        inference,
-        "a quote is not closed");
-    Map<String, String> comment =
-        Map.of(
-            "comment",
-            "#",
-            "multiLine",
-            "false",
-            "escape",
-            "\"",
-            "nullValue",
-            "",
-            "enforceSchema",
-            "false");
-    addCase(
-        "comment",
-        "csv",
-        writeText("comment/a.csv", "key,value\n" + "a,\u00e9\u20ac\n".repeat(200_000)),
-        comment,
-        "");
-    // BuilderParityTest checks this result in a test of its own.
-    addCase(
-        OPEN_QUOTE_TABLE,
-        "csv",
-        directory.resolve("open_quote"),
-        Map.of("comment", "#"),
-        "a quote is not closed");
-    addCase("comment_latin1", "csv", directory.resolve("latin1"), comment, "not valid UTF-8");
-    addCase("comment_zeros", "csv", directory.resolve("zero_tail"), comment, "zero byte");
-    addCase("comment_field", "csv", directory.resolve("extra_field"), comment, "a.csv");
-    addCase(
-        "lenient_json",
-        "json",
-        directory.resolve("two_objects"),
-        Map.of("allowComments", "true"),
-        "exactly one JSON value");
-    addCase(
-        "document",
-        "json",
-        directory.resolve("numbers"),
-        Map.of("multiLine", "true"),
-        "exactly one JSON value");
   }
 
   private void addParquet() throws IOException {

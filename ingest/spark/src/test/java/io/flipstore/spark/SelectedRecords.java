@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 
-/** Reads an input as a build does, with the parser that its options select. */
+/** Reads an input as a build does. */
 final class SelectedRecords {
   private SelectedRecords() {}
 

@@ -17,11 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV options and directory names that Spark's readers interpret differently from Flipstore's. */
 class SparkDialectTest {
@@ -29,111 +26,51 @@ class SparkDialectTest {
 
   @TempDir Path directory;
 
-  static Stream<Arguments> createUnclosedQuotes() {
-    return Stream.of(
-        Arguments.of("comment=#", "key,value\na,\"1\nb,2\n"),
-        Arguments.of("comment=#", "key,value\na,\"1\nb,\"2\nc,3\n"),
-        Arguments.of("comment=#", "key,value\na,\"1\nb,\"2\"\n"),
-        Arguments.of("mode=DROPMALFORMED", "key,value\r\na,\"1\"\"\r\nb,2"),
-        Arguments.of("quote='", "key,value\na,'1\nb,2\n"),
-        Arguments.of("sep=||", "key||value\na||\"1\nb||2\n"),
-        Arguments.of("comment=# escape=\\", "key,value\na,\"1\\\"\nb,2\n"),
-        Arguments.of("comment=# escape=\\", "key,value\na,\"1\nb,\"\"\n"),
-        Arguments.of("lineSep=; unescapedQuoteHandling=SKIP_VALUE", "key,value;a,\"1;b,\"2\";"),
-        Arguments.of("lineSep=;", "key,value;a,\"1;b,2;"),
-        Arguments.of("ignoreLeadingWhiteSpace=true", "key,value\na, \"1\nb,2\n"),
-        Arguments.of("unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", "key,value\na,\"1\nb,2\n"),
-        Arguments.of("comment=# multiLine=false", "key,value\na,\"1\nb,2\"\n"));
-  }
-
   @ParameterizedTest
-  @MethodSource("createUnclosedQuotes")
-  void refusesUnclosedQuote(String options, String text) {
-    assertThatThrownBy(() -> readCsv(options, text))
+  @CsvSource({
+    "csv, comment=#",
+    "csv, inferSchema=true",
+    "csv, mode=DROPMALFORMED",
+    "csv, sep=||",
+    "csv, lineSep=;",
+    "csv, emptyValue=x",
+    "csv, unescapedQuoteHandling=SKIP_VALUE",
+    "csv, ignoreLeadingWhiteSpace=true",
+    "csv, delimeter=;",
+    "json, multiLine=true",
+    "json, allowComments=true",
+    "json, primitivesAsString=true"
+  })
+  void refusesOptionThatTheReadersLack(String format, String option) throws IOException {
+    writeKey(format, "input", "a");
+
+    assertThatThrownBy(
+            () -> readRecords(SESSION, format, parseOptions(option), directory + "/input", "key"))
         .isInstanceOf(InputException.class)
-        .hasMessageContainingAll("a.csv", "after line 1", "a quote is not closed");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"STOP_AT_CLOSING_QUOTE", "STOP_AT_DELIMITER", "BACK_TO_DELIMITER", "SKIP_VALUE"})
-  void refusesUnclosedQuoteBeforeQuotedFieldWithUnescapedQuoteHandling(String handling) {
-    for (String rows : List.of("a,\"1\nb,\"2\"\n", "a,\"1\nb,\"2\"", "a,\"1\nb,\"2\nc,\"3\"\n")) {
-      assertThatThrownBy(() -> readCsv("unescapedQuoteHandling=" + handling, "key,value\n" + rows))
-          .hasMessageContainingAll("a.csv", "after line 1", "a quote is not closed");
-    }
-  }
-
-  @Test
-  void readsUnescapedQuoteAndQuotedLineBreakInDifferentRows() throws IOException {
-    String text = "key,value\r\n\r\na,\"5\" disk\"\r\nb,\"1\r\n\"\"2\"\"\"\r\n#\r\nc,\"x\"y\"";
-
-    assertThat(readCsv("comment=# unescapedQuoteHandling=STOP_AT_CLOSING_QUOTE", text))
-        .containsExactlyInAnyOrder("a=5\" disk", "b=1\r\n\"2\"", "c=x\"y");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"key,value\r\na,1\r\nb,2\nc,\"3\"\nd,4\n", "key,value\na,1\rb,2\r\nc,3\rd,4"})
-  void readsMixedLineEndingsWithoutMultiLine(String text) throws IOException {
-    assertThat(readCsv("comment=# multiLine=false", text))
-        .containsExactlyInAnyOrder("a=1", "b=2", "c=3", "d=4");
-    assertThatThrownBy(() -> readCsv("comment=# multiLine=false", text + "\r\ne,\"5\r\nf,6\"\n"))
-        .hasMessageContaining("a quote is not closed on its line");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"comment=#", "inferSchema=true"})
-  void keepsQuotedLineEndings(String options) throws IOException {
-    writeFile("b.csv", "key,value");
-    for (String ending : List.of("\r\n", "\r", "\n")) {
-      String text = "key,value%1$sa,\"1%1$s2\n3\"%1$sb,x%1$s".formatted(ending);
-
-      assertThat(readCsv(options, text)).containsExactlyInAnyOrder("a=1" + ending + "2\n3", "b=x");
-    }
-  }
-
-  @Test
-  void refusesFilesWithDifferentLineEndingsOnlyIfOneIsQuoted() throws IOException {
-    writeFile("b.csv", "key,value\nb,2\n");
-
-    assertThat(readCsv("comment=#", "key,value\r\n\r\n#\r\na,\"1\n1\"\r\n"))
-        .containsExactlyInAnyOrder("a=1\n1", "b=2");
-    assertThatThrownBy(() -> readCsv("comment=#", "key,value\r\na,\"1\r\n1\"\r\n"))
-        .hasMessageContainingAll("b.csv", "line ending");
-  }
-
-  @Test
-  void refusesCarriageReturnOfMixedLineEndingsWithConversionOption() {
-    assertThatThrownBy(() -> readCsv("inferSchema=true", "key,value\na,x\r\nb,y\n"))
-        .hasMessageContainingAll("a.csv", "after line 1", "line ending");
+        .hasMessageContainingAll(option.substring(0, option.indexOf('=')), "SparkTableBuilder");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "key,value\r\n# note\na,1\r\nb,2\r\n",
-        "key,value\r\nb,2\r\n# note\na,1\n",
-        "key,value\n# note\ra,1\nb,2\n"
+        "text",
+        "XML",
+        "com.databricks.spark.csv",
+        "org.apache.spark.sql.execution.datasources.json.JsonFileFormat"
       })
-  void refusesCommentThatWouldIncludeARow(String text) {
-    assertThatThrownBy(() -> readCsv("comment=#", text))
-        .hasMessageContainingAll("a.csv", "line ending");
+  void refusesOtherTextSource(String format) {
+    assertThat(SparkInput.isFileFormat(format)).isTrue();
+    assertThatThrownBy(() -> readRecords(SESSION, format, Map.of(), directory.toString(), "key"))
+        .hasMessageContainingAll("--format " + format, "SparkTableBuilder");
   }
 
   @Test
-  void readsLastCommentWithAnotherLineEnding() throws IOException {
-    assertThat(readCsv("comment=#", "key,value\r\na,\"1\n#\n\"\r\n# end\n"))
-        .containsExactly("a=1\n#\n");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"\ufeff", "\r"})
-  void refusesRowThatWouldKeepLeadingCharacter(String character) throws IOException {
-    assertThatThrownBy(() -> readCsv("quote='", "key,value\nb,2\n" + character + "a,1\n"))
-        .hasMessageContainingAll("a.csv", "after line 2", "Spark would store");
-    assertThat(readCsv("quote='", "\ufeffkey,value\n'" + character + "a',1\n"))
-        .containsExactly(character + "a=1");
+  void positionalColumnsHaveSparksNames() throws IOException {
+    String text = "key,,x,X\na,1,2,3\n";
+    assertThat(readCsv("enforceSchema=true", text))
+        .containsExactly("a={\"_c1\":\"1\",\"x2\":\"2\",\"X3\":\"3\"}");
+    assertThat(SESSION.read().option("header", true).csv(directory.toString()).columns())
+        .containsExactly("key", "_c1", "x2", "X3");
   }
 
   @Test
@@ -152,124 +89,20 @@ class SparkDialectTest {
   }
 
   @Test
-  @ExpectedToFail("Spark's parser takes a quoted LF in the header for the line ending")
   void readsHeaderWithQuotedLineFeedAboveOtherLineEndings() throws IOException {
-    assertThat(readCsv("inferSchema=true", "key,\"price\n(EUR)\"\r\na,1.5\r\n"))
+    assertThat(readCsv("enforceSchema=true", "key,\"price\n(EUR)\"\r\na,1.5\r\n"))
         .containsExactly("a=1.5");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"comment=#", "inferSchema=true", "comment=# multiLine=false"})
-  void refusesCarriageReturnThatLineSeparatorOmits(String options) {
-    assertThatThrownBy(() -> readCsv(options + " lineSep=\n", "key,value\r\na,x\r\n"))
-        .isInstanceOf(InputException.class)
-        .hasMessageContainingAll("a.csv", "store the CR", "lineSep");
-  }
-
   @Test
-  @ExpectedToFail("With multiLine=false, only the mode FAILFAST has its lines checked")
-  void refusesCommentThatWouldIncludeARowInPermissiveMode() {
-    String options = "comment=# lineSep=\r\n multiLine=false mode=PERMISSIVE";
-
-    assertThatThrownBy(() -> readCsv(options, "key,value\r\n# note\na,1\r\nb,2\r\n"))
-        .isInstanceOf(InputException.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"\n", "\r\n", "\r", ";"})
-  void readsCommentsWithMatchingLineSeparator(String separator) throws IOException {
-    String text = "# a\nkey,value\n\n# b\na,1\nb,2\n".replace("\n", separator);
-
-    for (String options : List.of("comment=#", "comment=# multiLine=false")) {
-      assertThat(readCsv(options + " lineSep=" + separator, text))
-          .containsExactlyInAnyOrder("a=1", "b=2");
-    }
-  }
-
-  @Test
-  void keepsOtherLineEndingsInValuesWithLineSeparator() throws IOException {
-    assertThat(readCsv("comment=# lineSep=\n", "key,value\na,1\r2\n")).containsExactly("a=1\r2");
-    assertThat(readCsv("comment=# lineSep=\r\n", "key,value\r\na,\"1\n#2\"\r\n"))
-        .containsExactly("a=1\n#2");
-  }
-
-  @Test
-  void refusesCommentThatWouldIncludeARowWithoutMultiLine() {
-    String options = "comment=# lineSep=\r\n multiLine=false";
-
-    assertThatThrownBy(() -> readCsv(options, "key,value\r\n# note\na,1\r\nb,2\r\n"))
-        .hasMessageContaining("omit a row after a comment");
-  }
-
-  @Test
-  void refusesCommentThatWouldIncludeARowWithLineSeparator() {
-    assertThatThrownBy(
-            () -> readCsv("comment=# lineSep=\r\n", "key,value\r\n# note\na,1\r\nb,2\r\n"))
-        .isInstanceOf(InputException.class);
-  }
-
-  @Test
-  void namesMixedLineEndingsAsCauseOfMergedRows() {
-    assertThatThrownBy(() -> readCsv("comment=#", "key,value\r\na,1\r\nb,2\nc,3\nd,4\n"))
-        .hasMessageContainingAll("after line 2", "line ending");
-  }
-
-  @Test
-  void refusesCarriageReturnOfMixedLineEndings() throws IOException {
-    String text = "key,value\na,1\r\nb,2\n";
-
-    assertThatThrownBy(() -> readCsv("comment=#", text))
-        .hasMessageContainingAll("a.csv", "after line 1", "line ending");
-    assertThat(readCsv("comment=#", "key,value\na,\"1\"\r\nb,\"2\r\"\n"))
-        .containsExactlyInAnyOrder("a=1", "b=2\r");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          csv  | comment=#       | key    | key,value\\na,1\\n
-          csv  | header=false    | _c0    | a,1\\n
-          json | multiLine=true  | key    | {"key":"a",\\n"value":1}
-          """)
-  void readsFileWithGlobCharactersInItsPath(
-      String format, String option, String keyColumn, String text) throws IOException {
+  void readsFileWithGlobCharactersInItsPath() throws IOException {
     Path input = Files.createDirectory(directory.resolve("{x}"));
-    Files.writeString(input.resolve("venue_[0]." + format), text.translateEscapes());
+    Files.writeString(input.resolve("empty.csv"), "\n");
+    Files.writeString(input.resolve("venue_[0].csv"), "a,1\n");
 
-    assertThat(readRecords(SESSION, format, parseOptions(option), directory.toString(), keyColumn))
+    assertThat(
+            readRecords(SESSION, "csv", parseOptions("header=false"), directory.toString(), "_c0"))
         .containsExactly("a=1");
-  }
-
-  @Test
-  void refusesUnclosedQuoteAtRowLimit() {
-    String text = "key,value\na,\"1\n" + "b,2\n".repeat(11 << 20);
-
-    assertThatThrownBy(() -> readCsv("comment=#", text))
-        .hasMessageContainingAll("a quote is not closed", "exceeds the limit");
-  }
-
-  static Stream<Arguments> createValidQuotes() {
-    return Stream.of(
-        Arguments.of("comment=#", "#,\"x\nkey,value\na,\"1\n#\"\"\"\n#,\"x", "1\n#\""),
-        Arguments.of("comment=#", "key,value\r\na,\"1,2\"", "1,2"),
-        Arguments.of("comment=#", "key,value\na,5\" disk", "5\" disk"),
-        Arguments.of("comment=# quote=", "key,value\na,\"1\n", "\"1"),
-        Arguments.of("quote='", "key,value\na,\"1\n", "\"1"),
-        Arguments.of("sep=||", "key||value\na||1|\n", "1|"),
-        Arguments.of("comment=# escape=\\", "key,value\na,\"1\\\"\\\\\"\n", "1\"\\"),
-        Arguments.of("comment=# maxColumns=2", "key,value\na,1", "1"),
-        Arguments.of("comment=# multiLine=false", "key,value\r\na,\"1,2\"\n", "1,2"),
-        Arguments.of("mode=DROPMALFORMED multiLine=false", "key,value\n\"b,2\na,1\n", "1"),
-        Arguments.of(
-            "unescapedQuoteHandling=STOP_AT_DELIMITER", "key,value\na,\"1\"x\n", "\"1\"x"));
-  }
-
-  @ParameterizedTest
-  @MethodSource("createValidQuotes")
-  void readsValidQuotes(String options, String text, String expectedValue) throws IOException {
-    assertThat(readCsv(options, text)).containsExactly("a=" + expectedValue);
   }
 
   @ParameterizedTest

@@ -215,18 +215,15 @@ class SparkFileChecksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"venue_manifest, ''", "venue_.csv.metadata, ''", "venue_manifest, #"})
-  void globOmitsMetadataFile(String metadataName, String comment) throws IOException {
+  @ValueSource(strings = {"venue_manifest", "venue_.csv.metadata"})
+  void globOmitsMetadataFile(String metadataName) throws IOException {
     writeFile("venue_0.csv", "key\na\n");
     writeFile("venue_1.csv", "key\nb\n");
     writeFile(
         metadataName,
         "{\"entries\":[{\"url\":\"s3://b/venue_0.csv\"},\n{\"url\":\"s3://b/venue_1.csv\"}]}");
-    // A comment character selects Spark's parser.
-    Map<String, String> options = comment.isEmpty() ? Map.of() : Map.of("comment", comment);
 
-    assertThat(readRecords(SESSION, "csv", options, directory + "/venue_*", "key"))
-        .containsExactlyInAnyOrder("a=", "b=");
+    assertThat(readCsv("venue_*")).containsExactlyInAnyOrder("a=", "b=");
   }
 
   @ParameterizedTest
@@ -251,16 +248,15 @@ class SparkFileChecksTest {
     assertThat(readCsv("day=3*")).containsExactly("c=0");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "#"})
-  void namedManifestIsNotData(String comment) throws IOException {
+  @Test
+  void namedManifestIsNotData() throws IOException {
     writeFile("venue_0", "key\na\n");
     writeFile("venue_manifest", "{\"entries\":[\n{\"url\":\"s3://b/venue_0\"}]}");
     SparkInput input =
         new SparkInput(
             SESSION,
             "csv",
-            Map.of("comment", comment.isEmpty() ? "\0" : comment),
+            Map.of(),
             LiveManifestLookup.NONE,
             directory + "/venue_0",
             directory + "/venue_manifest");
@@ -310,20 +306,6 @@ class SparkFileChecksTest {
 
     assertThatThrownBy(() -> readCsv("*.csv")).hasMessageContaining("data_1.csv._COPYING_");
     assertThat(readCsv("data_0*.csv")).containsExactly("a=");
-  }
-
-  @Test
-  void jsonNullIsNotReplacedByDirectoryText() throws IOException {
-    Map<String, String> options = Map.of("inferTimestamp", "true");
-    writeFile(
-        "country=us/a.json",
-        "{\"key\":\"a\",\"country\":null}\n{\"key\":\"b\",\"country\":\"US\"}");
-    assertThat(readRecords(SESSION, "json", options, directory.toString(), "key"))
-        .containsExactlyInAnyOrder("a=", "b=US");
-
-    writeFile("country=de/b.json", "{\"key\":\"c\",\"country\":null}");
-    assertThatThrownBy(() -> readRecords(SESSION, "json", options, directory.toString(), "key"))
-        .hasMessageContainingAll("country=de/b.json", "null in all its rows");
   }
 
   @Test
@@ -384,42 +366,12 @@ class SparkFileChecksTest {
         .contains("LEGACY");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"multiLine", "primitivesAsString"})
-  void refusesJsonColumnThatSparkWouldDrop(String option) throws IOException {
-    Map<String, String> options = Map.of(option, "true");
-    writeFile("a.json", "{\"key\":\"a\",\"tags\":{},\"x\":\"1\"}");
-    assertThatThrownBy(() -> readRecords(SESSION, "json", options, directory.toString(), "key"))
-        .hasMessageContainingAll("'tags'", "empty objects");
-
-    writeFile("b.json", "{\"key\":\"b\",\"tags\":{\"y\":\"2\"},\"x\":\"1\"}");
-    assertThat(readRecords(SESSION, "json", options, directory.toString(), "key")).hasSize(2);
-  }
-
   @Test
-  @ExpectedToFail("Spark's schema inference removes empty structs, and only columns are checked")
   void keepsNestedEmptyJsonObject() throws IOException {
     writeFile("a.json", "{\"key\":\"a\",\"value\":{\"tags\":{},\"x\":1}}");
 
-    assertThat(
-            readRecords(SESSION, "json", Map.of("multiLine", "true"), directory.toString(), "key"))
+    assertThat(readRecords(SESSION, "json", Map.of(), directory.toString(), "key"))
         .containsExactly("a={\"tags\":{},\"x\":1}");
-  }
-
-  @Test
-  void refusesUnpairedSurrogateOnlyInSelectedJsonColumn() throws IOException {
-    Map<String, String> options = Map.of("multiLine", "true");
-    writeFile(
-        "a.json",
-        """
-        [{"key": "a", "value": "\\ud83d\\ude00", "empty": {}, "other": {"key": ["\\ud83d"]}}]
-        """);
-    assertThat(readRecords(SESSION, "json", options, directory.toString(), "key"))
-        .containsExactly("a=\ud83d\ude00");
-
-    writeFile("b.json", "{\"key\":\"b\\ud83d\",\"value\":\"1\"}");
-    assertThatThrownBy(() -> readRecords(SESSION, "json", options, directory.toString(), "key"))
-        .hasMessageContainingAll("b.json", "'key'", "unpaired surrogate");
   }
 
   @Test
@@ -429,7 +381,7 @@ class SparkFileChecksTest {
 
     assertThatThrownBy(() -> readCsv("day={1,2,3}")).hasMessageContaining("day=3: no file");
     assertThat(readCsv("day={1,2}")).hasSize(2);
-    assertThat(readCsv("day={1,2}/*.{csv,tsv}")).hasSize(2);
+    assertThat(readCsv("day={1,2}/{a,b}*.csv")).hasSize(2);
   }
 
   @Test
@@ -455,15 +407,38 @@ class SparkFileChecksTest {
     assertThat(readCsv("export[1]/day={1,2}/*.csv")).hasSize(2);
     assertThat(readCsv("export\\[1\\]/day={1,2}/*.csv")).hasSize(2);
     assertThatThrownBy(() -> readCsv("export[1]/day={1,3}/*.{csv,tsv}"))
-        .hasMessageContaining("day=3/: no file");
+        .hasMessageContaining("day=3: no file");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          */day={1,2}         | */day=2: no file
+          {a,b}/day={1,2}     | {a,b}/day=2: no file
+          a/day=1/*.{csv,tsv} | *.tsv: no file
+          a/{day=1,day=2}*    | day=2*: no file
+          {a/day=1,b/day=1}   | b/day=1: no file
+          a/{day={1,2},x}     | cannot be checked
+          """)
+  void refusesMissingAlternativeAfterWildcard(String glob, String expectedError)
+      throws IOException {
+    writeFile("a/day=1/a.csv", "key\na\n");
+    writeFile("b/day=3/b.csv", "key\nb\n");
+
+    assertThatThrownBy(() -> readCsv(glob)).hasMessageContaining(expectedError);
+    assertThat(readCsv("*/day={1,3}")).hasSize(2);
   }
 
   @Test
-  @ExpectedToFail("Only the first pair of braces is checked, up to the next glob character")
-  void refusesMissingAlternativeAfterWildcard() throws IOException {
-    writeFile("a/day=1/a.csv", "key\na\n");
+  void refusesBracketsAfterWildcardThatAreAlsoAName() throws IOException {
+    writeFile("a/export1/a.csv", "key\nb\n");
+    assertThat(readCsv("*/export[1]")).containsExactly("b=");
 
-    assertThatThrownBy(() -> readCsv("*/day={1,2}")).isInstanceOf(InputException.class);
+    writeFile("a/export[1]/a.csv", "key\na\n");
+    assertThatThrownBy(() -> readCsv("*/export[1]")).hasMessageContaining("Write \\[1\\]");
+    assertThat(readCsv("*/export\\[1\\]")).containsExactly("a=");
   }
 
   @Test
@@ -511,8 +486,6 @@ class SparkFileChecksTest {
     writeFile("export1/a.csv", "key\nb\n");
 
     assertThat(readCsv("export[1]")).containsExactly("a=");
-    assertThat(readRecords(SESSION, "csv", Map.of("comment", "#"), directory + "/export[1]", "key"))
-        .containsExactly("a=");
     assertThat(readCsv("export[12]")).containsExactly("b=");
   }
 

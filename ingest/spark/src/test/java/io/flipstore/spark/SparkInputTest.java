@@ -64,8 +64,8 @@ class SparkInputTest {
         .option("mapreduce.fileoutputcommitter.algorithm.version", "2")
         .json(output);
 
-    assertThat(loadRows("json", output).count()).isEqualTo(4);
-    assertThatThrownBy(() -> loadRows("json", snapshot))
+    assertThat(readJson(Map.of(), output)).hasSize(4);
+    assertThatThrownBy(() -> readJson(Map.of(), snapshot))
         .hasMessageContainingAll("_temporary", "_SUCCESS");
     assertThatThrownBy(() ->
             FileSource.open(List.of(snapshot), InputSettings.DEFAULTS, BlobStoreSettings.DEFAULTS))
@@ -101,12 +101,6 @@ class SparkInputTest {
         .option("header", true)
         .option("nullValue", "\\N")
         .csv(output);
-    assertThatThrownBy(() -> loadRows("csv", output)).hasMessageContaining("escape=\\");
-    assertThatThrownBy(() -> loadRows("csv", Map.of("escape", "\\"), output))
-        .hasMessageContaining("nullValue=\\N");
-    assertThat(loadRows("csv", Map.of("escape", "\\", "nullValue", "\\N"), output).collectAsList())
-        .containsExactly(RowFactory.create("C:\\dir, x", null));
-
     assertThatThrownBy(() -> readCsv(Map.of(), output)).hasMessageContaining("escape=\\");
     assertThatThrownBy(() -> readCsv(Map.of("escape", "\\"), output))
         .hasMessageContainingAll("\\N", "--option nullValue=");
@@ -117,13 +111,7 @@ class SparkInputTest {
   @Test
   void refusesRepeatedHeaderAndPostgresEscapes() throws IOException {
     String concatenated = writeFile("a.csv", "id,age,income\na,30,500\nid,income,age\nb,720,41\n");
-    assertThatThrownBy(() -> loadRows("csv", concatenated))
-        .hasMessageContaining("repeats the header");
-    assertThat(loadRows("csv", Map.of("enforceSchema", "false"), concatenated).count())
-        .isEqualTo(3);
     String copy = writeFile("a.tsv", "id\tv\na\tx\\ny\nb\t\\N\n");
-    assertThatThrownBy(() -> loadRows("csv", Map.of("sep", "\t", "nullValue", "\\N"), copy))
-        .hasMessageContaining("--escape postgres");
 
     assertThatThrownBy(() -> readCsv(Map.of(), concatenated))
         .hasMessageContainingAll("repeats the header", "--option enforceSchema=false");
@@ -135,7 +123,7 @@ class SparkInputTest {
   @Test
   void refusesColumnOrientedJson() throws IOException {
     Dataset<Row> rows =
-        loadRows("json", writeFile("a.json", "{\"id\":{\"0\":\"a\"},\"v\":{\"0\":5}}"));
+        SESSION.read().json(writeFile("a.json", "{\"id\":{\"0\":\"a\"},\"v\":{\"0\":5}}"));
     ColumnMapping mapping =
         new ColumnMapping(List.of("id", "v"), 0, List.of(1), List.of("v"), true);
     assertThatThrownBy(() -> EncodedRows.selectRows(rows, mapping).validateRows(0))
@@ -150,11 +138,9 @@ class SparkInputTest {
     writeFile("export/day=1/q[1].json", "{\"id\":\"a\"}");
     writeFile("export/day=1/q[1].csv.metadata", "binary\ncontent\n");
     writeFile("export/manifest", "{\"entries\":[{\"url\":\"s3://b/day=1/q[1].json\"}]}");
-    assertThat(loadRows("json", directory + "/export").collectAsList())
-        .containsExactly(RowFactory.create("a", 1));
     assertThat(readJson(Map.of(), directory + "/export")).containsExactly("a=1");
     writeFile("snapshot/snapshot-1", "{}");
-    assertThatThrownBy(() -> loadRows("json", directory + "/export"))
+    assertThatThrownBy(() -> readJson(Map.of(), directory + "/export"))
         .hasMessageContaining("Paimon");
   }
 
@@ -162,11 +148,6 @@ class SparkInputTest {
   void nullDirectoryNamesItsOptionAndReadsWithIt() throws IOException {
     writeFile("tier=NULL/data_0.json", "{\"id\":\"a\"}");
     writeFile("tier=gold/data_0.json", "{\"id\":\"b\"}");
-    assertThatThrownBy(() -> loadRows("json", directory.toString()))
-        .hasMessageContaining("nullValue=NULL");
-    assertThat(loadRows("json", Map.of("nullValue", "NULL"), directory.toString()).collectAsList())
-        .containsExactlyInAnyOrder(RowFactory.create("a", null), RowFactory.create("b", "gold"));
-
     assertThatThrownBy(() -> readJson(Map.of(), directory.toString()))
         .hasMessageContainingAll("NULL", "--option nullValue=");
     assertThat(readJson(Map.of("nullValue", "NULL"), directory.toString()))
@@ -180,14 +161,6 @@ class SparkInputTest {
     writeFile("id=02134/month=09/day=7/a.csv", "v\nx\n");
     writeFile("id=10001/month=10/day=8/a.csv", "v\ny\n");
 
-    assertThat(loadRows("csv", directory.toString()).collectAsList())
-        .containsExactlyInAnyOrder(
-            RowFactory.create("x", "02134", "09", 7), RowFactory.create("y", "10001", "10", 8));
-    assertThat(
-            loadRows("csv", Map.of("basePath", directory.toString()), directory + "/id=0*")
-                .collectAsList())
-        .containsExactly(RowFactory.create("x", "02134", "09", 7));
-
     String firstRecord = "02134={\"v\":\"x\",\"month\":\"09\",\"day\":7}";
     assertThat(readCsv(Map.of(), directory.toString()))
         .containsExactlyInAnyOrder(firstRecord, "10001={\"v\":\"y\",\"month\":\"10\",\"day\":8}");
@@ -196,12 +169,35 @@ class SparkInputTest {
   }
 
   @Test
+  void directoryColumnOfParquetKeepsLeadingZeros() throws IOException {
+    SESSION.sql("SELECT 'x' AS v").write().parquet(directory + "/id=02134/month=09/day=7");
+    SESSION.sql("SELECT 'y' AS v").write().parquet(directory + "/id=10001/month=10/day=8");
+
+    assertThat(loadRows("parquet", directory.toString()).collectAsList())
+        .containsExactlyInAnyOrder(
+            RowFactory.create("x", "02134", "09", 7), RowFactory.create("y", "10001", "10", 8));
+    assertThat(
+            loadRows("parquet", Map.of("basePath", directory.toString()), directory + "/id=0*")
+                .collectAsList())
+        .containsExactly(RowFactory.create("x", "02134", "09", 7));
+  }
+
+  @Test
+  void sparksReaderSkipsManifestAndKeepsDirectoryColumns() throws IOException {
+    Path partition = Files.createDirectory(directory.resolve("day=1"));
+    Files.copy(Path.of("src/test/resources/unknown-spark-type.parquet"), partition.resolve("q[1]"));
+    writeFile("manifest", "{\"entries\":[{\"url\":\"s3://b/day=1/q[1]\"}]}");
+
+    assertThat(readRecords(SESSION, "parquet", Map.of(), directory.toString(), "key"))
+        .containsExactly("a={\"y\":3,\"z\":4,\"day\":1}");
+  }
+
+  @Test
   void prefixOfFileNamesNamesTheGlob() throws IOException {
     writeFile("venue_0000_part_00", "id\na\n");
 
-    assertThatThrownBy(() -> loadRows("csv", directory + "/venue_"))
+    assertThatThrownBy(() -> readCsv(Map.of(), directory + "/venue_"))
         .hasMessageContaining("append *");
-    assertThat(loadRows("csv", directory + "/venue_*").count()).isEqualTo(1);
     assertThat(readCsv(Map.of(), directory + "/venue_*")).containsExactly("a=");
   }
 
@@ -210,15 +206,14 @@ class SparkInputTest {
     writeFile("part-00000.csv", "id\na\n");
     writeFile("part-00002.csv", "id\nc\n");
     writeFile("other_0.csv", "id\nd\n");
-    assertThatThrownBy(() -> loadRows("csv", directory + "/part-*"))
+    assertThatThrownBy(() -> readCsv(Map.of(), directory + "/part-*"))
         .hasMessageContaining("has no part 1");
-    assertThat(loadRows("csv", directory + "/other_*").count()).isEqualTo(1);
+    assertThat(readCsv(Map.of(), directory + "/other_*")).hasSize(1);
 
     Path marker = Path.of(writeFile("_SUCCESS", ""));
-    assertThat(loadRows("csv", directory + "/part-*").count()).isEqualTo(2);
+    assertThat(readCsv(Map.of(), directory + "/part-*")).hasSize(2);
     Files.delete(marker);
     writeFile("part-00001.csv", "id\nb\n");
-    assertThat(loadRows("csv", directory + "/part-0000[02]*").count()).isEqualTo(2);
     assertThat(readCsv(Map.of(), directory + "/part-0000[02]*"))
         .containsExactlyInAnyOrder("a=", "c=");
   }
@@ -228,9 +223,9 @@ class SparkInputTest {
     writeFile("data_0.csv", "id\na\n");
     Files.setLastModifiedTime(Path.of(writeFile("data_1.csv", "id\nb\n")), FileTime.fromMillis(0));
 
-    assertThatThrownBy(() -> loadRows("csv", directory + "/data_*"))
+    assertThatThrownBy(() -> readCsv(Map.of(), directory + "/data_*"))
         .hasMessageContaining("data_1.csv and all later parts");
-    assertThat(loadRows("csv", directory + "/data_0*").count()).isEqualTo(1);
+    assertThat(readCsv(Map.of(), directory + "/data_0*")).hasSize(1);
   }
 
   @Test
@@ -247,11 +242,6 @@ class SparkInputTest {
             .save(root + path);
       }
 
-      assertThat(loadRows(format, root + "/all").toJSON().collectAsList())
-          .containsExactly("{\"country\":\"US\",\"id\":\"a\"}");
-      assertThat(loadRows(format, root + "/some").toJSON().collectAsList())
-          .containsExactly(
-              "{\"country\":\"US\",\"id\":\"a\",\"day\":7,\"city\":\"Z\u00fcrich 1+1\"}");
       assertThat(readRecords(SESSION, format, Map.of(), root + "/all", "id"))
           .containsExactly("a=US");
       assertThat(readRecords(SESSION, format, Map.of(), root + "/some", "id"))
@@ -298,7 +288,6 @@ class SparkInputTest {
     writeFile("output/part-uncommitted.json", "{\"value\":\"bbbb\"}");
 
     SparkInput input = new SparkInput(SESSION, "json", Map.of(), LiveManifestLookup.NONE, output);
-    assertThat(input.loadRows().count()).isEqualTo(1);
     assertThat(
             input
                 .selectRecords("value", List.of())
@@ -337,7 +326,6 @@ class SparkInputTest {
     return readRecords(SESSION, "json", options, input, "id");
   }
 
-  /** Uses Spark's parser, which a build selects for text only with certain options. */
   private static Dataset<Row> loadRows(String format, String input) throws IOException {
     return loadRows(format, Map.of(), input);
   }

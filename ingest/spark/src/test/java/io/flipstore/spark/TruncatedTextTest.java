@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
-import io.flipstore.input.StreamedFile;
-import io.flipstore.input.TextChecks;
+import io.flipstore.input.StreamedInput;
+import io.flipstore.input.row.LiveManifestLookup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -61,11 +61,15 @@ class TruncatedTextTest {
   }
 
   private static void checkText(Path file) throws IOException {
-    for (StreamedFile streamed :
-        SparkListing.listInputs(SESSION, Map.of(), List.of(file.toString()))
-            .createStreamedFiles()
-            .keySet()) {
-      TextChecks.checkText(streamed, UTF_8);
-    }
+    new StreamedInput(
+            SparkListing.listInputs(SESSION, Map.of(), List.of(file.toString()))
+                .createStreamedFiles(),
+            new TextOptions(/* isCsv= */ true, Map.of("enforceSchema", "false"))
+                .createSettings(List.of(), "key", List.of()),
+            null,
+            LiveManifestLookup.NONE)
+        .createGroups()
+        .get(0)
+        .readRecords(new RecordTotals().createSink(0));
   }
 }

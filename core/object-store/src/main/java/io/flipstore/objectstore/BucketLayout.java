@@ -12,6 +12,7 @@ import java.util.Locale;
  * tables/TABLE/builds/BUILD_ID/00000.partition
  * tables/TABLE/builds/BUILD_ID/00000.patch        optional
  * tables/TABLE/builds/BUILD_ID/FILE.upload        empty; precedes a multipart upload of FILE
+ * tables/TABLE/builds/BUILD_ID/inputs.jsonl.gz    the files that the build read; optional
  * tables/TABLE/builds/BUILD_ID/manifest.json      written last
  * tables/TABLE/builds/pushes/BUILD_ID-MILLIS.json see {@link PushMarkers}
  * tables/TABLE/versions/N.json                    publish record
@@ -66,6 +67,10 @@ public final class BucketLayout {
 
   public static String getManifestKey(String table, BuildId buildId) {
     return getBuildPrefix(table, buildId) + MANIFEST_FILE_NAME;
+  }
+
+  public static String getInputListKey(String table, BuildId buildId) {
+    return getBuildPrefix(table, buildId) + "inputs.jsonl.gz";
   }
 
   public static String getMarkerKey(String table, BuildId buildId) {

@@ -1,13 +1,15 @@
 package io.flipstore.builder;
 
 import io.flipstore.format.PartitionCounts;
+import io.flipstore.input.InputExpectations;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.protocol.BuildId;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The options of a build. Only the last four affect the files that it produces.
+ * The options of a build. Only {@code partitionCount}, {@code hashSeed}, {@code buildId} and {@code
+ * base} affect the files that it produces.
  *
  * @param threadCount the maximum number of threads; fewer run if {@code memoryBytes} is small or
  *     records are large
@@ -25,7 +27,8 @@ public record BuildSettings(
     @Nullable Integer partitionCount,
     @Nullable Long hashSeed,
     @Nullable BuildId buildId,
-    String base) {
+    String base,
+    InputExpectations expectations) {
   private static final long MIN_MEMORY_BYTES = 1_000_000;
   private static final long MIN_THREAD_MEMORY_BYTES = 32 << 20;
 
@@ -43,7 +46,8 @@ public record BuildSettings(
           null,
           null,
           null,
-          BaseBuild.LIVE);
+          BaseBuild.LIVE,
+          InputExpectations.DEFAULTS);
 
   public BuildSettings {
     if (threadCount < 1) {
@@ -66,37 +70,84 @@ public record BuildSettings(
 
   public BuildSettings withThreadCount(int count) {
     return new BuildSettings(
-        count, memoryBytes, temporaryDirectory, partitionCount, hashSeed, buildId, base);
+        count,
+        memoryBytes,
+        temporaryDirectory,
+        partitionCount,
+        hashSeed,
+        buildId,
+        base,
+        expectations);
   }
 
   public BuildSettings withMemoryBytes(long bytes) {
     return new BuildSettings(
-        threadCount, bytes, temporaryDirectory, partitionCount, hashSeed, buildId, base);
+        threadCount,
+        bytes,
+        temporaryDirectory,
+        partitionCount,
+        hashSeed,
+        buildId,
+        base,
+        expectations);
   }
 
   public BuildSettings withTemporaryDirectory(Path directory) {
     return new BuildSettings(
-        threadCount, memoryBytes, directory, partitionCount, hashSeed, buildId, base);
+        threadCount, memoryBytes, directory, partitionCount, hashSeed, buildId, base, expectations);
   }
 
   public BuildSettings withPartitionCount(@Nullable Integer count) {
     return new BuildSettings(
-        threadCount, memoryBytes, temporaryDirectory, count, hashSeed, buildId, base);
+        threadCount, memoryBytes, temporaryDirectory, count, hashSeed, buildId, base, expectations);
   }
 
   public BuildSettings withHashSeed(@Nullable Long seed) {
     return new BuildSettings(
-        threadCount, memoryBytes, temporaryDirectory, partitionCount, seed, buildId, base);
+        threadCount,
+        memoryBytes,
+        temporaryDirectory,
+        partitionCount,
+        seed,
+        buildId,
+        base,
+        expectations);
   }
 
   public BuildSettings withBuildId(@Nullable BuildId id) {
     return new BuildSettings(
-        threadCount, memoryBytes, temporaryDirectory, partitionCount, hashSeed, id, base);
+        threadCount,
+        memoryBytes,
+        temporaryDirectory,
+        partitionCount,
+        hashSeed,
+        id,
+        base,
+        expectations);
   }
 
   public BuildSettings withBase(String selector) {
     return new BuildSettings(
-        threadCount, memoryBytes, temporaryDirectory, partitionCount, hashSeed, buildId, selector);
+        threadCount,
+        memoryBytes,
+        temporaryDirectory,
+        partitionCount,
+        hashSeed,
+        buildId,
+        selector,
+        expectations);
+  }
+
+  public BuildSettings withExpectations(InputExpectations newExpectations) {
+    return new BuildSettings(
+        threadCount,
+        memoryBytes,
+        temporaryDirectory,
+        partitionCount,
+        hashSeed,
+        buildId,
+        base,
+        newExpectations);
   }
 
   /**

@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** The first phase of a build: each thread distributes input records to the buckets by hash. */
 final class InputDistributor implements RecordSink {
   /** What the first phase has learned of the records. */
-  record Summary(List<RecordSample> samples, int maxRecordBytes, InputStatistics statistics) {}
+  record Summary(
+      List<RecordSample> samples, long rowCount, int maxRecordBytes, InputStatistics statistics) {}
 
   // Larger buffers cost more in page faults and garbage collection than they save in writes.
   private static final long USEFUL_TOTAL_BUFFER_BYTES = 512 << 20;
@@ -22,6 +23,7 @@ final class InputDistributor implements RecordSink {
   private final BucketWriter writer;
   private final AtomicInteger maxRecordBytes;
   private final RecordSample sample = new RecordSample();
+  private long rowCount;
 
   private InputDistributor(BucketWriter writer, AtomicInteger maxRecordBytes) {
     this.writer = writer;
@@ -36,7 +38,7 @@ final class InputDistributor implements RecordSink {
     AtomicInteger maxRecordBytes = new AtomicInteger();
     AtomicInteger nextWorkerIndex = new AtomicInteger();
     try (SplitReader reader = source.openReader(context.settings().temporaryDirectory())) {
-      List<RecordSample> samples =
+      List<InputDistributor> workers =
           context.runPhase(
               BuildProgress.Phase.READING,
               () ->
@@ -45,7 +47,11 @@ final class InputDistributor implements RecordSink {
                       .readSplits(reader, context.settings(), nextWorkerIndex.getAndIncrement()),
               reader::getProgress);
       reader.checkComplete();
-      return new Summary(samples, maxRecordBytes.get(), reader.getStatistics());
+      return new Summary(
+          workers.stream().map(worker -> worker.sample).toList(),
+          workers.stream().mapToLong(worker -> worker.rowCount).sum(),
+          maxRecordBytes.get(),
+          reader.getStatistics());
     }
   }
 
@@ -70,18 +76,19 @@ final class InputDistributor implements RecordSink {
     if (keyLength + valueLength > maxRecordBytes.get()) {
       maxRecordBytes.accumulateAndGet(keyLength + valueLength, Math::max);
     }
+    rowCount++;
     sample.offer(key, keyOffset, keyLength, value, valueOffset, valueLength);
     writer.addRecord(key, keyOffset, keyLength, value, valueOffset, valueLength);
   }
 
   /** Returns early if large records leave no memory for this worker. Worker 0 never does. */
-  private RecordSample readSplits(SplitReader reader, BuildSettings settings, int workerIndex)
+  private InputDistributor readSplits(SplitReader reader, BuildSettings settings, int workerIndex)
       throws IOException {
     while (workerIndex < settings.reserveRecordMemory(maxRecordBytes.get()).getWorkerCount()
         && reader.readNextSplit(this)) {
       Workers.checkInterrupt();
     }
     writer.finish();
-    return sample;
+    return this;
   }
 }

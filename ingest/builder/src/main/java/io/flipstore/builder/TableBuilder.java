@@ -4,6 +4,8 @@ import io.flipstore.format.DuplicateReport;
 import io.flipstore.format.Manifest;
 import io.flipstore.input.InputException;
 import io.flipstore.input.RecordSource;
+import io.flipstore.input.history.InputHistory;
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
@@ -11,6 +13,7 @@ import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
 
 /** Builds a table on one machine, in bounded memory, and stores it in the blob store. */
@@ -35,7 +38,8 @@ public final class TableBuilder {
    * Uploads every partition file, and then the manifest that makes the build publishable. A failed
    * build with a random id deletes its objects.
    *
-   * @throws InputException if rows are malformed or a key has different values
+   * @throws InputException if a directory is partly rewritten, rows are malformed or not as many as
+   *     expected, or a key has different values
    */
   public Manifest build(String table, RecordSource source) throws IOException {
     return build(table, source, BuildId.createRandom());
@@ -47,6 +51,11 @@ public final class TableBuilder {
    */
   public Manifest build(String table, RecordSource source, BuildId randomId) throws IOException {
     BuildId buildId = Objects.requireNonNullElse(settings.buildId(), randomId);
+    List<ListedFile> files = source.describeFiles();
+    InputHistory history = new InputHistory(store, table);
+    if (!settings.expectations().allowsPartialRewrite()) {
+      history.checkFiles(files);
+    }
     BaseBuild base =
         BaseBuild.findBase(
             new BuildRepository(store), table, buildId, settings.base(), settings.hashSeed());
@@ -57,16 +66,21 @@ public final class TableBuilder {
               table,
               buildId,
               /* isIdRandom= */ settings.buildId() == null,
-              () -> base.addToManifest(runBuild(context, source)));
+              () -> {
+                Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+                history.recordFiles(buildId, startTime, files);
+                return base.addToManifest(runBuild(context, source, startTime));
+              });
     }
   }
 
-  private Manifest runBuild(BuildContext context, RecordSource source) throws IOException {
-    Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+  private Manifest runBuild(BuildContext context, RecordSource source, Instant startTime)
+      throws IOException {
     try (BucketSet buckets = new BucketSet(HashRange.ALL, BUCKET_INDEX_BITS, context.directory());
         PartitionUploader uploader =
             new PartitionUploader(store, Math.max(MIN_UPLOAD_COUNT, settings.getWorkerCount()))) {
       InputDistributor.Summary input = InputDistributor.distributeRecords(context, source, buckets);
+      settings.expectations().checkRowCount(input.rowCount());
       BuildContext sizedContext = context.reserveRecordMemory(input.maxRecordBytes());
       PartitionProducer producer =
           new PartitionProducer(sizedContext, buckets, input.samples(), store, uploader);

@@ -11,6 +11,7 @@ import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.format.Sha256;
 import io.flipstore.input.InputException;
+import io.flipstore.input.InputExpectations;
 import io.flipstore.input.RecordSource;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.BuildRepository;
@@ -45,6 +46,27 @@ class TableBuilderTest {
   @AfterEach
   void checkTemporaryFilesAreDeleted() {
     assertThat(temporaryDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void expectedRowCountIncludesRepeatedRows() throws IOException {
+    List<Map.Entry<byte[], byte[]>> records = generateRecords(5_000);
+    records.add(records.getFirst());
+    settings = settings.withTemporaryDirectory(temporaryDirectory);
+
+    for (long wrongCount : List.of(5_000L, 5_002L)) {
+      settings = settings.withExpectations(new InputExpectations(wrongCount, false));
+      assertThatThrownBy(() ->
+              new TableBuilder(store, settings, progress).build(TABLE, new ListSource(records)))
+          .hasMessageContaining("5001 rows, but --expect-rows is " + wrongCount);
+      assertThat(store.list("")).isEmpty();
+    }
+    settings = settings.withExpectations(new InputExpectations(5_001L, false));
+    assertThat(
+            new TableBuilder(store, settings, progress)
+                .build(TABLE, new ListSource(records))
+                .getRecordCount())
+        .isEqualTo(5_000);
   }
 
   @ParameterizedTest

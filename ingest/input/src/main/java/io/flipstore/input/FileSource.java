@@ -1,5 +1,6 @@
 package io.flipstore.input;
 
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
@@ -7,6 +8,7 @@ import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -71,6 +73,15 @@ public final class FileSource implements RecordSource {
   @Override
   public List<String> getValueColumns() {
     return selection.valueColumns();
+  }
+
+  @Override
+  public List<ListedFile> describeFiles() throws IOException {
+    List<ListedFile> listedFiles = new ArrayList<>();
+    for (InputFile file : files) {
+      file.describeFile().ifPresent(listedFiles::add);
+    }
+    return listedFiles;
   }
 
   @Override

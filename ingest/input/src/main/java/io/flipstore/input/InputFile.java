@@ -1,8 +1,10 @@
 package io.flipstore.input;
 
+import io.flipstore.input.history.ListedFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 
 /** A file as it was when the input was listed. Two listings of an unchanged file are equal. */
 interface InputFile {
@@ -19,6 +21,11 @@ interface InputFile {
   /** Returns whether {@link #openRange} has already removed the file's compression. */
   default boolean isDecompressed() {
     return false;
+  }
+
+  /** Returns what a build records of the file, or empty if its caller has listed it. */
+  default Optional<ListedFile> describeFile() throws IOException {
+    return Optional.empty();
   }
 
   /** Opens an unbuffered stream of at most {@code length} bytes from {@code offset}. */

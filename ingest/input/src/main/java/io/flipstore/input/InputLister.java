@@ -7,10 +7,10 @@ import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.ExportMetadata;
 import io.flipstore.input.directory.LocalNames;
 import io.flipstore.input.directory.PartPrefix;
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.objectstore.BlobAccessDeniedException;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
-import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -240,10 +240,12 @@ final class InputLister implements AutoCloseable {
   private static InputFile createRemoteFile(BlobStore store, String bucket, BlobInfo object) {
     return new RemoteFile(
         store,
-        PrintableText.escapeControls("s3://" + bucket + "/" + object.key()),
         object.key(),
-        object.sizeBytes(),
-        object.entityTag());
+        ListedFile.fromObject(
+            "s3://" + bucket + "/" + object.key(),
+            object.sizeBytes(),
+            object.lastModified(),
+            object.entityTag()));
   }
 
   private Map<String, InputFile> listLocalFiles(String input) throws IOException {

@@ -1,5 +1,6 @@
 package io.flipstore.input;
 
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,6 +8,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Optional;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,12 @@ record LocalFile(Path path, long sizeBytes, FileTime lastModified, @Nullable Obj
   @Override
   public String name() {
     return PrintableText.escapeControls(path.toString());
+  }
+
+  @Override
+  public Optional<ListedFile> describeFile() throws IOException {
+    return Optional.of(
+        new ListedFile(path.toRealPath().toString(), sizeBytes, lastModified.toMillis(), null));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.flipstore.input;
 
+import io.flipstore.input.history.ListedFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +10,11 @@ public interface RecordSource extends AutoCloseable {
   String getKeyColumn();
 
   List<String> getValueColumns();
+
+  /** Returns the files that have the records, or none if the records come from elsewhere. */
+  default List<ListedFile> describeFiles() throws IOException {
+    return List.of();
+  }
 
   /** Starts one pass over all records. */
   SplitReader openReader() throws IOException;

@@ -1,23 +1,40 @@
 package io.flipstore.input;
 
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.objectstore.BlobDownload;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.protocol.PrintableText;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Optional;
 
 /** An object in a bucket. Its streams resume after a broken or stalled connection. */
-record RemoteFile(BlobStore store, String name, String key, long sizeBytes, String entityTag)
-    implements InputFile {
+record RemoteFile(BlobStore store, String key, ListedFile listedFile) implements InputFile {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
   private static final long MIN_RETRY_DELAY_MILLIS = 100;
   private static final long MAX_RETRY_DELAY_MILLIS = 10_000;
 
   @Override
+  public String name() {
+    return PrintableText.escapeControls(listedFile.path());
+  }
+
+  @Override
+  public long sizeBytes() {
+    return listedFile.sizeBytes();
+  }
+
+  @Override
+  public Optional<ListedFile> describeFile() {
+    return Optional.of(listedFile);
+  }
+
+  @Override
   public InputStream openRange(long offset, long length) throws IOException {
-    return new ResumingDownload(offset, Math.min(offset + length, sizeBytes));
+    return new ResumingDownload(offset, Math.min(offset + length, sizeBytes()));
   }
 
   private final class ResumingDownload extends BlobDownload {
@@ -63,7 +80,7 @@ record RemoteFile(BlobStore store, String name, String key, long sizeBytes, Stri
         Thread.sleep(delayMillis);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
-        throw new InterruptedIOException("Interrupted while reading " + name);
+        throw new InterruptedIOException("Interrupted while reading " + name());
       }
     }
 

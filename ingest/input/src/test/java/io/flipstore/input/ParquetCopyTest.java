@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,7 +22,8 @@ class ParquetCopyTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void writeErrorNamesTemporaryDirectory() throws IOException {
-    InputFile input = new RemoteFile(new InMemoryBlobStore(), "a.parquet", "a.parquet", 0, "");
+    InputFile input =
+        new RemoteFile(new InMemoryBlobStore(), "a.parquet", new ListedFile("a.parquet", 0, 0, ""));
     try (FileChannel fullDisk = FileChannel.open(Path.of("/dev/full"), WRITE)) {
       OutputStream output = new ParquetCopy(input.name(), directory, fullDisk).openOutput();
       output.write(1);

@@ -94,6 +94,24 @@ class BuildCommandsTest {
   }
 
   @Test
+  void pushRefusesStalePartOfUnpublishedBuild() throws Exception {
+    Path rewritten = Files.writeString(directory.resolve("data_0.csv"), "key,value\na,1\n");
+    Files.writeString(directory.resolve("data_1.csv"), "key,value\ndeleted,1\n");
+    CLUSTER.runCommand("build", "stale", directory).assertSuccess();
+    Files.writeString(rewritten, "key,value\na,22\n");
+
+    assertThat(CLUSTER.runCommand("push", "stale", directory).assertExitCode(1).stderr())
+        .contains("Unchanged: data_1.csv", "Rewritten: data_0.csv");
+    assertThat(
+            CLUSTER
+                .runCommand(
+                    "push", "stale", directory, "--allow-partial-rewrite", "--expect-rows", 1)
+                .assertExitCode(1)
+                .stderr())
+        .contains("The input has 2 rows, but --expect-rows is 1");
+  }
+
+  @Test
   void readsPartitionedPrefixUnlessTableLogIsAboveIt() throws Exception {
     BlobStoreSettings settings =
         CLUSTER

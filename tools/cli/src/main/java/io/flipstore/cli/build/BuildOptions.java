@@ -5,6 +5,7 @@ import io.flipstore.builder.TableBuilder;
 import io.flipstore.cli.TableParameter;
 import io.flipstore.cli.UsageException;
 import io.flipstore.format.Manifest;
+import io.flipstore.input.InputExpectations;
 import io.flipstore.input.RecordSource;
 import io.flipstore.objectstore.BaseBuild;
 import io.flipstore.objectstore.BlobStore;
@@ -77,6 +78,18 @@ public final class BuildOptions {
           "The build to write patches against: live (the default), a build id, or none, which also gives a new seed.")
   private String base = BaseBuild.LIVE;
 
+  @Option(
+      names = "--expect-rows",
+      paramLabel = "COUNT",
+      description = "Fail unless the input has exactly this many rows, including repeated ones.")
+  private @Nullable Long expectedRowCount;
+
+  @Option(
+      names = "--allow-partial-rewrite",
+      description =
+          "Accept a directory in which some files were rewritten and others are older. Default: refuse it, because the older files may be left from an earlier export.")
+  private boolean allowsPartialRewrite;
+
   public String getTable() {
     return table.getName();
   }
@@ -144,7 +157,8 @@ public final class BuildOptions {
           partitionCount,
           hashSeed,
           buildId,
-          base);
+          base,
+          new InputExpectations(expectedRowCount, allowsPartialRewrite));
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

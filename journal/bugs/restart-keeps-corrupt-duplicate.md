@@ -8,6 +8,6 @@
 
 **Fix.** The later verified file is kept. A replacement is always verified after the file that it replaces. A time before the birth of its disk's identity counts as no verification, because the files of a `cp -R` copy otherwise replaced their originals (`servers12-3`).
 
-**Cost.** [Two regressions](start-after-copy-keeps-corrupt-duplicate.md) after a directory is copied, which are open.
+**Cost.** [Two regressions](start-after-copy-keeps-corrupt-duplicate.md) after a directory is copied, which a scrub before the deletion has since fixed.
 
 **Tests.** `SeveralDisksTest.restartKeepsTheLaterVerifiedOfTwoFiles` and `filesOfACopyWithNewTimesDoNotReplaceTheirOriginals`.

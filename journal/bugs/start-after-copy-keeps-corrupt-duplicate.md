@@ -1,4 +1,4 @@
-# A start after a copy deletes an intact file and keeps a corrupt one (open)
+# A start after a copy deleted an intact file and kept a corrupt one
 
 **Found by** a model testing the servers (`servers13-1`, `servers13-2`, `servers13-5`).
 
@@ -14,6 +14,8 @@ Both regressions come from [the fix that compares file times](restart-keeps-corr
 
 **Cause.** `LocalFiles.addFile` selects the file to delete by modification times, and distrusts those before the birth of the disk's `identity.json`. That distrusts the intact file in the first case, trusts the corrupt one in the second, and distrusts both in the third.
 
-**Why it is open.** No fix was tried, because no time was left to test one. The tester suggests scrubbing the kept file before deleting the other, since no comparison of times decides all cases.
+**Fix.** The times still select the file to serve, but no longer the one to delete. The other file stays open as a duplicate until the served one has passed a scrub, which is due at once. If the served file is damaged or its disk fails, the duplicate takes its place without a download.
 
-**Test.** `SeveralDisksTest.restartKeepsTheIntactFileOfACopiedDiskBesideACorruptOne` is expected to fail. It has the first trigger. The other two have no test of their own.
+**Cost.** One read of each duplicated file at the rate of a download, and its space until then.
+
+**Test.** `SeveralDisksTest.restartKeepsTheIntactFileOfACopiedDiskBesideACorruptOne`. It has the first trigger. The other two have no test of their own.

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeveralDisksTest extends ServerFixture {
   private TestServer server;
@@ -132,9 +131,6 @@ class SeveralDisksTest extends ServerFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "File times select the duplicate to delete, and the kept one is not scrubbed first",
-      withExceptions = AssertionError.class)
   void restartKeepsTheIntactFileOfACopiedDiskBesideACorruptOne() throws Exception {
     server.stop();
     Path corrupt = server.getFile(build, "00000.partition");

@@ -153,6 +153,7 @@ public final class FileReconciler implements AutoCloseable {
 
   private void runPass(ClusterView view, long nowNanos) {
     volumes.checkVolumes(nowNanos);
+    files.getBuilds().values().forEach(LocalBuild::promoteDuplicates);
     TransferStatistics statistics = context.statistics();
     context
         .downloadCapacity()

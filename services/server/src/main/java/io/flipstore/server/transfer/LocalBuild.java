@@ -11,6 +11,7 @@ import io.flipstore.server.storage.Inventory;
 import io.flipstore.server.storage.PartitionMap;
 import io.flipstore.server.storage.Volume;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -60,6 +61,9 @@ final class LocalBuild implements BuildProgress {
 
   final Set<FileDeletion> deletions = new LinkedHashSet<>();
   final Map<Path, UnreadableFile> unreadableFiles = new LinkedHashMap<>();
+
+  /** The further files of held partitions. Each stays until the held one has passed a scrub. */
+  final List<HeldFile> duplicates = new ArrayList<>();
 
   /** The volumes that may have a directory of this build, failed ones included. */
   final Set<Volume> volumes = new HashSet<>();
@@ -133,11 +137,18 @@ final class LocalBuild implements BuildProgress {
   }
 
   long getUsedBytes() {
-    return heldBytes + getTemporaryBytes(_ -> true);
+    return heldBytes + getTemporaryBytes(_ -> true) + getDuplicateBytes(_ -> true);
   }
 
   long getHeldBytes(Volume volume) {
-    return heldBytesByDisk[volume.getDisk().getIndex()];
+    return heldBytesByDisk[volume.getDisk().getIndex()]
+        + getDuplicateBytes(volume.getDisk()::equals);
+  }
+
+  private long getDuplicateBytes(Predicate<Disk> isIncluded) {
+    return sumBytes(
+        duplicates,
+        held -> isIncluded.test(held.file().getDisk()) ? held.file().getIndex().getFileBytes() : 0);
   }
 
   /** Returns the size of the files that are being downloaded or deleted on the matching volumes. */
@@ -196,6 +207,26 @@ final class LocalBuild implements BuildProgress {
         .filter(held -> !excluded.contains(held.file()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns a held file whose scrub decides whether it or a duplicate is deleted. */
+  @Nullable HeldFile findDuplicatedFile(Set<OpenPartition> excluded) {
+    return duplicates.stream()
+        .map(duplicate -> heldFiles.get(duplicate.getPartition()))
+        .filter(held -> held != null && !excluded.contains(held.file()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Puts a duplicate into service for each partition that has lost its file. */
+  void promoteDuplicates() {
+    duplicates.removeIf(duplicate -> {
+      boolean isMissing = !holdsPartition(duplicate.getPartition());
+      if (isMissing) {
+        putFile(duplicate.file(), duplicate.verifiedAtMillis());
+      }
+      return isMissing;
+    });
   }
 
   /** Adds the file of a partition that has none. */
@@ -274,6 +305,7 @@ final class LocalBuild implements BuildProgress {
 
   boolean isEmpty() {
     return heldFiles.isEmpty()
+        && duplicates.isEmpty()
         && downloads.isEmpty()
         && abandonedDownloads.isEmpty()
         && deletions.isEmpty()

@@ -96,6 +96,8 @@ final class LocalFiles {
           filesToClose.add(file);
         }
       }
+      build.duplicates.removeIf(
+          held -> volumes.getVolume(held.file()).equals(volume) && filesToClose.add(held.file()));
       build.abandonDownloads((_, download) -> download.volume.equals(volume));
       build.abandonedDownloads.removeIf(download -> download.volume.equals(volume));
       build.deletions.removeIf(deletion -> deletion.volume.equals(volume));
@@ -105,7 +107,10 @@ final class LocalFiles {
     requestReport();
   }
 
-  /** Adds {@code file}. Of two distinct files of one partition, the later verified is kept. */
+  /**
+   * Adds {@code file}. Of two distinct files of one partition, the later verified is served, and
+   * the other is a duplicate.
+   */
   void addFile(LocalBuild build, OpenPartition file, long verifiedAtMillis) {
     build.unreadableFiles.remove(file.getPath());
     LocalBuild.HeldFile held = build.findFile(file.getIndex().getSpec().partition());
@@ -113,25 +118,42 @@ final class LocalFiles {
       build.putFile(file, verifiedAtMillis);
       return;
     }
-    boolean isSameFile =
-        file.hasSameInode(held.file())
-            || mayNameFile(volumes.getVolume(file), file.getPath(), held.file());
-    OpenPartition redundant = file;
+    boolean isSameFile = isSameFile(file, held.file());
+    LocalBuild.HeldFile redundant = new LocalBuild.HeldFile(file, verifiedAtMillis);
     // The earlier file may be a corrupt one that a read-only disk could not delete.
     if (verifiedAtMillis != LocalBuild.NEVER_VERIFIED
         && (isSameFile
             || !held.isVerified()
             || getTrustedMillis(file, verifiedAtMillis)
                 > getTrustedMillis(held.file(), held.verifiedAtMillis()))) {
-      redundant = held.file();
-      build.removeFile(redundant);
+      redundant = held;
+      build.removeFile(held.file());
       build.putFile(file, verifiedAtMillis);
     }
     if (isSameFile) {
-      filesToClose.add(redundant);
+      filesToClose.add(redundant.file());
     } else {
-      scheduleDeletion(build, redundant);
+      build.duplicates.add(redundant);
     }
+  }
+
+  /** Deletes the duplicates of {@code file}, which has just passed a scrub. */
+  void discardDuplicates(LocalBuild build, OpenPartition file) {
+    build.duplicates.removeIf(duplicate -> {
+      if (duplicate.getPartition() != file.getIndex().getSpec().partition()) {
+        return false;
+      }
+      if (isSameFile(duplicate.file(), file)) {
+        filesToClose.add(duplicate.file());
+      } else {
+        scheduleDeletion(build, duplicate.file());
+      }
+      return true;
+    });
+  }
+
+  private boolean isSameFile(OpenPartition file, OpenPartition other) {
+    return file.hasSameInode(other) || mayNameFile(volumes.getVolume(file), file.getPath(), other);
   }
 
   /** The time of a file that was copied to its disk shows no verification there. */
@@ -291,6 +313,9 @@ final class LocalFiles {
 
   void closeAllFiles() {
     builds.values().forEach(build -> filesToClose.addAll(build.listFiles()));
+    builds
+        .values()
+        .forEach(build -> build.duplicates.forEach(held -> filesToClose.add(held.file())));
     builds.clear();
     closeRemovedFiles();
   }

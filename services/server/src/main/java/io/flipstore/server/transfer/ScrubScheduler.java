@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Scrubs the least recently verified file once it is due. A file that was never verified is due at
- * once, and is read at the rate of a download. Owned by the reconciler's thread.
+ * Scrubs the least recently verified file once it is due. A file that was never verified or has a
+ * duplicate is due at once, and is read at the rate of a download. Owned by the reconciler's
+ * thread.
  */
 final class ScrubScheduler {
   private static final long MIN_BYTES_PER_SECOND = 8_000_000;
@@ -23,7 +24,8 @@ final class ScrubScheduler {
 
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private record Target(LocalBuild build, LocalBuild.HeldFile held, PartitionScrub scrub) {
+  private record Target(
+      LocalBuild build, LocalBuild.HeldFile held, boolean isUrgent, PartitionScrub scrub) {
     boolean isStillHeld() {
       return build.holdsFile(held.file());
     }
@@ -68,7 +70,7 @@ final class ScrubScheduler {
       // Its attempt may be blocked on a hung disk, so the next scrub does not wait for it.
       target.scrub().requestPause();
       current = null;
-    } else if (!isPermitted && target.held().isVerified()) {
+    } else if (!isPermitted && !target.isUrgent()) {
       target.scrub().requestPause();
     } else if (!target.scrub().isRunning() && !target.scrub().isAwaitingRetry(nowNanos)) {
       pool.startAttempt(target.scrub(), failure -> handleResult(target, failure));
@@ -84,21 +86,29 @@ final class ScrubScheduler {
     Map.Entry<LocalBuild, LocalBuild.HeldFile> oldest = null;
     for (LocalBuild build : files.getBuilds().values()) {
       LocalBuild.HeldFile held = build.findLeastRecentlyVerified(retryNanosByFile.keySet());
-      // A partition that the manifest lacks is unassigned, and about to be deleted.
-      if (build.manifest != null
-          && held != null
-          && held.verifiedAtMillis() <= oldestMillis
-          && held.getPartition() < build.manifest.layout.getPartitionCount()) {
+      LocalBuild.HeldFile duplicated = build.findDuplicatedFile(retryNanosByFile.keySet());
+      if (duplicated != null && isInManifest(build, duplicated)) {
+        return createTarget(build, duplicated, /* isUrgent= */ true);
+      }
+      if (held != null && held.verifiedAtMillis() <= oldestMillis && isInManifest(build, held)) {
         oldestMillis = held.verifiedAtMillis();
         oldest = Map.entry(build, held);
       }
     }
-    return oldest == null ? null : createTarget(oldest.getKey(), oldest.getValue());
+    return oldest == null
+        ? null
+        : createTarget(oldest.getKey(), oldest.getValue(), !oldest.getValue().isVerified());
   }
 
-  private Target createTarget(LocalBuild build, LocalBuild.HeldFile held) {
+  /** A partition that the manifest lacks is unassigned, and about to be deleted. */
+  private static boolean isInManifest(LocalBuild build, LocalBuild.HeldFile held) {
+    return build.manifest != null
+        && held.getPartition() < build.manifest.layout.getPartitionCount();
+  }
+
+  private Target createTarget(LocalBuild build, LocalBuild.HeldFile held, boolean isUrgent) {
     DiskPacer pacer =
-        held.isVerified()
+        !isUrgent
             ? new DiskPacer(
                 computeBytesPerSecond(context.settings(), files.getUsedBytes()),
                 context.volumes().getBudget())
@@ -106,6 +116,7 @@ final class ScrubScheduler {
     return new Target(
         build,
         held,
+        isUrgent,
         new PartitionScrub(
             held.file(), build.getPartitionInfo(held.getPartition()), pacer, context));
   }
@@ -117,6 +128,7 @@ final class ScrubScheduler {
     } else if (target.scrub().isComplete() && target.isStillHeld()) {
       target.build().removeFile(file);
       target.build().putFile(file, System.currentTimeMillis());
+      files.discardDuplicates(target.build(), file);
       current = null;
     } else if (failure != null) {
       errorLog.warn("Cannot scrub a file of build " + target.build().key, failure);

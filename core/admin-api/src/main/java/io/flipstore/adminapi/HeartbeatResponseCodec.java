@@ -71,6 +71,6 @@ public final class HeartbeatResponseCodec {
         updates,
         response.leases(),
         response.usesTransferTurns(),
-        response.nextHeartbeatDelayMillis());
+        response.nextHeartbeatDelayMillis(), response.ticketKeys());
   }
 }

@@ -10,12 +10,14 @@ import java.time.Duration;
  * @param startWithoutWitnesses lets a quorum form while most servers do not answer. Off because old
  *     disks then lose acknowledged versions; turn it on for one start, when the disks are known to
  *     be intact. See journal/start-gate.md.
+ * @param ticketKeyPeriod how long one key seals datagram tickets; {@code swap.deadline} applies if
+ *     it is longer
  */
 public record CoordinatorSettings(
-    Duration cleanupInterval, Duration unpublishedBuildRetention, boolean startWithoutWitnesses) {
+    Duration cleanupInterval, Duration unpublishedBuildRetention, boolean startWithoutWitnesses, Duration ticketKeyPeriod) {
   public static final String SECTION = "coordinator";
   public static final CoordinatorSettings DEFAULTS =
-      new CoordinatorSettings(Duration.ofMinutes(10), Duration.ofDays(7), false);
+      new CoordinatorSettings(Duration.ofMinutes(10), Duration.ofDays(7), false, Duration.ofHours(1));
 
   public CoordinatorSettings {
     if (cleanupInterval.toSeconds() < 1 || unpublishedBuildRetention.toSeconds() < 1) {

@@ -1,5 +1,6 @@
 package io.flipstore.server;
 
+import io.flipstore.server.cluster.TicketKeyHolder;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.format.Manifest;
@@ -55,6 +56,7 @@ public final class Server implements AutoCloseable {
   /** Most recently opened first. */
   private final ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
 
+  private final TicketKeyHolder ticketKeys = new TicketKeyHolder();
   private final ServerSettings settings;
   private final LookupServer lookupServer;
   private final ServingState state;
@@ -147,6 +149,7 @@ public final class Server implements AutoCloseable {
               new HeartbeatFactory(
                   node, identity, state, routingStore, lookupServer, resources, canary),
               state,
+              ticketKeys,
               reconciler::requestPass);
       closeActions.push(heartbeats::close);
 

@@ -1,5 +1,6 @@
 package io.flipstore.adminapi.heartbeat;
 
+import io.flipstore.protocol.datagram.TicketKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param routingUpdates the arguments for {@code RoutingLog.applyUpdate}, in order
  * @param leases all of the server's leases; an earlier lease that is not listed ends at once
  * @param usesTransferTurns whether the server transfers only in its replica group's turn
+ * @param ticketKeys null in a rejection, and if a coordinator of release 0.4.0 made or relayed the
+ *     response; the server then keeps its keys
  */
 public record HeartbeatResponse(
     @Nullable String rejection,
     List<byte[]> routingUpdates,
     List<Lease> leases,
     boolean usesTransferTurns,
-    long nextHeartbeatDelayMillis) {}
+    long nextHeartbeatDelayMillis,
+    @Nullable TicketKeys ticketKeys) {
+  /** Creates a response without ticket keys. */
+  public HeartbeatResponse(
+      @Nullable String rejection,
+      List<byte[]> routingUpdates,
+      List<Lease> leases,
+      boolean usesTransferTurns,
+      long nextHeartbeatDelayMillis) {
+    this(rejection, routingUpdates, leases, usesTransferTurns, nextHeartbeatDelayMillis, null);
+  }
+}

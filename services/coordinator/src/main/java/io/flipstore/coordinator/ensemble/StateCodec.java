@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.ensemble;
 
+import io.flipstore.reconciler.state.TicketKeyRing;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -40,10 +41,13 @@ public final class StateCodec {
 
   private static final String COPY_PREFIX = "copy-";
 
-  /** Also holds {@code control}, because release 0.3.0 refuses a document that it does not know. */
   private static final int BUFFER_BYTES = 8192;
 
-  private record EventsDocument(List<ClusterEvent> events, @Nullable ControlRecord control) {}
+  /** Holds more than events, because release 0.4.0 refuses a document that it does not know. */
+  private record EventsDocument(
+      List<ClusterEvent> events,
+      @Nullable ControlRecord control,
+      @Nullable TicketKeyRing ticketKeys) {}
 
   private StateCodec() {}
 
@@ -58,9 +62,8 @@ public final class StateCodec {
   public static Map<String, Object> splitState(ClusterState state) {
     Map<String, Object> documents = new HashMap<>();
     documents.put(SERVERS_NAME, state.servers());
-    if (!state.events().isEmpty() || !state.control().equals(ControlRecord.EMPTY)) {
-      documents.put(EVENTS_NAME, new EventsDocument(state.events(), state.control()));
-    }
+    documents.put(
+        EVENTS_NAME, new EventsDocument(state.events(), state.control(), state.ticketKeys()));
     state.tables().forEach(table -> documents.put(TABLE_PREFIX + table.name(), table));
     for (PlacementRecord placement : state.placements()) {
       documents.put(
@@ -115,6 +118,7 @@ public final class StateCodec {
     List<TableRecord> tables = new ArrayList<>();
     List<ClusterEvent> events = List.of();
     ControlRecord control = ControlRecord.EMPTY;
+    TicketKeyRing ticketKeys = null;
     List<PlacementRecord> placements = new ArrayList<>();
     for (Object document : new TreeMap<>(documents).values()) {
       if (document instanceof List<?> records) {
@@ -124,6 +128,7 @@ public final class StateCodec {
       } else if (document instanceof EventsDocument stored) {
         events = List.copyOf(stored.events());
         control = requireNonNullElse(stored.control(), control);
+        ticketKeys = stored.ticketKeys();
       } else if (document instanceof PlacementRecord placement) {
         // Format 1 has the copies inside the placement's document.
         List<PlacementRecord.Group> groups = new ArrayList<>(placement.groups());
@@ -135,7 +140,7 @@ public final class StateCodec {
       }
     }
     return new ClusterState(
-        List.copyOf(servers), List.copyOf(tables), List.copyOf(placements), events, control);
+        List.copyOf(servers), List.copyOf(tables), List.copyOf(placements), events, control, ticketKeys);
   }
 
   private static String getCopyName(PlacementRecord placement, int index) {

@@ -73,6 +73,7 @@ public final class LeaderLoop {
   private final String clusterId;
   private final StateStore store;
   private final Reconciler reconciler;
+  private final TicketKeyRotation ticketKeys;
   private final LoopMetrics metrics;
   private long loggedEventSequence;
   private volatile ClusterState committedState;
@@ -81,7 +82,11 @@ public final class LeaderLoop {
   private volatile boolean isEnded;
 
   public LeaderLoop(
-      String clusterId, SwapSettings settings, StateStore store, LoopMetrics metrics) {
+      String clusterId,
+      SwapSettings settings,
+      Duration ticketKeyPeriod,
+      StateStore store,
+      LoopMetrics metrics) {
     this.store = store;
     this.metrics = metrics;
     this.clusterId = clusterId;
@@ -89,10 +94,16 @@ public final class LeaderLoop {
     loggedEventSequence =
         committedState.events().isEmpty() ? 0 : committedState.events().getLast().sequence();
     reconciler = new Reconciler(clusterId, store.getEpoch(), settings, clock, committedState);
+    ticketKeys =
+        new TicketKeyRotation(
+            committedState.ticketKeys(),
+            Math.max(ticketKeyPeriod.toMillis(), settings.deadline().toMillis()),
+            clock.getMonotonicMillis());
     Long gapStartRevision = store.findGapStartRevision();
     if (gapStartRevision != null) {
       reconciler.recordMissingWitnesses(gapStartRevision);
-      committedState = reconciler.getState(); // A cycle that refuses its calls stores the gap too.
+      // A cycle that refuses its calls stores the gap too.
+      committedState = reconciler.getState().withTicketKeys(committedState.ticketKeys());
     }
     staleStateDetector.recordState(committedState);
   }
@@ -258,7 +269,8 @@ public final class LeaderLoop {
             heartbeat.identity().id(),
             routingLog.getRouting().servers().size(),
             response.nextHeartbeatDelayMillis(),
-            clock.getMonotonicMillis()));
+            clock.getMonotonicMillis()),
+        response.rejection() == null ? ticketKeys.getKeys() : null);
   }
 
   private <T> T submitCall(Function<Reconciler, Supplier<T>> command) {
@@ -282,7 +294,8 @@ public final class LeaderLoop {
       return;
     }
     reconciler.tick();
-    ClusterState state = reconciler.getState();
+    ClusterState state =
+        reconciler.getState().withTicketKeys(ticketKeys.updateRing(clock.getMonotonicMillis()));
     Routing routing = reconciler.getRouting();
     boolean hasNewRouting = routing.revision() > routingLog.getRouting().revision();
     long decidedNanos = System.nanoTime();

@@ -1,5 +1,10 @@
 package io.flipstore.coordinator.leader;
 
+import io.flipstore.reconciler.state.FleetRecord;
+import io.flipstore.runtime.Json;
+import java.util.Arrays;
+import java.util.Base64;
+import io.flipstore.protocol.datagram.TicketKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -73,6 +78,34 @@ class LeaderLoopTest {
 
     assertThatThrownBy(() -> loop.runCommand(reconciler -> reconciler.dropTable("absent")))
         .hasMessageContaining("term as leader has ended");
+  }
+
+  @Test
+  void acceptedServersGetTheCommittedTicketKeysFromEveryLeader() {
+    TicketKeys keys = loop.processHeartbeat(createHeartbeat("test", List.of())).ticketKeys();
+    ClusterState state = loop.getCommittedState();
+
+    assertThat(keys.current()).isEqualTo(state.ticketKeys().current());
+    assertThat(loop.processHeartbeat(createHeartbeat("other", List.of())).ticketKeys()).isNull();
+    try (RunningLoop successor = new RunningLoop(state)) {
+      assertThat(successor.loop.processHeartbeat(createHeartbeat("test", List.of())).ticketKeys())
+          .isEqualTo(keys);
+    }
+  }
+
+  @Test
+  void ticketKeysAreNeitherPrintedNorInTheBucketsSnapshot() {
+    ClusterState state = loop.getCommittedState();
+    byte[] secret = state.ticketKeys().current().secret();
+    String encoded = Base64.getEncoder().encodeToString(secret);
+
+    assertThat(Json.toText(state)).contains(encoded);
+    assertThat(
+            List.of(
+                state.toString(),
+                Json.toText(FleetRecord.fromState(state)),
+                Json.toText(loop.callReconciler(Reconciler::getStatus))))
+        .noneMatch(text -> text.contains(encoded) || text.contains(Arrays.toString(secret)));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.flipstore.coordinator.leader;
 
+import java.time.Duration;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.state.ClusterState;
@@ -39,7 +40,7 @@ public final class RunningLoop implements StateStore {
     this.initialState = initialState;
     loop =
         new LeaderLoop(
-            "test", SwapSettings.DEFAULTS, this, new LoopMetrics(new PrometheusRegistry()));
+            "test", SwapSettings.DEFAULTS, Duration.ofHours(1), this, new LoopMetrics(new PrometheusRegistry()));
     thread = Thread.startVirtualThread(this::runLoop);
   }
 

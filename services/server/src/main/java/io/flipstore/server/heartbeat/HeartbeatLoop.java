@@ -1,5 +1,6 @@
 package io.flipstore.server.heartbeat;
 
+import io.flipstore.server.cluster.TicketKeyHolder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -37,16 +38,18 @@ public final class HeartbeatLoop implements AutoCloseable {
   private final Sender sender;
   private final HeartbeatFactory factory;
   private final ServingState state;
+  private final TicketKeyHolder ticketKeys;
   private final Runnable changeListener;
   private volatile boolean isStopping;
   private volatile boolean isClosed;
   private boolean isAccepted;
 
   public HeartbeatLoop(
-      Sender sender, HeartbeatFactory factory, ServingState state, Runnable changeListener) {
+      Sender sender, HeartbeatFactory factory, ServingState state, TicketKeyHolder ticketKeys, Runnable changeListener) {
     this.sender = sender;
     this.factory = factory;
     this.state = state;
+    this.ticketKeys = ticketKeys;
     this.changeListener = changeListener;
   }
 
@@ -107,6 +110,7 @@ public final class HeartbeatLoop implements AutoCloseable {
       if (isClosed) {
         return 0;
       }
+      ticketKeys.updateKeys(response.ticketKeys());
       state.applyResponse(response, sentNanos);
       if (!wasAccepted || response.rejection() != null || !response.routingUpdates().isEmpty()) {
         changeListener.run();

@@ -260,7 +260,8 @@ final class WitnessedVersion {
         finishedAtMillis,
         own == null ? null : own.latency(),
         own == null ? List.of() : own.aliasKeys(),
-        List.of());
+        List.of(),
+        stored != null && stored.hasPassedCanary());
   }
 
   private Map<String, Long> getActivationTimes(long epochMillis) {

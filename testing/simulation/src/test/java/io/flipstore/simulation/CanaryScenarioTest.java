@@ -340,6 +340,44 @@ class CanaryScenarioTest extends ScenarioFixture {
     assertThat(cluster.getNowMillis() - startMillis).isLessThan(MINUTE_MILLIS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defaultRollbackSkipsAVersionThatNoClientRead(boolean isSuperseded) {
+    traffic.hasZonelessClients = true;
+    BuildDescription good = createSmallBuild();
+    swapTo(good);
+    killZone("c");
+    cluster.startSwap(TABLE, createBadBuild());
+    cluster.scheduler.runFor(MINUTE_MILLIS);
+    cluster.publishBuild(
+        new PublishRequest(TABLE, createLargeBuild(30).buildId(), true, "next", null));
+    cluster.scheduler.runFor(isSuperseded ? 3 * MINUTE_MILLIS : 1_000);
+
+    assertThat(cluster.requestRollback(RollbackRequest.create(TABLE)).buildId())
+        .isEqualTo(good.buildId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defaultRollbackChoosesAVersionThatPassedItsCheckInAZoneOutage(boolean isRestored) {
+    swapTo(createSmallBuild());
+    killZone("c");
+    BuildDescription checked = createSmallBuild();
+    long version = cluster.startSwap(TABLE, checked);
+    waitUntilActive("b", version);
+    cluster.startSwap(TABLE, createSmallBuild());
+    assertOutcome(version, SwapOutcome.SUPERSEDED);
+    if (isRestored) {
+      cluster.restoreFromWitnesses();
+    } else {
+      cluster.electLeader();
+    }
+    cluster.scheduler.runFor(20_000);
+
+    assertThat(cluster.requestRollback(RollbackRequest.create(TABLE)).buildId())
+        .isEqualTo(checked.buildId());
+  }
+
   @Test
   void swapThatARestoreRepeatsInAZoneOutageIsJudged() {
     traffic.hasZonelessClients = true;

@@ -18,6 +18,8 @@ enum Invariant {
   KEY_IDENTITY,
   /** An automatic rollback skips only rolled-back versions, and no zone flips to one of those. */
   ROLLBACK_TARGET,
+  /** A rollback without a target serves only builds that were live, checked or named before. */
+  DEFAULT_TARGET_WAS_LIVE,
   /** A pending version whose failing canary results have reached the leader is rolled back. */
   CANARY_JUDGED,
   /** A saved version is rolled back only if it is bad or out of time, or else is retried. */

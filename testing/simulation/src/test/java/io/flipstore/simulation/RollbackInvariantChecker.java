@@ -1,5 +1,7 @@
 package io.flipstore.simulation;
 
+import io.flipstore.adminapi.status.PublishResult;
+import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
@@ -37,6 +39,12 @@ final class RollbackInvariantChecker {
   /** The versions that were cancelled before a restore. */
   private final Set<String> cancelledVersions = new HashSet<>();
 
+  /** The builds that have been live, or that an operator has named as a rollback's target. */
+  private final Set<BuildId> acceptedBuilds = new HashSet<>();
+
+  /** The builds that some server has compared with their predecessor, without a loss of hits. */
+  private final Set<BuildId> checkedBuilds = new HashSet<>();
+
   private record CanaryResult(SimulatedServer server, long version) {}
 
   RollbackInvariantChecker(SimulatedCluster cluster, String trafficTable, Set<BuildId> badBuilds) {
@@ -44,6 +52,32 @@ final class RollbackInvariantChecker {
     this.cluster = cluster;
     this.badBuilds = badBuilds;
     cluster.commitListeners.add(_ -> checkCommit());
+    cluster.rollbackListeners.add(this::checkOperatorRollback);
+  }
+
+  private void checkOperatorRollback(RollbackRequest request, PublishResult result) {
+    List<TableRecord> tables = cluster.getReconciler().getState().tables();
+    tables.forEach(this::recordLiveBuilds);
+    for (TableRecord table : tables) {
+      VersionRecord rollback = findVersion(table, result.version());
+      if (rollback == null
+          || !rollback.publication().idempotencyKey().equals(request.idempotencyKey())) {
+        continue;
+      }
+      BuildId buildId = getBuildId(rollback);
+      if (request.targetVersion() != null) {
+        acceptedBuilds.add(buildId);
+      } else if (!acceptedBuilds.contains(buildId) && !checkedBuilds.contains(buildId)) {
+        throw Invariant.DEFAULT_TARGET_WAS_LIVE.createViolation(
+            getName(rollback) + " serves build " + buildId + ", which was never live or checked");
+      }
+    }
+  }
+
+  private void recordLiveBuilds(TableRecord table) {
+    table.versions().stream()
+        .filter(version -> version.outcome() == SwapOutcome.LIVE)
+        .forEach(version -> acceptedBuilds.add(getBuildId(version)));
   }
 
   private void checkCommit() {
@@ -62,6 +96,7 @@ final class RollbackInvariantChecker {
     for (TableRecord table : cluster.committedState.tables()) {
       TableRecord previous = previousTables.get(table.name());
       if (!table.equals(previous)) {
+        recordLiveBuilds(table);
         table.versions().stream()
             .filter(version -> version.publishedAtMillis() != null)
             .forEach(version ->
@@ -191,6 +226,9 @@ final class RollbackInvariantChecker {
     failureMillis.clear();
     for (SimulatedServer server : judged == null ? List.<SimulatedServer>of() : cluster.servers) {
       CanaryReport report = server.canaryReports.get(getNumber(judged));
+      if (report != null && report.hitCount() >= report.baselineHitCount() / 2) {
+        checkedBuilds.add(getBuildId(judged));
+      }
       if (report != null
           && report.hitCount() < report.baselineHitCount() / 2
           && report.baselineVersion()

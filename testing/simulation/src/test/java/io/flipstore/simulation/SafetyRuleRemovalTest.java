@@ -148,6 +148,11 @@ class SafetyRuleRemovalTest {
             Body.RETURN_FALSE,
             Invariant.SAVED_VERSION_KEPT,
             FaultSimulation.FIRST_COMMAND_SEED),
+        new Removal(
+            "reconciler.rollout.DatasetVersion",
+            "isVerified",
+            Body.RETURN_TRUE,
+            Invariant.DEFAULT_TARGET_WAS_LIVE),
         // These rules live in code that does I/O, so they are removed from the simulation's models.
         new Removal(
             "simulation.SimulatedCommand",

@@ -1,5 +1,6 @@
 package io.flipstore.simulation;
 
+import java.util.function.BiConsumer;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
@@ -39,6 +40,7 @@ final class SimulatedCluster {
   final Map<String, SimulatedServer> serversByAddress = new HashMap<>();
   final Set<String> isolatedZones = new HashSet<>();
   final List<Consumer<Routing>> commitListeners = new ArrayList<>();
+  final List<BiConsumer<RollbackRequest, PublishResult>> rollbackListeners = new ArrayList<>();
   final List<String> restoreWarnings = new ArrayList<>();
   final SplittableRandom random;
   final SwapSettings settings;
@@ -198,9 +200,11 @@ final class SimulatedCluster {
   }
 
   PublishResult requestRollback(RollbackRequest request) {
-    return getReconciler()
+    PublishResult result = getReconciler()
         .rollBack(
             request, blobStore.describeBuilds(getReconciler().getRollbackBuildsToLoad(request)));
+    rollbackListeners.forEach(listener -> listener.accept(request, result));
+    return result;
   }
 
   PublishResult publishBuilds(DatasetPublishRequest request) {

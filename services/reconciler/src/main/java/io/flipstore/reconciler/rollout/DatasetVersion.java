@@ -60,6 +60,7 @@ public final class DatasetVersion {
   private final Set<Flag> flags = EnumSet.noneOf(Flag.class);
   private final Map<String, Long> activatedAtMillis;
   private List<String> zonesAtCommit;
+  private boolean hasPassedCanary;
   private VersionState state;
   private SwapOutcome outcome;
   private @Nullable String reason;
@@ -73,6 +74,7 @@ public final class DatasetVersion {
     record.flags().stream().filter(Flag::isShared).forEach(flags::add);
     activatedAtMillis = new TreeMap<>(record.activatedAtMillis());
     zonesAtCommit = record.zonesAtCommit();
+    hasPassedCanary = record.hasPassedCanary();
     state = record.stage();
     outcome = record.outcome();
     reason = record.reason();
@@ -249,6 +251,24 @@ public final class DatasetVersion {
     return !activatedAtMillis.isEmpty();
   }
 
+  /**
+   * Returns whether a rollback, which has no canary check, may serve its builds unasked. A flip
+   * alone does not show that: clients may have read only older versions.
+   */
+  boolean isVerified() {
+    return outcome == SwapOutcome.LIVE
+        || hasPassedCanary
+        || kind == VersionKind.ROLLBACK
+        || kind == VersionKind.JOIN;
+  }
+
+  void markCanaryPassed() {
+    if (!hasPassedCanary) {
+      hasPassedCanary = true;
+      markChanged();
+    }
+  }
+
   public boolean isActiveIn(Zone zone) {
     return tableVersions.stream().anyMatch(version -> version.table.isActiveIn(version, zone));
   }
@@ -345,7 +365,7 @@ public final class DatasetVersion {
         finishedAtMillis,
         latency,
         aliasKeys,
-        state == VersionState.STAGING ? zonesAtCommit : List.of());
+        state == VersionState.STAGING ? zonesAtCommit : List.of(), hasPassedCanary);
   }
 
   private void applyTransition(VersionTransition transition) {

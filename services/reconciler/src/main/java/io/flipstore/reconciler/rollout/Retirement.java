@@ -184,8 +184,7 @@ public final class Retirement {
   }
 
   /**
-   * Keeps the newest retained version with other data in the same tables, preferring one that no
-   * rollback left.
+   * Keeps the newest retained version with other data in the same tables, preferring a default rollback target.
    */
   private static void removeSurplusVersions(DatasetVersion newest) {
     Map<String, Long> contentIds = newest.getContentIds();
@@ -198,6 +197,7 @@ public final class Retirement {
         .max(
             Comparator.<DatasetVersion, Boolean>comparing(
                     version -> !version.hasFlag(Flag.ABANDONED))
+                .thenComparing(DatasetVersion::isVerified)
                 .thenComparingLong(version -> version.number))
         .ifPresent(surplus::remove);
     surplus.forEach(DatasetVersion::evictFiles);

@@ -37,8 +37,7 @@ public final class Rollbacks {
   }
 
   /**
-   * Returns the newest version that was once active, whose data is neither that published last nor
-   * data that a rollback has left since.
+   * Returns the newest version that is {@linkplain DatasetVersion#isVerified verified}, whose data is neither that published last nor data that a rollback has left since.
    */
   private static @Nullable DatasetVersion findDefaultTarget(List<DatasetVersion> history) {
     Set<Map<String, Long>> excludedContents = new HashSet<>();
@@ -46,7 +45,8 @@ public final class Rollbacks {
       if ((version.wasPublished() || version.isWaitingRetry())
           && (excludedContents.isEmpty() || version.hasFlag(Flag.ABANDONED))) {
         excludedContents.add(version.getContentIds());
-      } else if (findUnsuitability(version) == null
+      } else if (version.isVerified()
+          && findUnsuitability(version) == null
           && !excludedContents.contains(version.getContentIds())) {
         return version;
       }
@@ -200,7 +200,7 @@ public final class Rollbacks {
     if (target == null) {
       throw createRejection(
           dataset,
-          "it has no earlier build with different data that was live and that no rollback or drop has left; name a version with --to");
+          "it has no earlier build with different data that was live or passed its canary check, and that no rollback or drop has left; name a version with --to");
     }
     // A join repeats live builds. After a restore, it can be the only version with every table.
     boolean isInterruptedJoin =

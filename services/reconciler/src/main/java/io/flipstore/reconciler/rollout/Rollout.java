@@ -48,6 +48,7 @@ public final class Rollout {
   /** Flips the next zone to {@code version}, if the zones before it are healthy on it. */
   public void advanceRollout(DatasetVersion version) {
     recordFirstCoverage(version);
+    recordCanaryPass(version);
     boolean isRollbackDue =
         !version.hasFlag(Flag.ABANDONED)
             && cluster.nowMillis
@@ -86,6 +87,22 @@ public final class Rollout {
         && cluster.fleet.getZones().stream()
             .anyMatch(zone -> version.isActiveIn(zone) && isCovered(version, zone))) {
       version.firstCoverageMillis = cluster.nowMillis;
+    }
+  }
+
+  /** A version can pass and still not go live, if a publish supersedes it during a zone outage. */
+  private void recordCanaryPass(DatasetVersion version) {
+    if (!version.isPending() || isObserving(cluster, version)) {
+      return;
+    }
+    List<BuildId> previousBuilds =
+        version.getDataset().getPredecessors(version).stream().map(live -> live.buildId).toList();
+    List<Version> changed =
+        version.getTableVersions().stream()
+            .filter(next -> !previousBuilds.contains(next.buildId))
+            .toList();
+    if (!changed.isEmpty() && changed.stream().allMatch(next -> next.isJudged)) {
+      version.markCanaryPassed();
     }
   }
 

@@ -61,7 +61,8 @@ public record TableHistory(
         version.finishedAtMillis(),
         version.latency(),
         version.aliasKeys(),
-        List.of());
+        List.of(),
+        version.hasPassedCanary());
   }
 
   private static BuildSummary removeColumns(BuildSummary build) {

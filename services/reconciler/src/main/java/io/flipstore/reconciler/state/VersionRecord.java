@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param aliasKeys the idempotency keys of later publishes that found their build in this version
  * @param zonesAtCommit the zones that existed when a downloading version was committed; empty if
  *     unknown
+ * @param hasPassedCanary whether each changed table passed its canary check in some zone. It is no
+ *     {@link Flag}, because release 0.4.0 fails on an unknown one
  */
 public record VersionRecord(
     Publication publication,
@@ -29,7 +31,8 @@ public record VersionRecord(
     @Nullable Long finishedAtMillis,
     @Nullable SwapLatency latency,
     List<String> aliasKeys,
-    List<String> zonesAtCommit) {
+    List<String> zonesAtCommit,
+    boolean hasPassedCanary) {
   public VersionRecord {
     // Release 0.3.0 omits both.
     aliasKeys = requireNonNullElse(aliasKeys, List.of());
@@ -39,7 +42,7 @@ public record VersionRecord(
     }
   }
 
-  /** Creates a record without {@code aliasKeys} and {@code zonesAtCommit}. */
+  /** Creates a record without the components that follow {@code latency}. */
   public VersionRecord(
       Publication publication,
       VersionState stage,
@@ -61,7 +64,8 @@ public record VersionRecord(
         finishedAtMillis,
         latency,
         List.of(),
-        List.of());
+        List.of(),
+        false);
   }
 
   public VersionRecord withAliasKeys(List<String> keys) {
@@ -76,7 +80,8 @@ public record VersionRecord(
         finishedAtMillis,
         latency,
         keys,
-        zonesAtCommit);
+        zonesAtCommit,
+        hasPassedCanary);
   }
 
   /** A fact that stays true once set. */

@@ -71,6 +71,7 @@ public final class HeartbeatResponseCodec {
         updates,
         response.leases(),
         response.usesTransferTurns(),
-        response.nextHeartbeatDelayMillis(), response.ticketKeys());
+        response.nextHeartbeatDelayMillis(),
+        response.ticketKeys());
   }
 }

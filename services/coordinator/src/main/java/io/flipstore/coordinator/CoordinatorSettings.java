@@ -14,10 +14,14 @@ import java.time.Duration;
  *     it is longer
  */
 public record CoordinatorSettings(
-    Duration cleanupInterval, Duration unpublishedBuildRetention, boolean startWithoutWitnesses, Duration ticketKeyPeriod) {
+    Duration cleanupInterval,
+    Duration unpublishedBuildRetention,
+    boolean startWithoutWitnesses,
+    Duration ticketKeyPeriod) {
   public static final String SECTION = "coordinator";
   public static final CoordinatorSettings DEFAULTS =
-      new CoordinatorSettings(Duration.ofMinutes(10), Duration.ofDays(7), false, Duration.ofHours(1));
+      new CoordinatorSettings(
+          Duration.ofMinutes(10), Duration.ofDays(7), false, Duration.ofHours(1));
 
   public CoordinatorSettings {
     if (cleanupInterval.toSeconds() < 1 || unpublishedBuildRetention.toSeconds() < 1) {

@@ -238,7 +238,13 @@ final class RoleRunner implements RoleSource {
   private void runTerm(ConsensusEngine.Member running, ResignationCheck resignation)
       throws InterruptedException {
     try (StateStore store = running.startTerm()) {
-      LeaderLoop loop = new LeaderLoop(configuration.getClusterId(), swapSettings, settings.ticketKeyPeriod(), store, metrics);
+      LeaderLoop loop =
+          new LeaderLoop(
+              configuration.getClusterId(),
+              swapSettings,
+              settings.ticketKeyPeriod(),
+              store,
+              metrics);
       loop.recordElection(ensemble.self().id());
       TableRecorder recorder = new TableRecorder(loop, bucket);
       BuildDeleter deleter = new BuildDeleter(loop, blobStore);

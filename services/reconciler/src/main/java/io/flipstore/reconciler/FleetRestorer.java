@@ -5,6 +5,7 @@ import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.reconciler.state.ClusterState;
 import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.FleetRecord;
+import io.flipstore.reconciler.state.ServerCapabilities;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Availability;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
@@ -104,7 +105,9 @@ final class FleetRestorer {
                 stored == null ? Membership.MEMBER : stored.selectMembershipOnRejoin())
             .withQuorumFlags(
                 server.fields().getValue(ServerInfo.IS_NEW),
-                server.fields().getValue(ServerInfo.HAS_PREDECESSOR));
+                server.fields().getValue(ServerInfo.HAS_PREDECESSOR))
+            .withCapabilities(
+                new ServerCapabilities(server.fields().getValue(ServerInfo.ACCEPTS_DATAGRAMS)));
     if (stored == null) {
       return record;
     }

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the {@link Routing}. Parts that did not change are reused, so that deltas are cheap. */
 final class RoutingBuilder {
+  /** Shared, because each tick creates the record of every server. */
+  private static final TaggedFields DATAGRAM_FIELDS =
+      TaggedFields.EMPTY.withValue(ServerInfo.ACCEPTS_DATAGRAMS, true);
+
   private final Cluster cluster;
   private Routing routing = Routing.EMPTY;
   private long downloadReadinessMillis = Timing.DISTANT_PAST;
@@ -136,6 +140,8 @@ final class RoutingBuilder {
           case UNAVAILABLE, LOST -> ServerState.UNAVAILABLE;
         };
     ServerRecord record = server.getRecord();
+    TaggedFields fields =
+        record.capabilities().acceptsDatagrams() ? DATAGRAM_FIELDS : TaggedFields.EMPTY;
     return new ServerInfo(
         record.number(),
         record.id(),
@@ -145,10 +151,10 @@ final class RoutingBuilder {
         record.httpAddress(),
         state,
         record.isNew() || record.hasPredecessor()
-            ? TaggedFields.EMPTY
+            ? fields
                 .withValue(ServerInfo.IS_NEW, record.isNew())
                 .withValue(ServerInfo.HAS_PREDECESSOR, record.hasPredecessor())
-            : TaggedFields.EMPTY);
+            : fields);
   }
 
   /** Clients learn a table's dataset only once its own version numbers are no longer served. */

@@ -1,6 +1,5 @@
 package io.flipstore.server;
 
-import io.flipstore.server.cluster.TicketKeyHolder;
 import io.flipstore.adminapi.CoordinatorClient;
 import io.flipstore.adminapi.heartbeat.ServerIdentity;
 import io.flipstore.format.Manifest;
@@ -17,6 +16,7 @@ import io.flipstore.runtime.http.ServiceClient;
 import io.flipstore.server.canary.CanarySampler;
 import io.flipstore.server.cluster.RoutingStore;
 import io.flipstore.server.cluster.ServingState;
+import io.flipstore.server.cluster.TicketKeyHolder;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.heartbeat.HeartbeatFactory;
 import io.flipstore.server.heartbeat.HeartbeatLoop;

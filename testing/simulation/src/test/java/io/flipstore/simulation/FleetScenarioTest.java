@@ -12,12 +12,36 @@ import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionTimings;
 import io.flipstore.adminapi.status.ZoneCoverage;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.reconciler.StateRestorer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FleetScenarioTest extends ScenarioFixture {
+  @Test
+  void routingKeepsAcceptsDatagramsUntilTheServerReportsOtherwise() {
+    swapTo(createSmallBuild());
+    SimulatedServer server = cluster.servers.getFirst();
+    Set<String> tcpServerIds = new HashSet<>();
+    cluster.commitListeners.add(routing ->
+        routing.servers().values().stream()
+            .filter(info -> !info.fields().getValue(ServerInfo.ACCEPTS_DATAGRAMS))
+            .forEach(info -> tcpServerIds.add(info.id())));
+
+    restartAllProcesses();
+    cluster.scheduler.runFor(20_000);
+    cluster.restoreFromWitnesses();
+    cluster.scheduler.runFor(20_000);
+    assertThat(tcpServerIds).isEmpty();
+
+    server.acceptsDatagrams = false;
+    cluster.scheduler.runFor(3_000);
+    assertThat(tcpServerIds).containsExactly(server.id);
+  }
+
   private SimulatedServer server;
   private long initialDownloadedBytes;
 

@@ -1,8 +1,8 @@
 package io.flipstore.simulation;
 
-import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.admin.RollbackRequest;
 import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.status.PublishResult;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.VersionKind;
 import io.flipstore.adminapi.status.VersionState;

@@ -1,6 +1,5 @@
 package io.flipstore.simulation;
 
-import java.util.function.BiConsumer;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
 import io.flipstore.adminapi.admin.PublishRequest;
 import io.flipstore.adminapi.admin.RollbackRequest;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A real reconciler between models of the quorum, the network, the servers and the bucket. */
@@ -200,9 +200,11 @@ final class SimulatedCluster {
   }
 
   PublishResult requestRollback(RollbackRequest request) {
-    PublishResult result = getReconciler()
-        .rollBack(
-            request, blobStore.describeBuilds(getReconciler().getRollbackBuildsToLoad(request)));
+    PublishResult result =
+        getReconciler()
+            .rollBack(
+                request,
+                blobStore.describeBuilds(getReconciler().getRollbackBuildsToLoad(request)));
     rollbackListeners.forEach(listener -> listener.accept(request, result));
     return result;
   }

@@ -58,6 +58,7 @@ final class SimulatedServer {
   boolean dropsRequests;
 
   boolean hasUnscannedDisk;
+  boolean acceptsDatagrams = true;
   List<DiskReport> diskReports = List.of();
 
   boolean dropsResponses;
@@ -291,7 +292,8 @@ final class SimulatedServer {
         versions,
         false,
         hasUnscannedDisk,
-        new ProcessStatus("unknown", isCertificateExpired, null));
+        new ProcessStatus("unknown", isCertificateExpired, null),
+        acceptsDatagrams);
   }
 
   private void applyReply(Reply reply, long sentNanos, long sentMillis) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRoutingUnstored whether the server failed to write that routing to its disk, and so is
  *     no witness of it
  * @param hasUnscannedDisk whether an unavailable disk may hold builds that {@code builds} lacks
+ * @param acceptsDatagrams whether the server has bound its datagram port
  */
 public record Heartbeat(
     ServerIdentity identity,
@@ -33,7 +34,8 @@ public record Heartbeat(
     List<VersionReport> versions,
     boolean isRoutingUnstored,
     boolean hasUnscannedDisk,
-    ProcessStatus process) {
+    ProcessStatus process,
+    boolean acceptsDatagrams) {
   public Heartbeat {
     process = Objects.requireNonNullElse(process, ProcessStatus.UNKNOWN);
   }
@@ -51,6 +53,7 @@ public record Heartbeat(
         versions,
         isRoutingUnstored,
         hasUnscannedDisk,
-        process);
+        process,
+        acceptsDatagrams);
   }
 }

@@ -1,6 +1,5 @@
 package io.flipstore.coordinator.ensemble;
 
-import io.flipstore.reconciler.state.TicketKeyRing;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,6 +9,7 @@ import io.flipstore.reconciler.state.ControlRecord;
 import io.flipstore.reconciler.state.PlacementRecord;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.TableRecord;
+import io.flipstore.reconciler.state.TicketKeyRing;
 import io.flipstore.runtime.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -140,7 +140,12 @@ public final class StateCodec {
       }
     }
     return new ClusterState(
-        List.copyOf(servers), List.copyOf(tables), List.copyOf(placements), events, control, ticketKeys);
+        List.copyOf(servers),
+        List.copyOf(tables),
+        List.copyOf(placements),
+        events,
+        control,
+        ticketKeys);
   }
 
   private static String getCopyName(PlacementRecord placement, int index) {

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * neither an outage nor a wall clock shortens a period, and a change of leader adds at most a step.
  */
 final class TicketKeyRotation {
-  private static final int SECRET_BYTES = 32;
   private static final int RETIRED_KEY_COUNT = 2;
   private static final int STEPS_PER_PERIOD = 60;
 
@@ -68,8 +67,6 @@ final class TicketKeyRotation {
   }
 
   private TicketKey createKey() {
-    byte[] secret = new byte[SECRET_BYTES];
-    random.nextBytes(secret);
-    return new TicketKey(random.nextInt(), secret);
+    return TicketKey.generateKey(random);
   }
 }

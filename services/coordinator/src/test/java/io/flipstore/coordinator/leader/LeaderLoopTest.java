@@ -1,10 +1,5 @@
 package io.flipstore.coordinator.leader;
 
-import io.flipstore.reconciler.state.FleetRecord;
-import io.flipstore.runtime.Json;
-import java.util.Arrays;
-import java.util.Base64;
-import io.flipstore.protocol.datagram.TicketKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -20,11 +15,16 @@ import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.ProcessStatus;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.reconciler.Reconciler;
 import io.flipstore.reconciler.state.ClusterState;
+import io.flipstore.reconciler.state.FleetRecord;
 import io.flipstore.reconciler.state.ServerRecord;
+import io.flipstore.runtime.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -243,7 +243,8 @@ class LeaderLoopTest {
         versions,
         false,
         false,
-        ProcessStatus.UNKNOWN);
+        ProcessStatus.UNKNOWN,
+        false);
   }
 
   private static void failCommit() throws IOException {

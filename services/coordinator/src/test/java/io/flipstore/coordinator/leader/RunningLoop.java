@@ -1,11 +1,11 @@
 package io.flipstore.coordinator.leader;
 
-import java.time.Duration;
 import io.flipstore.coordinator.ensemble.StateStore;
 import io.flipstore.reconciler.SwapSettings;
 import io.flipstore.reconciler.state.ClusterState;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -40,7 +40,11 @@ public final class RunningLoop implements StateStore {
     this.initialState = initialState;
     loop =
         new LeaderLoop(
-            "test", SwapSettings.DEFAULTS, Duration.ofHours(1), this, new LoopMetrics(new PrometheusRegistry()));
+            "test",
+            SwapSettings.DEFAULTS,
+            Duration.ofHours(1),
+            this,
+            new LoopMetrics(new PrometheusRegistry()));
     thread = Thread.startVirtualThread(this::runLoop);
   }
 

@@ -11,6 +11,7 @@ import io.flipstore.reconciler.Timing;
 import io.flipstore.reconciler.placement.Allocation;
 import io.flipstore.reconciler.rollout.Table;
 import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.state.ServerCapabilities;
 import io.flipstore.reconciler.state.ServerRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -103,6 +104,7 @@ public final class HeartbeatProcessor {
             : Timing.DISTANT_PAST;
     boolean isFirstOfTerm = server.heartbeat == null;
     server.heartbeat = heartbeat;
+    server.setCapabilities(new ServerCapabilities(heartbeat.acceptsDatagrams()));
     server.lastHeartbeatMillis = cluster.nowMillis;
     server.zone.lastHeartbeatMillis = cluster.nowMillis;
     server.expectedRevision = cluster.revision;

@@ -13,6 +13,7 @@ import io.flipstore.reconciler.placement.DeletionProgress;
 import io.flipstore.reconciler.placement.ServerAllocations;
 import io.flipstore.reconciler.placement.TransferProgress;
 import io.flipstore.reconciler.rollout.Version;
+import io.flipstore.reconciler.state.ServerCapabilities;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Availability;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
@@ -274,7 +275,8 @@ public final class Server {
             record.isNew(),
             record.hasPredecessor(),
             record.unerasedDiskIds(),
-            identity.copyIds().isEmpty() ? 0 : identity.copyIds().getLast()));
+            identity.copyIds().isEmpty() ? 0 : identity.copyIds().getLast(),
+            record.capabilities()));
     // A directory that has returned reports its own files, and a copy has markers for its sources.
     setUnerasedDiskIds(
         record.unerasedDiskIds().stream()
@@ -284,6 +286,12 @@ public final class Server {
 
   void setUnerasedDiskIds(List<Long> diskIds) {
     updateRecord(record.withUnerasedDisks(diskIds, record.unerasedTables()));
+  }
+
+  void setCapabilities(ServerCapabilities capabilities) {
+    if (!capabilities.equals(record.capabilities())) {
+      updateRecord(record.withCapabilities(capabilities));
+    }
   }
 
   void setNew(boolean isNew) {

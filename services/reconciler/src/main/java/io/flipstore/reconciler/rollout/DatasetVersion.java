@@ -365,7 +365,8 @@ public final class DatasetVersion {
         finishedAtMillis,
         latency,
         aliasKeys,
-        state == VersionState.STAGING ? zonesAtCommit : List.of(), hasPassedCanary);
+        state == VersionState.STAGING ? zonesAtCommit : List.of(),
+        hasPassedCanary);
   }
 
   private void applyTransition(VersionTransition transition) {

@@ -184,7 +184,8 @@ public final class Retirement {
   }
 
   /**
-   * Keeps the newest retained version with other data in the same tables, preferring a default rollback target.
+   * Keeps the newest retained version with other data in the same tables, preferring a default
+   * rollback target.
    */
   private static void removeSurplusVersions(DatasetVersion newest) {
     Map<String, Long> contentIds = newest.getContentIds();

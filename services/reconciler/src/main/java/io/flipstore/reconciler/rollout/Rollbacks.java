@@ -37,7 +37,8 @@ public final class Rollbacks {
   }
 
   /**
-   * Returns the newest version that is {@linkplain DatasetVersion#isVerified verified}, whose data is neither that published last nor data that a rollback has left since.
+   * Returns the newest version that is {@linkplain DatasetVersion#isVerified verified}, whose data
+   * is neither that published last nor data that a rollback has left since.
    */
   private static @Nullable DatasetVersion findDefaultTarget(List<DatasetVersion> history) {
     Set<Map<String, Long>> excludedContents = new HashSet<>();

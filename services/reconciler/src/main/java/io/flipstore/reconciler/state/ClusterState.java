@@ -1,8 +1,8 @@
 package io.flipstore.reconciler.state;
 
-import org.jspecify.annotations.Nullable;
 import io.flipstore.adminapi.status.ClusterEvent;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state. Immutable. From one snapshot to the next, {@code servers}, {@code events} and

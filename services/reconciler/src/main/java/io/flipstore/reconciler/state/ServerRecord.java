@@ -29,12 +29,14 @@ public record ServerRecord(
     boolean isNew,
     boolean hasPredecessor,
     List<Long> unerasedDiskIds,
-    long copyId) {
+    long copyId,
+    ServerCapabilities capabilities) {
   // Values of diskId that match no data directory, so that every release lets the server rejoin.
   private static final long OMITTED_MEMBER_DISK_ID = -1;
   private static final long OMITTED_DRAINING_DISK_ID = -2;
 
   public ServerRecord {
+    capabilities = Objects.requireNonNullElse(capabilities, ServerCapabilities.NONE);
     // Records of release 0.1.0 lack the field.
     unerasedTables = List.copyOf(Objects.requireNonNullElse(unerasedTables, List.of()));
     // Releases up to 0.3.0 record only the tables of a decommissioned server's own disk.
@@ -69,7 +71,8 @@ public record ServerRecord(
         false,
         false,
         List.of(),
-        0);
+        0,
+        ServerCapabilities.NONE);
   }
 
   /** The failure detector's last decision, kept so that a new leader starts from it. */
@@ -124,7 +127,8 @@ public record ServerRecord(
         isNew,
         hasPredecessor,
         unerasedDiskIds,
-        copyId);
+        copyId,
+        capabilities);
   }
 
   public ServerRecord withNumber(int newNumber) {
@@ -142,7 +146,8 @@ public record ServerRecord(
         isNew,
         hasPredecessor,
         unerasedDiskIds,
-        copyId);
+        copyId,
+        capabilities);
   }
 
   public ServerRecord withGroup(int newGroup) {
@@ -160,7 +165,8 @@ public record ServerRecord(
         isNew,
         hasPredecessor,
         unerasedDiskIds,
-        copyId);
+        copyId,
+        capabilities);
   }
 
   public ServerRecord withDiskId(long newDiskId) {
@@ -178,7 +184,8 @@ public record ServerRecord(
         isNew,
         hasPredecessor,
         unerasedDiskIds,
-        copyId);
+        copyId,
+        capabilities);
   }
 
   public ServerRecord withCopyId(long newCopyId) {
@@ -196,7 +203,27 @@ public record ServerRecord(
         isNew,
         hasPredecessor,
         unerasedDiskIds,
-        newCopyId);
+        newCopyId,
+        capabilities);
+  }
+
+  public ServerRecord withCapabilities(ServerCapabilities newCapabilities) {
+    return new ServerRecord(
+        number,
+        id,
+        zone,
+        group,
+        diskId,
+        lookupAddress,
+        httpAddress,
+        availability,
+        membership,
+        unerasedTables,
+        isNew,
+        hasPredecessor,
+        unerasedDiskIds,
+        copyId,
+        newCapabilities);
   }
 
   public ServerRecord withQuorumFlags(boolean newIsNew, boolean newHasPredecessor) {
@@ -214,7 +241,8 @@ public record ServerRecord(
         newIsNew,
         newHasPredecessor,
         unerasedDiskIds,
-        copyId);
+        copyId,
+        capabilities);
   }
 
   public ServerRecord withUnerasedDisks(List<Long> diskIds, List<String> tables) {
@@ -232,7 +260,8 @@ public record ServerRecord(
         isNew,
         hasPredecessor,
         diskIds,
-        copyId);
+        copyId,
+        capabilities);
   }
 
   /** Adds the server's own data directory, which may hold {@code tables}, to the unerased ones. */

@@ -64,7 +64,8 @@ public final class HeartbeatFactory {
         reportVersions(view, nowNanos),
         position.isUnstored(),
         inventory.hasUnscannedDisk(),
-        process);
+        process,
+        /* acceptsDatagrams= */ false);
   }
 
   private static List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {

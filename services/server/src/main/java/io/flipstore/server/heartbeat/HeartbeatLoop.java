@@ -1,6 +1,5 @@
 package io.flipstore.server.heartbeat;
 
-import io.flipstore.server.cluster.TicketKeyHolder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -8,6 +7,7 @@ import io.flipstore.adminapi.heartbeat.Heartbeat;
 import io.flipstore.adminapi.heartbeat.HeartbeatResponse;
 import io.flipstore.runtime.RepeatedErrorLog;
 import io.flipstore.server.cluster.ServingState;
+import io.flipstore.server.cluster.TicketKeyHolder;
 import io.flipstore.server.lookup.system.BootClock;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,7 +45,11 @@ public final class HeartbeatLoop implements AutoCloseable {
   private boolean isAccepted;
 
   public HeartbeatLoop(
-      Sender sender, HeartbeatFactory factory, ServingState state, TicketKeyHolder ticketKeys, Runnable changeListener) {
+      Sender sender,
+      HeartbeatFactory factory,
+      ServingState state,
+      TicketKeyHolder ticketKeys,
+      Runnable changeListener) {
     this.sender = sender;
     this.factory = factory;
     this.state = state;

@@ -28,8 +28,6 @@ public final class BootClock {
     if (!Libc.IS_AVAILABLE) {
       return System.nanoTime();
     }
-    MemorySegment timespec = TIMESPEC.get();
-    Libc.readBootTime(timespec);
-    return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000L + timespec.getAtIndex(JAVA_LONG, 1);
+    return Libc.readClockNanos(Libc.CLOCK_BOOTTIME, TIMESPEC.get());
   }
 }

@@ -33,6 +33,8 @@ public final class Libc {
   private static final int SYS_FALLOCATE = IS_ARM ? 47 : 285;
   private static final int SYS_FADVISE = IS_ARM ? 223 : 221;
   private static final int SYS_MADVISE = IS_ARM ? 233 : 28;
+  private static final int SYS_RECVMMSG = IS_ARM ? 243 : 299;
+  private static final int SYS_SENDMMSG = IS_ARM ? 269 : 307;
   private static final int SYS_SETPRIORITY = IS_ARM ? 140 : 141;
   private static final int SYS_GETPRIORITY = IS_ARM ? 141 : 140;
   private static final int SYS_SCHED_SETATTR = IS_ARM ? 274 : 314;
@@ -51,7 +53,8 @@ public final class Libc {
   private static final int MAP_SHARED = 1;
   private static final long ERRNO_OFFSET =
       Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
-  private static final int CLOCK_BOOTTIME = 7;
+  public static final int CLOCK_REALTIME = 0;
+  static final int CLOCK_BOOTTIME = 7;
   private static final int ENOENT = 2;
 
   public static final int SCHED_OTHER = 0;
@@ -157,17 +160,36 @@ public final class Libc {
     callSystem(SYS_MADVISE, memory.address(), memory.byteSize(), MADV_COLLAPSE);
   }
 
-  /** Stores the seconds and nanoseconds of CLOCK_BOOTTIME in {@code timespec}. */
-  static void readBootTime(MemorySegment timespec) {
+  /** Calls recvmmsg, and returns the count of received messages or a negated errno. */
+  public static int receiveMessages(
+      MemorySegment callState, int socket, long headersAddress, int maxCount) {
+    return (int) callSystem(callState, SYS_RECVMMSG, socket, headersAddress, maxCount, 0, 0, 0);
+  }
+
+  /** Calls sendmmsg, and returns the count of sent messages or a negated errno. */
+  public static int sendMessages(
+      MemorySegment callState, int socket, long headersAddress, int count) {
+    return (int) callSystem(callState, SYS_SENDMMSG, socket, headersAddress, count, 0, 0, 0);
+  }
+
+  /** Returns the time of the clock {@code clockId}, and overwrites {@code timespec}. */
+  public static long readClockNanos(int clockId, MemorySegment timespec) {
     int result;
     try {
-      result = (int) Functions.CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, timespec);
+      result = (int) Functions.CLOCK_GETTIME.invokeExact(clockId, timespec);
     } catch (Throwable e) {
       throw new LinkageError("Cannot call clock_gettime", e);
     }
     if (result != 0) {
-      throw new IllegalStateException("clock_gettime(CLOCK_BOOTTIME) returned " + result);
+      throw new IllegalStateException("clock_gettime(" + clockId + ") returned " + result);
     }
+    return getTimespecNanos(timespec, 0);
+  }
+
+  /** Returns the value of the {@code struct timespec} at {@code offset}. */
+  public static long getTimespecNanos(MemorySegment memory, long offset) {
+    return memory.get(JAVA_LONG, offset) * 1_000_000_000L
+        + memory.get(JAVA_LONG, offset + Long.BYTES);
   }
 
   private static int openFile(Path path, int flags) throws IOException {
@@ -247,7 +269,7 @@ public final class Libc {
     }
   }
 
-  static MemorySegment allocateCallState(Arena arena) {
+  public static MemorySegment allocateCallState(Arena arena) {
     return arena.allocate(Linker.Option.captureStateLayout());
   }
 }

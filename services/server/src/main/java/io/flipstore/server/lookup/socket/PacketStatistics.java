@@ -1,0 +1,46 @@
+package io.flipstore.server.lookup.socket;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** The packet counts of a server since its start. Thread-safe. */
+public final class PacketStatistics {
+  /** Why a packet was discarded. */
+  public enum DropReason {
+    /** The socket's receive buffer was full. */
+    RECEIVE_BUFFER,
+    OVERSIZED,
+    MALFORMED,
+    /** The ticket's key is unknown, or the ticket fails authentication. */
+    INVALID_TICKET,
+    /** The ticket was issued to another IP address. */
+    WRONG_ADDRESS,
+    /** The ticket is valid, and the request fails authentication. */
+    INVALID_REQUEST,
+    /** The counter was already used, or is below the replay window. */
+    REPLAY,
+    /** The kernel refused a packet that the server sent. */
+    SEND_FAILED
+  }
+
+  final LongAdder receivedPackets = new LongAdder();
+  final LongAdder sentPackets = new LongAdder();
+  private final LongAdder[] drops =
+      Stream.generate(LongAdder::new).limit(DropReason.values().length).toArray(LongAdder[]::new);
+
+  public long getReceivedCount() {
+    return receivedPackets.sum();
+  }
+
+  public long getSentCount() {
+    return sentPackets.sum();
+  }
+
+  public long getDropCount(DropReason reason) {
+    return drops[reason.ordinal()].sum();
+  }
+
+  public void recordDrops(DropReason reason, long count) {
+    drops[reason.ordinal()].add(count);
+  }
+}

@@ -1,5 +1,6 @@
 package io.flipstore.server;
 
+import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.runtime.HostCertificate;
@@ -11,27 +12,33 @@ import io.flipstore.server.lookup.endpoint.LookupEndpoint;
 import io.flipstore.server.lookup.endpoint.ReadAuthorizer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a process's TLS and token configuration to its lookup port. */
 final class LookupEndpoints {
   private LookupEndpoints() {}
 
-  static LookupEndpoint createEndpoint(NodeContext node, InetSocketAddress address)
+  static LookupEndpoint createEndpoint(
+      NodeContext node, InetSocketAddress address, Supplier<TicketKeys> ticketKeys)
       throws IOException {
     node.checkListenAddress(address);
     return new LookupEndpoint(
         address,
         new HelloReply(
-            node.getConfiguration().getClusterId(), node.getId(), /* acceptsReports= */ true),
+            node.getConfiguration().getClusterId(),
+            node.getId(),
+            /* acceptsReports= */ true,
+            /* issuesTickets= */ true),
         node.findCertificate().map(HostCertificate::createNettyContext).orElse(null),
         node.isLookupTokenRequired()
-            ? token -> findReadableTables(node.getTokenStore(), token)
-            : ReadAuthorizer.ALLOW_ALL);
+            ? tokenHash -> findReadableTables(node.getTokenStore(), tokenHash)
+            : ReadAuthorizer.ALLOW_ALL,
+        ticketKeys);
   }
 
-  private static @Nullable ReadableTables findReadableTables(TokenStore tokens, String token) {
-    Principal principal = tokens.getSnapshot().authenticate(token).orElse(null);
+  private static @Nullable ReadableTables findReadableTables(TokenStore tokens, String tokenHash) {
+    Principal principal = tokens.getSnapshot().findPrincipal(tokenHash).orElse(null);
     return principal == null ? null : new ReadableTables(principal.listTables(Right.READ));
   }
 }

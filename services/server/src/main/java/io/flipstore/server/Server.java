@@ -6,6 +6,7 @@ import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.runtime.ByteSize;
@@ -95,7 +96,8 @@ public final class Server implements AutoCloseable {
     try {
       Configuration configuration = node.getConfiguration();
       settings = configuration.getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
-      LookupEndpoint endpoint = LookupEndpoints.createEndpoint(node, addresses.lookupAddress());
+      LookupEndpoint endpoint =
+          LookupEndpoints.createEndpoint(node, addresses.lookupAddress(), () -> TicketKeys.NONE);
       DataDirectory directory =
           new DataDirectory(node.getDataDirectory(), configuration.getClusterId(), node.getId());
       long diskId = directory.initializeDirectory();

@@ -9,6 +9,8 @@ import io.flipstore.server.heartbeat.ResourceMonitor;
 import io.flipstore.server.lookup.LookupServer;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.request.LookupStatistics;
+import io.flipstore.server.lookup.socket.PacketStatistics;
+import io.flipstore.server.lookup.socket.PacketStatistics.DropReason;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.source.TransferStatistics;
 import io.flipstore.server.storage.Volumes;
@@ -55,6 +57,30 @@ final class ServerMetrics {
           for (ErrorCode code : ErrorCode.values()) {
             callback.call(
                 (double) lookups.getErrorCount(code), code.name().toLowerCase(Locale.ROOT));
+          }
+        })
+        .register(registry);
+    addDatagramMetrics(server);
+  }
+
+  private void addDatagramMetrics(LookupServer server) {
+    PacketStatistics packets = server.getStatistics().packets;
+    metrics.addGauge(
+        "datagrams_enabled",
+        "1 if the UDP port is bound.",
+        () -> server.acceptsDatagrams() ? 1 : 0);
+    metrics.addCounter(
+        "datagrams_received_total", "Packets read from the UDP port.", packets::getReceivedCount);
+    metrics.addCounter(
+        "datagrams_sent_total", "Replies and hints sent from it.", packets::getSentCount);
+    CounterWithCallback.builder()
+        .name(PREFIX + "datagrams_dropped_total")
+        .help("Packets that were discarded.")
+        .labelNames("reason")
+        .callback(callback -> {
+          for (DropReason reason : DropReason.values()) {
+            callback.call(
+                (double) packets.getDropCount(reason), reason.name().toLowerCase(Locale.ROOT));
           }
         })
         .register(registry);

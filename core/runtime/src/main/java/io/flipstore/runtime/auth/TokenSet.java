@@ -55,7 +55,12 @@ public final class TokenSet {
 
   /** Returns the holder of {@code token}, or empty if the token is not accepted. */
   public Optional<Principal> authenticate(String token) {
-    return Optional.ofNullable(principalsByHash.get(hashToken(token)));
+    return findPrincipal(hashToken(token));
+  }
+
+  /** Returns the holder of the token whose {@link #hashToken} is {@code tokenHash}. */
+  public Optional<Principal> findPrincipal(String tokenHash) {
+    return Optional.ofNullable(principalsByHash.get(tokenHash));
   }
 
   public List<Principal> getPrincipals() {
@@ -84,7 +89,8 @@ public final class TokenSet {
         .write(file);
   }
 
-  private static String hashToken(String token) {
+  /** Returns the SHA-256 of {@code token}, in hexadecimal. */
+  public static String hashToken(String token) {
     return HexFormat.of()
         .formatHex(Digests.createSha256().digest(token.getBytes(StandardCharsets.UTF_8)));
   }

@@ -6,12 +6,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flipstore.protocol.net.Transport;
 import io.flipstore.server.lookup.endpoint.HandshakePool;
 import io.flipstore.server.lookup.loop.LookupLoop;
+import io.flipstore.server.lookup.request.DatagramEndpoint;
 import io.flipstore.server.lookup.request.SharedState;
+import io.flipstore.server.lookup.socket.PacketSocket;
+import io.flipstore.server.lookup.socket.PacketSockets;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +29,12 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The threads of a {@link LookupServer}. Thread-safe. */
 final class LookupLoops implements AutoCloseable {
+  /** A session has under 1 KiB, so the sessions of all loops take under 1/32 of the heap. */
+  private static final int HEAP_BYTES_PER_SESSION = 32 << 10;
+
+  // For each loop.
+  private static final int MIN_SESSION_COUNT = 1024;
+  private static final int MAX_SESSION_COUNT = 65_536;
 
   final Transport socketTransport;
 
@@ -81,11 +92,33 @@ final class LookupLoops implements AutoCloseable {
     return lookupLoops.get(number % lookupLoops.size());
   }
 
+  /** Binds the UDP port at {@code address}, and answers its datagrams on all lookup loops. */
+  void startDatagrams(InetSocketAddress address, SharedState shared) throws IOException {
+    int loopCount = lookupLoops.size();
+    List<PacketSocket> sockets =
+        PacketSockets.bindSockets(socketTransport, address, loopCount, shared.statistics.packets);
+    int sessionCount =
+        Math.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SESSION / loopCount,
+            MIN_SESSION_COUNT,
+            MAX_SESSION_COUNT);
+    for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
+      List<PacketSocket> loopSockets = new ArrayList<>();
+      for (int index = loopIndex; index < sockets.size(); index += loopCount) {
+        loopSockets.add(sockets.get(index));
+      }
+      LookupLoop loop = lookupLoops.get(loopIndex);
+      loop.startDatagrams(
+          new DatagramEndpoint(shared, loop.worker, loopSockets, sessionCount), loopSockets);
+    }
+  }
+
   /** Waits for the running reads and stops all threads. The connections must be closed. */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // All loops stop in parallel, and are then awaited.
   public void close() {
     acceptLoop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    lookupLoops.forEach(LookupLoop::stopDatagrams);
     List<LookupLoop> loops = new ArrayList<>(lookupLoops);
     loops.add(largeValueLoop);
     // The kernel writes to a read's buffer until the read completes.

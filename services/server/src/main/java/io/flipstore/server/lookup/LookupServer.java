@@ -45,6 +45,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +65,8 @@ public final class LookupServer implements AutoCloseable {
   private final CacheEraser cacheEraser;
   private final LookupLoops loops;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+  private volatile boolean acceptsDatagrams;
+  private volatile @Nullable String datagramFallback;
 
   /**
    * Creates a server that accepts no connection until {@link #listen()}.
@@ -149,7 +153,14 @@ public final class LookupServer implements AutoCloseable {
             });
     Channel listener = ServerChannels.bindChannel(bootstrap, shared.endpoint.address());
     channels.add(listener);
-    return (InetSocketAddress) listener.localAddress();
+    InetSocketAddress address = (InetSocketAddress) listener.localAddress();
+    startDatagrams(address);
+    return address;
+  }
+
+  /** Returns whether {@link #listen()} has bound the UDP port too. */
+  public boolean acceptsDatagrams() {
+    return acceptsDatagrams;
   }
 
   /** Opens a partition file and verifies its index. It blocks, and the caller closes the result. */
@@ -193,15 +204,7 @@ public final class LookupServer implements AutoCloseable {
 
   /** Returns one message for each configured fast path that is not in use. */
   public List<String> getFallbacks() {
-    if (settings.transport() == LookupTransport.EPOLL && loops.socketTransport == Transport.NIO) {
-      return List.of("epoll is unavailable; lookups use nio");
-    }
-    return loops.findRingFailure().stream()
-        .map(failure ->
-            "io_uring is unavailable ("
-                + failure.getMessage()
-                + "); lookups use a thread pool for disk reads")
-        .toList();
+    return Stream.concat(getLoopFallbacks().stream(), Stream.ofNullable(datagramFallback)).toList();
   }
 
   public KeyProber createProber() {
@@ -241,6 +244,35 @@ public final class LookupServer implements AutoCloseable {
     channels.close().awaitUninterruptibly();
     loops.close();
     shared.cache.close();
+  }
+
+  private void startDatagrams(InetSocketAddress address) {
+    if (!settings.datagrams()) {
+      LOGGER.info("lookup.datagrams is false; lookups use TCP");
+      return;
+    }
+    try {
+      loops.startDatagrams(address, shared);
+      acceptsDatagrams = true;
+    } catch (IOException e) {
+      String fallback =
+          "UDP port %d is unavailable (%s); lookups use TCP"
+              .formatted(address.getPort(), e.getMessage());
+      LOGGER.warn(fallback);
+      datagramFallback = fallback;
+    }
+  }
+
+  private List<String> getLoopFallbacks() {
+    if (settings.transport() == LookupTransport.EPOLL && loops.socketTransport == Transport.NIO) {
+      return List.of("epoll is unavailable; lookups use nio");
+    }
+    return loops.findRingFailure().stream()
+        .map(failure ->
+            "io_uring is unavailable ("
+                + failure.getMessage()
+                + "); lookups use a thread pool for disk reads")
+        .toList();
   }
 
   private void addHandlers(Channel channel, LookupLoop loop) {

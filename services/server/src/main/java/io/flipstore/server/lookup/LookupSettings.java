@@ -11,15 +11,27 @@ import io.flipstore.runtime.ByteSize;
  * @param cacheSize the native memory of the record cache, or 0 for no cache
  * @param warmUpLookups the lookups that the server sends to itself at start, so that real ones run
  *     compiled code
+ * @param datagrams whether the server also answers lookups on the UDP port of the same number
  */
 public record LookupSettings(
     int threads,
     LookupTransport transport,
     boolean directIo,
     ByteSize cacheSize,
-    int warmUpLookups) {
+    int warmUpLookups,
+    boolean datagrams) {
   public static final LookupSettings DEFAULTS =
       new LookupSettings(0, LookupTransport.IO_URING, true, new ByteSize(64L << 20), 20_000);
+
+  /** Creates settings with datagrams. */
+  public LookupSettings(
+      int threads,
+      LookupTransport transport,
+      boolean directIo,
+      ByteSize cacheSize,
+      int warmUpLookups) {
+    this(threads, transport, directIo, cacheSize, warmUpLookups, true);
+  }
 
   public LookupSettings {
     if (threads < 0 || warmUpLookups < 0) {

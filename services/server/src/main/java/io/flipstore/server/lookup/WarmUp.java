@@ -3,33 +3,42 @@ package io.flipstore.server.lookup;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.datagram.Ticket;
+import io.flipstore.protocol.datagram.TicketKey;
+import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.HelloReply;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.runtime.ByteSize;
+import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
 /**
  * Loads and compiles the read path before the first real lookup, by sending lookups of generated
- * records to a second, private server in this process.
+ * records to a second, private server in this process, over TCP and as datagrams.
  */
 final class WarmUp {
   private static final int RECORD_COUNT = 2000;
@@ -37,6 +46,10 @@ final class WarmUp {
   private static final int MAX_PIPELINE_DEPTH = 8;
   private static final PartitionSpec SPEC = new PartitionSpec(new BuildId(1), 0, 0, 1);
 
+  /** Requests of several clients in flight give the server batches, and changes of key. */
+  private static final int DATAGRAM_CLIENT_COUNT = 4;
+
+  private static final HelloReply IDENTITY = new HelloReply("", "");
   private static final String TABLE = "warm-up";
   private static final long QUALIFIED_BUILD_ID = SPEC.buildId().getQualifiedId(TABLE);
 
@@ -47,12 +60,16 @@ final class WarmUp {
 
   static void runLookups(LookupSettings settings) throws IOException {
     WarmUp warmUp = new WarmUp();
+    String tokenHash = TokenSet.hashToken(warmUp.token);
+    TicketKey key = TicketKey.generateKey(new SecureRandom());
+    TicketKeys keys = new TicketKeys(key, List.of(key));
     LookupEndpoint endpoint =
         new LookupEndpoint(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            new HelloReply("", ""),
+            IDENTITY,
             null,
-            presented -> presented.equals(warmUp.token) ? ReadableTables.ALL : null);
+            presented -> presented.equals(tokenHash) ? ReadableTables.ALL : null,
+            () -> keys);
     // Buffered reads keep the warm-up off the disk.
     LookupSettings privateSettings =
         new LookupSettings(
@@ -60,7 +77,8 @@ final class WarmUp {
             settings.transport(),
             false,
             new ByteSize(Math.min(settings.cacheSize().bytes(), 64 * 1024)),
-            0);
+            0,
+            settings.datagrams());
     try (LookupServer server =
         new LookupServer(privateSettings, endpoint, new RoutingLog(), (partition, failure) -> {})) {
       InetSocketAddress address = server.listen();
@@ -98,10 +116,13 @@ final class WarmUp {
                     Long.MAX_VALUE,
                     0,
                     false)));
-        connection.sendFrames(new Hello(token)::writeFrame);
+        connection.sendFrames(new Hello(token, /* acceptsPending= */ true)::writeFrame);
         connection.receiveFrame();
         for (int sent = 0; sent < lookupCount; ) {
           sent += exchangeBatch(connection, records);
+        }
+        if (server.acceptsDatagrams()) {
+          exchangeDatagrams(connection, address, records, lookupCount);
         }
       }
     } finally {
@@ -113,24 +134,74 @@ final class WarmUp {
   private int exchangeBatch(BlockingConnection connection, List<Map.Entry<byte[], byte[]>> records)
       throws IOException {
     int depth = 1 + random.nextInt(MAX_PIPELINE_DEPTH);
-    connection.sendFrames(out -> {
-      for (int i = 1; i <= depth; i++) {
-        long version = random.nextInt(100) == 0 ? 2 : 1; // Version 2 gets an error.
-        Frames.writeTimedLookup(
-            out,
-            i,
-            version,
-            QUALIFIED_BUILD_ID,
-            records.get(random.nextInt(RECORD_COUNT)).getKey(),
-            Long.MAX_VALUE,
-            Long.MAX_VALUE,
-            i == MAX_PIPELINE_DEPTH ? Lane.BATCH : Lane.INTERACTIVE);
-      }
-    });
-    for (int i = 0; i < depth; i++) {
-      connection.receiveFrame();
+    connection.sendFrames(out -> writeLookups(out, records, depth));
+    for (int answered = 0; answered < depth; ) {
+      answered += countAnswers(connection.receiveFrame());
     }
     return depth;
+  }
+
+  private void exchangeDatagrams(
+      BlockingConnection connection,
+      InetSocketAddress address,
+      List<Map.Entry<byte[], byte[]>> records,
+      int lookupCount)
+      throws IOException {
+    List<BlockingDatagramClient> clients = new ArrayList<>();
+    try {
+      while (clients.size() < DATAGRAM_CLIENT_COUNT) {
+        Ticket ticket = requestTicket(connection);
+        clients.add(new BlockingDatagramClient(new DatagramSocket(), address, IDENTITY, ticket));
+      }
+      for (int sent = 0; sent < lookupCount; ) {
+        int depth = random.nextInt(8) == 0 ? MAX_PIPELINE_DEPTH : 1;
+        for (BlockingDatagramClient client : clients) {
+          client.sendPacket(client.sealRequest(out -> writeLookups(out, records, depth)));
+        }
+        for (BlockingDatagramClient client : clients) {
+          for (int answered = 0; answered < depth; ) {
+            answered += countAnswers(client.openReply(client.receivePacket()));
+          }
+          sent += depth;
+        }
+      }
+    } finally {
+      clients.forEach(BlockingDatagramClient::close);
+    }
+  }
+
+  private static Ticket requestTicket(BlockingConnection connection) throws IOException {
+    connection.sendFrames(
+        out -> Frames.writeHeader(out, FrameType.TICKET_REQUEST, Frames.CONNECTION_REQUEST_ID, 0));
+    ByteBuf frame;
+    do {
+      frame = connection.receiveFrame();
+    } while (Frames.getType(frame, 0) != FrameType.TICKET);
+    return Objects.requireNonNull(Ticket.readPayload(Frames.slicePayload(frame, 0)));
+  }
+
+  /** Counts the frames other than LOAD and PENDING, which a busy machine causes. */
+  private static int countAnswers(ByteBuf frames) {
+    int count = 0;
+    for (int index = 0; index < frames.writerIndex(); index += frames.getInt(index)) {
+      count += Frames.getRequestId(frames, index) == Frames.CONNECTION_REQUEST_ID ? 0 : 1;
+    }
+    return count;
+  }
+
+  private void writeLookups(ByteBuf out, List<Map.Entry<byte[], byte[]>> records, int depth) {
+    for (int i = 1; i <= depth; i++) {
+      long version = random.nextInt(100) == 0 ? 2 : 1; // Version 2 gets an error.
+      Frames.writeTimedLookup(
+          out,
+          i,
+          version,
+          QUALIFIED_BUILD_ID,
+          records.get(random.nextInt(RECORD_COUNT)).getKey(),
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          i == MAX_PIPELINE_DEPTH ? Lane.BATCH : Lane.INTERACTIVE);
+    }
   }
 
   private byte[] createBytes(int length, boolean isText) {

@@ -23,6 +23,7 @@ import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.runtime.ByteSize;
+import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.catalog.VersionTraffic;
@@ -92,7 +93,8 @@ class LookupServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new HelloReply("cluster", "server"),
             null,
-            token -> token.equals(acceptedToken) ? ReadableTables.of("table") : null);
+            hash ->
+                hash.equals(TokenSet.hashToken(acceptedToken)) ? ReadableTables.of("table") : null);
     server =
         new LookupServer(
             new LookupSettings(1, transport, true, new ByteSize(1 << 20), 20),

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** Decides which tables a token may read. Called on event loops, so it must not block. */
 @FunctionalInterface
 public interface ReadAuthorizer {
-  ReadAuthorizer ALLOW_ALL = token -> ReadableTables.ALL;
+  ReadAuthorizer ALLOW_ALL = tokenHash -> ReadableTables.ALL;
 
-  /** Returns null if {@code token} is not accepted. */
-  @Nullable ReadableTables findReadableTables(String token);
+  /** Returns null unless {@code tokenHash} is the hexadecimal SHA-256 of an accepted token. */
+  @Nullable ReadableTables findReadableTables(String tokenHash);
 }

@@ -1,6 +1,8 @@
 package io.flipstore.server.lookup.loop;
 
+import io.flipstore.server.lookup.request.DatagramEndpoint;
 import io.flipstore.server.lookup.request.DiskReader;
+import io.flipstore.server.lookup.request.LookupWorker;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -10,18 +12,25 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.Ticker;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One I/O cycle of a {@link LookupLoop}: it reads the ready sockets, and then starts all new disk
- * reads and collects the finished ones in one system call. Confined to that loop.
+ * reads and collects the finished ones in one system call. Before it waits, it sends the due
+ * PENDING frames and all reply datagrams. Confined to that loop.
  */
 final class LookupIoHandler implements IoHandler {
+  /** The result of {@link IoHandlerContext#deadlineNanos} without a scheduled task. */
+  private static final long NO_DEADLINE = -1;
+
   private final IoHandler sockets;
   private final SocketContext socketContext = new SocketContext();
   private @Nullable IoUring ring;
   private @Nullable IoUringDiskReader ringReader;
+  private @Nullable LookupWorker worker;
+  private @Nullable DatagramEndpoint datagrams;
 
   LookupIoHandler(IoHandler sockets) {
     this.sockets = sockets;
@@ -41,6 +50,20 @@ final class LookupIoHandler implements IoHandler {
     ringReader = new IoUringDiskReader(opened);
   }
 
+  void attachWorker(LookupWorker attached) {
+    worker = attached;
+  }
+
+  void attachDatagrams(DatagramEndpoint attached) {
+    datagrams = attached;
+  }
+
+  void closeDatagrams() {
+    if (datagrams != null) {
+      datagrams.closeSockets();
+    }
+  }
+
   /** Returns a reader on the ring, or {@code blockingReader} if there is none. */
   DiskReader createReader(DiskReader.Listener listener, DiskReader blockingReader) {
     return ringReader == null ? blockingReader : ringReader.createReader(listener, blockingReader);
@@ -49,12 +72,21 @@ final class LookupIoHandler implements IoHandler {
   @Override
   public int run(IoHandlerContext context) {
     socketContext.loopContext = context;
+    socketContext.maxWaitNanos = worker == null ? Long.MAX_VALUE : worker.notifySlowReads();
+    flushDatagrams();
     int eventCount = sockets.run(socketContext);
     if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
       ring.submitReads();
       eventCount += ring.handleCompletions(ringReader);
+      flushDatagrams();
     }
     return eventCount;
+  }
+
+  private void flushDatagrams() {
+    if (datagrams != null) {
+      datagrams.flushReplies();
+    }
   }
 
   @Override
@@ -102,6 +134,7 @@ final class LookupIoHandler implements IoHandler {
   @SuppressWarnings("NullAway.Init") // run sets loopContext first.
   private final class SocketContext implements IoHandlerContext {
     IoHandlerContext loopContext;
+    long maxWaitNanos;
 
     @Override
     public boolean canBlock() {
@@ -110,12 +143,17 @@ final class LookupIoHandler implements IoHandler {
 
     @Override
     public long delayNanos(long currentTimeNanos) {
-      return loopContext.delayNanos(currentTimeNanos);
+      return Math.min(maxWaitNanos, loopContext.delayNanos(currentTimeNanos));
     }
 
     @Override
     public long deadlineNanos() {
-      return loopContext.deadlineNanos();
+      long deadlineNanos = loopContext.deadlineNanos();
+      if (maxWaitNanos == Long.MAX_VALUE) {
+        return deadlineNanos;
+      }
+      long noticeNanos = Ticker.systemTicker().nanoTime() + maxWaitNanos;
+      return deadlineNanos == NO_DEADLINE ? noticeNanos : Math.min(deadlineNanos, noticeNanos);
     }
   }
 }

@@ -1,13 +1,16 @@
 package io.flipstore.server.lookup.loop;
 
 import io.flipstore.protocol.net.Transport;
+import io.flipstore.server.lookup.request.DatagramEndpoint;
 import io.flipstore.server.lookup.request.LookupWorker;
 import io.flipstore.server.lookup.request.SharedState;
+import io.flipstore.server.lookup.socket.PacketSocket;
 import io.flipstore.server.lookup.system.IoUring;
 import io.flipstore.server.lookup.system.Libc;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -72,6 +75,18 @@ public final class LookupLoop extends SingleThreadIoEventLoop {
             shared,
             listener ->
                 handler.createReader(listener, new ThreadPoolDiskReader(readPool, this, listener)));
+    execute(() -> handler.attachWorker(worker));
+  }
+
+  /** Blocks until {@code endpoint} receives the packets of its {@code sockets} on this loop. */
+  public void startDatagrams(DatagramEndpoint endpoint, List<PacketSocket> sockets) {
+    execute(() -> handler.attachDatagrams(endpoint));
+    sockets.forEach(socket -> socket.startReceiving(this, endpoint));
+  }
+
+  /** Blocks until the loop's UDP sockets are closed. */
+  public void stopDatagrams() {
+    submit(handler::closeDatagrams).syncUninterruptibly();
   }
 
   /** Lets the loop preempt other threads, as far as the process is permitted to. */

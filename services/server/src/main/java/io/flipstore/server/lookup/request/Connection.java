@@ -9,10 +9,10 @@ import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Hello;
-import io.flipstore.protocol.wire.LoadSignal;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.ProtocolException;
 import io.flipstore.protocol.wire.Subscription;
+import io.flipstore.runtime.auth.TokenSet;
 import io.flipstore.server.lookup.reply.ReplyWriter;
 import io.flipstore.server.lookup.routing.RoutingSubscriber;
 import io.netty.buffer.ByteBuf;
@@ -21,12 +21,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One client's connection: its handshake, frame dispatch and back pressure. Confined to its event
@@ -34,39 +33,28 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
 public final class Connection extends ByteToMessageDecoder {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
-
   /** The time allowed for reading replies once they have backed up. */
   private static final long CLIENT_TIMEOUT_SECONDS = 30;
 
   /** The longest time for which a token still works after its revocation was loaded. */
   private static final long AUTHORIZATION_LIFETIME_NANOS = MILLISECONDS.toNanos(250);
 
-  private static final double MIN_REPORTED_LOAD_INCREASE = 0.05;
-
-  final ReplyWriter replies;
-
-  /** Owned by {@link ReadScheduler}. */
-  int runningReadCount;
-
   private final Channel channel;
   private final SharedState shared;
   private final LookupWorker worker;
-  private int pendingLookupCount;
-  private @Nullable String token;
-  private ReadableTables readableTables = ReadableTables.of();
+  private final ConnectionRequester requester;
+  private final ReplyWriter replies;
+  private @Nullable String tokenHash;
   private long authorizationExpiryNanos;
   private @Nullable Future<?> clientTimeout;
-  private final LoadSignal reportedLoad = new LoadSignal();
   private @Nullable RoutingSubscriber subscriber;
-  private boolean isClosed;
 
   public Connection(Channel channel, SharedState shared, LookupWorker worker) {
     this.channel = channel;
     this.shared = shared;
     this.worker = worker;
-    replies =
-        new ReplyWriter(channel, shared.largeBufferBudget, () -> worker.resumeConnection(this));
+    requester = new ConnectionRequester(channel, shared.largeBufferBudget, worker);
+    replies = requester.replies;
   }
 
   @Override
@@ -76,12 +64,12 @@ public final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    isClosed = true;
+    requester.isClosed = true;
     replies.flush(); // Releases the buffer of frames that were never sent.
     shared.statistics.connections.decrement();
     cancelSubscription();
     setClientTimeout(false);
-    worker.resumeConnection(this);
+    worker.resumeRequester(requester);
     super.channelInactive(context);
   }
 
@@ -89,7 +77,7 @@ public final class Connection extends ByteToMessageDecoder {
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     channel.config().setAutoRead(channel.isWritable());
     setClientTimeout(!channel.isWritable());
-    worker.resumeConnection(this);
+    worker.resumeRequester(requester);
   }
 
   // The superclass would request another read whenever decode() emits no message, which is
@@ -101,7 +89,7 @@ public final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeOnFailure(cause);
+    requester.handleFailure(cause);
   }
 
   @Override
@@ -110,12 +98,12 @@ public final class Connection extends ByteToMessageDecoder {
     try {
       renewAuthorization(nowNanos);
       int frameSize;
-      while (!isClosed
+      while (!requester.isClosed
           && (frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REQUEST_BYTES)) != 0) {
         int frameIndex = in.readerIndex();
         FrameType type = Frames.getType(in, frameIndex);
-        if (type == FrameType.TIMED_LOOKUP && token != null) {
-          worker.startLookups(this, in, nowNanos);
+        if (type == FrameType.TIMED_LOOKUP && tokenHash != null) {
+          worker.startLookups(requester, in, nowNanos, nowNanos);
         } else {
           handleControlFrame(
               type,
@@ -130,40 +118,9 @@ public final class Connection extends ByteToMessageDecoder {
     } finally {
       replies.flush();
     }
-    if (isClosed) {
+    if (requester.isClosed) {
       in.skipBytes(in.readableBytes());
     }
-  }
-
-  /** Adds a LOAD frame to the next flush, if the share is above the one that the client knows. */
-  void reportLoad(LoadSignal signal, long nowNanos) {
-    double share = signal.getShare(nowNanos);
-    if (share > reportedLoad.getShare(nowNanos) + MIN_REPORTED_LOAD_INCREASE && !isClosed) {
-      reportedLoad.setShare(share, nowNanos);
-      signal.writeFrame(replies.getBuffer(), nowNanos);
-      replies.scheduleFlush();
-    }
-  }
-
-  /** Returns the count of lookups that are queued or wait for the disk. */
-  int getPendingLookupCount() {
-    return pendingLookupCount;
-  }
-
-  void addPendingLookup() {
-    pendingLookupCount++;
-  }
-
-  void removePendingLookup() {
-    pendingLookupCount--;
-  }
-
-  boolean canReadTable(String table) {
-    return readableTables.test(table);
-  }
-
-  boolean isClosed() {
-    return isClosed;
   }
 
   /** Sends a GOAWAY frame from the event loop. Thread-safe. */
@@ -176,25 +133,17 @@ public final class Connection extends ByteToMessageDecoder {
         });
   }
 
-  void closeOnFailure(Throwable cause) {
-    if (cause instanceof IOException || cause.getCause() instanceof IOException) {
-      LOGGER.debug("Closing the connection from {}", channel.remoteAddress(), cause);
-    } else if (!isClosed) {
-      LOGGER.warn("Closing the connection from {}", channel.remoteAddress(), cause);
-    }
-    isClosed = true;
-    channel.close();
-  }
-
   private void handleControlFrame(FrameType type, int requestId, ByteBuf payload, long nowNanos) {
-    if (type != FrameType.HELLO && token == null) {
+    if (type != FrameType.HELLO && tokenHash == null) {
       throw new ProtocolException("Unexpected " + type + " frame: HELLO must be sent first");
     }
     switch (type) {
       case HELLO -> {
-        boolean isFirstHello = token == null;
-        token = Hello.readPayload(payload).token();
-        if (authorizeToken(token, nowNanos) && (!isFirstHello || admitConnection(token))) {
+        boolean isFirstHello = tokenHash == null;
+        Hello hello = Hello.readPayload(payload);
+        tokenHash = TokenSet.hashToken(hello.token());
+        requester.acceptsPending = hello.acceptsPending();
+        if (authorizeToken(tokenHash, nowNanos) && (!isFirstHello || admitConnection(tokenHash))) {
           shared.unauthenticatedChannels.removeChannel(channel);
           shared.endpoint.identity().writeFrame(replies.getBuffer());
           writeGoAwayIfDraining();
@@ -208,19 +157,28 @@ public final class Connection extends ByteToMessageDecoder {
                   channel,
                   replies,
                   shared.relay,
-                  () -> renewAuthorization(shared.clock.getAsLong()) ? readableTables : null);
+                  () ->
+                      renewAuthorization(shared.clock.getAsLong())
+                          ? requester.readableTables
+                          : null);
         }
         subscriber.start(Subscription.readPayload(payload));
       }
+      case TICKET_REQUEST ->
+          shared.tickets.writeTicket(
+              replies.getBuffer(),
+              Objects.requireNonNull(tokenHash),
+              ((InetSocketAddress) channel.remoteAddress()).getAddress());
       case UNSUBSCRIBE -> cancelSubscription();
       case REPORT ->
-          shared.clientReports.addReport(LookupReport.readPayload(payload), readableTables);
+          shared.clientReports.addReport(
+              LookupReport.readPayload(payload), requester.readableTables);
       default -> throw new ProtocolException("Unexpected " + type + " frame from a client");
     }
   }
 
-  private boolean admitConnection(String acceptedToken) {
-    boolean isAdmitted = shared.authenticatedChannels.addChannel(channel, acceptedToken);
+  private boolean admitConnection(String acceptedHash) {
+    boolean isAdmitted = shared.authenticatedChannels.addChannel(channel, acceptedHash);
     if (!isAdmitted) {
       closeWithError(ErrorCode.OVERLOADED, "The server has too many connections with this token");
     }
@@ -229,16 +187,18 @@ public final class Connection extends ByteToMessageDecoder {
 
   /** Returns false, having closed the connection, if its token was revoked. */
   private boolean renewAuthorization(long nowNanos) {
-    return token == null || nowNanos < authorizationExpiryNanos || authorizeToken(token, nowNanos);
+    return tokenHash == null
+        || nowNanos < authorizationExpiryNanos
+        || authorizeToken(tokenHash, nowNanos);
   }
 
-  private boolean authorizeToken(String presented, long nowNanos) {
-    ReadableTables tables = shared.endpoint.authorizer().findReadableTables(presented);
+  private boolean authorizeToken(String presentedHash, long nowNanos) {
+    ReadableTables tables = shared.endpoint.authorizer().findReadableTables(presentedHash);
     if (tables == null) {
       closeWithError(ErrorCode.UNAUTHENTICATED, "The token is missing, unknown or revoked");
       return false;
     }
-    readableTables = tables;
+    requester.readableTables = tables;
     authorizationExpiryNanos = nowNanos + AUTHORIZATION_LIFETIME_NANOS;
     return true;
   }
@@ -250,16 +210,16 @@ public final class Connection extends ByteToMessageDecoder {
   }
 
   private void writeGoAwayIfDraining() {
-    if (shared.isDraining && token != null && !isClosed) {
+    if (shared.isDraining && tokenHash != null && !requester.isClosed) {
       Frames.writeHeader(replies.getBuffer(), FrameType.GOAWAY, Frames.CONNECTION_REQUEST_ID, 0);
     }
   }
 
   private void closeWithError(ErrorCode code, String message) {
-    if (isClosed) {
+    if (requester.isClosed) {
       return;
     }
-    isClosed = true;
+    requester.isClosed = true;
     cancelSubscription();
     shared.statistics.recordError(code);
     new ErrorReply(code, 0, 0, message)

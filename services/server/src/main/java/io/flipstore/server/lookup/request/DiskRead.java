@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one lookup that waits for the disk. Pooled, and owned by one event loop. */
 @SuppressWarnings("NullAway.Init") // The fields are set each time the object leaves the pool.
-public final class DiskRead {
+public final class DiskRead extends SlowReadNotifier.Node {
   static final int POOLED_KEY_BYTES = 64;
 
   final byte[] pooledKey = new byte[POOLED_KEY_BYTES];
 
   // The request.
-  Connection connection;
+  Requester requester;
   int requestId;
   CatalogEntry entry;
   public OpenPartition partition;

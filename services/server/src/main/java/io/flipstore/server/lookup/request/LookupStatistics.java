@@ -1,6 +1,7 @@
 package io.flipstore.server.lookup.request;
 
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.server.lookup.socket.PacketStatistics;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,8 @@ public final class LookupStatistics {
 
   /** The time from a lookup's arrival to the end of its block read, over one sampling interval. */
   public record ReadLatency(long readCount, long p50Micros, long p90Micros, long p99Micros) {}
+
+  public final PacketStatistics packets = new PacketStatistics();
 
   final LongAdder lookups = new LongAdder();
   final LongAdder cacheHits = new LongAdder();

@@ -4,17 +4,16 @@ import io.flipstore.format.Extent;
 import io.flipstore.format.PartitionIndex;
 import io.flipstore.format.RecordSearcher;
 import io.flipstore.format.SearchResult;
+import io.flipstore.protocol.datagram.Datagrams;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
-import io.flipstore.protocol.wire.Lane;
 import io.flipstore.server.lookup.cache.RecordCache;
 import io.flipstore.server.lookup.catalog.Catalog;
 import io.flipstore.server.lookup.catalog.CatalogEntry;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
-import io.flipstore.server.lookup.reply.ReplyWriter;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,12 +25,16 @@ import org.jspecify.annotations.Nullable;
  * Answers the lookups of one event loop, from the record cache or the disk. Confined to that loop.
  */
 public final class LookupWorker implements ReadScheduler.Listener {
+  /** Of an error without a message. */
+  private static final int MAX_ERROR_FRAME_BYTES = 32;
+
   /** One for each disk in use, so that a slow or hung disk takes no slots of the others. */
   private final @Nullable ReadScheduler[] schedulers = new ReadScheduler[Disk.MAX_COUNT];
 
   private final Function<DiskReader.Listener, DiskReader> readerFactory;
   private final SharedState shared;
   private final RecordSearcher searcher = new RecordSearcher();
+  private final SlowReadNotifier slowReads = new SlowReadNotifier();
   private final LookupBatch batch = new LookupBatch();
   private final ScratchBuffer cachedReplies =
       new ScratchBuffer(
@@ -55,11 +58,11 @@ public final class LookupWorker implements ReadScheduler.Listener {
     return scheduler;
   }
 
-  /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
-  void resumeConnection(Connection connection) {
+  /** Starts or, once it is closed, discards the queued reads of {@code requester}. */
+  void resumeRequester(Requester requester) {
     for (ReadScheduler scheduler : schedulers) {
       if (scheduler != null) {
-        scheduler.resumeConnection(connection);
+        scheduler.resumeRequester(requester);
       }
     }
   }
@@ -69,11 +72,25 @@ public final class LookupWorker implements ReadScheduler.Listener {
   }
 
   /**
-   * Consumes one or more lookup frames that had arrived by {@code nowNanos}. The caller flushes.
+   * Sends PENDING for the lookups that have waited long for a disk. Returns the nanoseconds until
+   * it must be called again, or {@link Long#MAX_VALUE} if no lookup waits.
+   */
+  public long notifySlowReads() {
+    if (slowReads.getNextDueNanos() == Long.MAX_VALUE) {
+      return Long.MAX_VALUE;
+    }
+    long nowNanos = shared.clock.getAsLong();
+    slowReads.sendDueNotices(nowNanos);
+    long dueNanos = slowReads.getNextDueNanos();
+    return dueNanos == Long.MAX_VALUE ? Long.MAX_VALUE : dueNanos - nowNanos;
+  }
+
+  /**
+   * Consumes one or more lookup frames that arrived at {@code arrivalNanos}. The caller flushes.
    *
    * @param in starts with a complete lookup frame
    */
-  void startLookups(Connection connection, ByteBuf in, long nowNanos) {
+  void startLookups(Requester requester, ByteBuf in, long arrivalNanos, long nowNanos) {
     Catalog catalog = shared.catalog;
     batch.readFrames(in, catalog);
     shared.statistics.lookups.add(batch.lookupCount);
@@ -83,36 +100,34 @@ public final class LookupWorker implements ReadScheduler.Listener {
     }
     cachedReplies.clear();
     for (int index = 0; index < batch.lookupCount; index++) {
-      startLookup(connection, catalog, index, nowNanos);
+      startLookup(requester, catalog, index, arrivalNanos, nowNanos);
     }
     if (cachedReplies.isReadable()) {
-      connection
-          .replies
-          .getBuffer()
-          .writeBytes(cachedReplies.array(), 0, cachedReplies.writerIndex());
+      requester.writeFrames(cachedReplies);
     }
   }
 
-  private void startLookup(Connection connection, Catalog catalog, int index, long nowNanos) {
+  private void startLookup(
+      Requester requester, Catalog catalog, int index, long arrivalNanos, long nowNanos) {
     int frameIndex = batch.frameIndexes[index];
     int requestId = Frames.getRequestId(batch.frames, frameIndex);
     CatalogEntry entry = catalog.findEntry(batch.frames, frameIndex);
     if (entry == null) {
-      writeError(connection, requestId, ErrorCode.UNKNOWN_VERSION, null);
+      writeError(requester, requestId, ErrorCode.UNKNOWN_VERSION, null);
       return;
     }
     ErrorCode refusal =
-        connection.canReadTable(entry.served.table())
+        requester.canReadTable(entry.served.table())
             ? entry.findRefusal(nowNanos)
             : ErrorCode.PERMISSION_DENIED;
     if (refusal != null) {
-      writeError(connection, requestId, refusal, entry);
+      writeError(requester, requestId, refusal, entry);
       return;
     }
     long hash = batch.hashes[index];
     OpenPartition partition = entry.findPartition(hash);
     if (partition == null) {
-      writeError(connection, requestId, ErrorCode.PARTITION_NOT_HELD, entry);
+      writeError(requester, requestId, ErrorCode.PARTITION_NOT_HELD, entry);
       return;
     }
     int keyOffset = frameIndex + Frames.LOOKUP_KEY_OFFSET;
@@ -140,7 +155,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
     read.lane = Frames.getLookupLane(batch.frames, frameIndex);
     read.timeoutNanos = Frames.getLookupTimeoutNanos(batch.frames, frameIndex);
     read.maxWaitNanos = Frames.getLookupMaxWaitNanos(batch.frames, frameIndex);
-    read.connection = connection;
+    read.requester = requester;
     read.requestId = requestId;
     read.entry = entry;
     read.partition = partition;
@@ -148,15 +163,17 @@ public final class LookupWorker implements ReadScheduler.Listener {
     batch.frames.getBytes(keyOffset, read.key, 0, keyLength);
     read.keyLength = keyLength;
     read.hash = hash;
-    read.arrivalNanos = nowNanos;
+    read.arrivalNanos = arrivalNanos;
     read.extent = null;
     read.blockRange = partition.getIndex().findRange(hash);
     read.fileOffset = PartitionIndex.getRangeOffset(read.blockRange);
     read.length = PartitionIndex.getRangeLength(read.blockRange);
-    Extent extent = read.lane == Lane.LARGE_VALUE ? shared.extents.findExtent(read) : null;
-    if (extent != null) {
-      read.selectExtent(extent);
+    Extent extent = shared.extents.findExtent(read);
+    if (extent != null && !selectExtent(read, extent)) {
+      scheduler.releaseRead(read);
+      return;
     }
+    slowReads.addRead(read, nowNanos);
     scheduler.admitRead(read, nowNanos);
   }
 
@@ -196,16 +213,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
       return false;
     }
     if (result == SearchResult.OUT_OF_LINE) {
-      Extent extent = searcher.getExtent();
-      if (extent.getReadLength() > read.lane.getMaxReadBytes()) {
-        shared.extents.putExtent(read, extent);
-        Frames.writeHeader(
-            read.connection.replies.getBuffer(), FrameType.LARGE_VALUE, read.requestId, 0);
-        read.connection.replies.scheduleFlush();
-        return false;
-      }
-      read.selectExtent(extent);
-      return true;
+      return selectExtent(read, searcher.getExtent());
     }
     writeAnswer(read, result == SearchResult.FOUND);
     return false;
@@ -213,12 +221,31 @@ public final class LookupWorker implements ReadScheduler.Listener {
 
   @Override
   public void refuseRead(DiskRead read, ErrorCode code) {
-    writeError(read.connection, read.requestId, code, read.entry);
-    read.connection.replies.scheduleFlush();
+    writeError(read.requester, read.requestId, code, read.entry);
+    read.requester.scheduleFlush();
+  }
+
+  /**
+   * Sets up the read of {@code extent}. Returns false if the client must repeat the lookup on
+   * another path, where the cached extent saves the block read.
+   */
+  private boolean selectExtent(DiskRead read, Extent extent) {
+    boolean fitsLane = extent.getReadLength() <= read.lane.getMaxReadBytes();
+    if (fitsLane && read.requester.acceptsLongValues()) {
+      read.selectExtent(extent);
+      return true;
+    }
+    shared.extents.putExtent(read, extent);
+    redirectLookup(read, fitsLane ? FrameType.USE_CONNECTION : FrameType.LARGE_VALUE);
+    return false;
+  }
+
+  private static void redirectLookup(DiskRead read, FrameType type) {
+    read.requester.writeEmptyFrame(type, read.requestId);
+    read.requester.scheduleFlush();
   }
 
   private void failRead(DiskRead read, IOException failure) {
-
     refuseRead(read, ErrorCode.READ_FAILED);
     if (OpenPartition.isDamage(failure)
         && read.partition.markDamaged(read.fileOffset, read.length)) {
@@ -229,7 +256,7 @@ public final class LookupWorker implements ReadScheduler.Listener {
   @SuppressWarnings(
       "ReferenceEquality") // The value is in read.data itself or in the searcher's buffer.
   private void writeAnswer(DiskRead read, boolean isFound) {
-    Connection connection = read.connection;
+    Requester requester = read.requester;
     ByteBuffer value = isFound ? searcher.getValueBuffer() : read.data;
     int valueOffset = isFound ? searcher.getValueOffset() : 0;
     int valueLength = isFound ? searcher.getValueLength() : RecordCache.ABSENT;
@@ -241,51 +268,37 @@ public final class LookupWorker implements ReadScheduler.Listener {
         value,
         valueOffset,
         valueLength);
-    ByteBuf out = connection.replies.getBuffer();
+    if (valueLength > Datagrams.MAX_VALUE_BYTES && !requester.acceptsLongValues()) {
+      redirectLookup(read, FrameType.USE_CONNECTION);
+      return;
+    }
+    ByteBuf out = requester.getBuffer(Frames.HEADER_BYTES + Math.max(valueLength, 0));
     writeAnswerHeader(out, read.requestId, valueLength);
     if (isFound
-        && read.largeBuffer != null
-        && ReplyWriter.isWrittenWithoutCopy(read.largeBuffer)
-        && value == read.data) {
-      connection.replies.writePayload(
-          read.largeBuffer.retainedSlice(
-              read.largeBuffer.readerIndex() + valueOffset, valueLength));
-    } else if (isFound) {
+        && !(value == read.data && requester.writeWithoutCopy(read, valueOffset, valueLength))) {
       try {
         out.writeBytes(value.limit(valueOffset + valueLength).position(valueOffset));
       } finally {
         value.clear();
       }
     }
-    long queuedNanos = read.startNanos - read.arrivalNanos;
-    if (connection.getPendingLookupCount() > 1
-        && queuedNanos > 2 * ReplyWriter.FLUSH_DELAY_NANOS
-        && queuedNanos < read.timeoutNanos / 4) {
-      // Under a backlog, a socket write for each reply would cost a third of the throughput.
-      connection.replies.scheduleDelayedFlush();
-    } else if (connection.runningReadCount == 0) {
-      connection.replies.flush();
-    } else {
-      connection.replies.scheduleFlush();
-    }
+    requester.flushAnswer(read);
   }
 
   private static void writeAnswerHeader(ByteBuf out, int requestId, int valueLength) {
     if (valueLength == RecordCache.ABSENT) {
-
       Frames.writeHeader(out, FrameType.ABSENT, requestId, 0);
     } else {
-
       Frames.writeHeader(out, FrameType.VALUE, requestId, valueLength);
     }
   }
 
-  private void writeError(
-      Connection connection, int requestId, ErrorCode code, @Nullable CatalogEntry entry) {
+  void writeError(
+      Requester requester, int requestId, ErrorCode code, @Nullable CatalogEntry entry) {
     shared.statistics.recordError(code);
     boolean namesSuccessor = code == ErrorCode.LEASE_EXPIRED || code == ErrorCode.VERSION_RETIRED;
     long successorVersion = entry != null && namesSuccessor ? entry.served.successorVersion() : 0;
     new ErrorReply(code, shared.relay.getRevision(), successorVersion, "")
-        .writeFrame(connection.replies.getBuffer(), requestId);
+        .writeFrame(requester.getBuffer(MAX_ERROR_FRAME_BYTES), requestId);
   }
 }

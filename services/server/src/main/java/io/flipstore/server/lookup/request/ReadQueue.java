@@ -6,15 +6,18 @@ import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of one lane that wait for a slot. Connections take turns, so one client's backlog does
- * not delay the others. Confined to one event loop.
+ * The reads of one lane that wait for a slot. Clients take turns, so one client's backlog does not
+ * delay the others. Confined to one event loop.
  */
 final class ReadQueue {
-  private static final int MAX_BYTES_PER_CONNECTION = 2 << 20;
+  private static final int MAX_BYTES_PER_CLIENT = 2 << 20;
   private static final int MAX_BYTES = 8 << 20;
 
-  /** A connection may queue this much whatever the others have queued. */
-  private static final int MIN_BYTES_PER_CONNECTION = 16 << 10;
+  /** A client may queue this much whatever the others have queued. */
+  private static final int MIN_BYTES_PER_CLIENT = 16 << 10;
+
+  /** Bounds the sum of those reserves, since nothing limits the count of datagram clients. */
+  private static final int MAX_RESERVED_BYTES = 4 * MAX_BYTES;
 
   private static final int READ_OVERHEAD_BYTES = 200;
 
@@ -26,21 +29,23 @@ final class ReadQueue {
     int lastArrivalCount;
   }
 
-  private final IdentityHashMap<Connection, Backlog> backlogs = new IdentityHashMap<>();
+  /** By {@link Requester#getFairnessKey}. */
+  private final IdentityHashMap<Object, Backlog> backlogs = new IdentityHashMap<>();
+
   private final ArrayDeque<Backlog> runnableBacklogs = new ArrayDeque<>();
   private int runnableReadCount;
   private int byteCount;
 
-  /** Returns the count of reads, except those of connections that cannot take more replies. */
+  /** Returns the count of reads, except those of clients that cannot take more replies. */
   int getRunnableReadCount() {
     return runnableReadCount;
   }
 
   /**
-   * Returns an upper bound of the queued reads that start before a new one of {@code connection}.
+   * Returns an upper bound of the queued reads that start before a new one of {@code requester}.
    */
-  int countReadsAhead(Connection connection) {
-    Backlog backlog = runnableReadCount == 0 ? null : backlogs.get(connection);
+  int countReadsAhead(Requester requester) {
+    Backlog backlog = runnableReadCount == 0 ? null : backlogs.get(requester.getFairnessKey());
     int turnCount = backlog == null ? 1 : backlog.reads.size() + 1;
     return Math.min(runnableReadCount, turnCount * runnableBacklogs.size());
   }
@@ -50,21 +55,25 @@ final class ReadQueue {
    * with it do not count, so that all of them are admitted or refused together.
    */
   int countReadsAheadOfBatch(DiskRead read) {
-    Backlog backlog = runnableReadCount == 0 ? null : backlogs.get(read.connection);
+    Backlog backlog = runnableReadCount == 0 ? null : backlogs.get(read.requester.getFairnessKey());
     return backlog != null && backlog.isRunnable && backlog.lastArrivalNanos == read.arrivalNanos
         ? Math.max(0, runnableReadCount - backlog.lastArrivalCount)
         : runnableReadCount;
   }
 
-  boolean isFull(Connection connection) {
-    Backlog backlog = byteCount < MAX_BYTES_PER_CONNECTION ? null : backlogs.get(connection);
+  boolean isFull(Requester requester) {
+    if (byteCount >= MAX_BYTES + MAX_RESERVED_BYTES) {
+      return true;
+    }
+    Backlog backlog =
+        byteCount < MAX_BYTES_PER_CLIENT ? null : backlogs.get(requester.getFairnessKey());
     return backlog != null
         && backlog.byteCount
-            >= (byteCount < MAX_BYTES ? MAX_BYTES_PER_CONNECTION : MIN_BYTES_PER_CONNECTION);
+            >= (byteCount < MAX_BYTES ? MAX_BYTES_PER_CLIENT : MIN_BYTES_PER_CLIENT);
   }
 
   void addRead(DiskRead read) {
-    Backlog backlog = backlogs.computeIfAbsent(read.connection, _ -> new Backlog());
+    Backlog backlog = backlogs.computeIfAbsent(read.requester.getFairnessKey(), _ -> new Backlog());
     if (read.extent != null && read.lane != Lane.LARGE_VALUE) {
       // The lookup has already waited in this queue for its block read.
       backlog.reads.addFirst(read);
@@ -78,22 +87,20 @@ final class ReadQueue {
     resumeBacklog(backlog);
   }
 
-  void resumeConnection(Connection connection) {
-    Backlog backlog = backlogs.get(connection);
+  void resumeRequester(Requester requester) {
+    Backlog backlog = backlogs.get(requester.getFairnessKey());
     if (backlog != null) {
       resumeBacklog(backlog);
     }
   }
 
   /**
-   * Returns the next read. A connection that cannot take more replies is skipped until it is
-   * resumed.
+   * Returns the next read. A client that cannot take more replies is skipped until it is resumed.
    */
   @Nullable DiskRead pollRead() {
     for (Backlog backlog; (backlog = runnableBacklogs.pollFirst()) != null; ) {
       DiskRead read = backlog.reads.getFirst();
-      if (read.connection.isClosed()
-          || read.connection.replies.hasCapacity(read.partition.getDisk())) {
+      if (read.requester.isClosed() || read.requester.hasCapacity(read.partition.getDisk())) {
         return removeRead(backlog);
       }
       backlog.isRunnable = false;
@@ -107,7 +114,7 @@ final class ReadQueue {
     countRead(backlog, read, -1);
     DiskRead next = backlog.reads.peekFirst();
     if (next == null) {
-      backlogs.remove(read.connection);
+      backlogs.remove(read.requester.getFairnessKey());
     } else if (read.lane == Lane.BATCH && next.arrivalNanos == read.arrivalNanos) {
       // Keys that arrived together share a turn: interleaved batches would all finish last.
       runnableBacklogs.addFirst(backlog);

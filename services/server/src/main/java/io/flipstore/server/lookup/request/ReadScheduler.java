@@ -27,6 +27,7 @@ public final class ReadScheduler implements DiskReader.Listener {
 
   private static final int BATCH_SLOT_COUNT = SLOT_COUNT / 2;
   private static final int SLOT_BYTES = PartitionIndex.ALIGNMENT_BYTES;
+  private static final byte[] EMPTY_SLOT = new byte[SLOT_BYTES];
 
   /** Receives the outcome of each scheduled read. */
   interface Listener {
@@ -72,20 +73,22 @@ public final class ReadScheduler implements DiskReader.Listener {
 
   /** Starts, queues or refuses the first read of a lookup. */
   void admitRead(DiskRead read, long nowNanos) {
-    read.connection.addPendingLookup();
-    read.connection.reportLoad(congestion.getSignal(), nowNanos);
+    read.requester.pendingLookupCount++;
+    read.requester.reportLoad(congestion.getSignal(), nowNanos);
     int aheadCount =
         Long.bitCount(~freeSlotBits)
             + (read.lane == Lane.BATCH
                 ? batchQueue.countReadsAheadOfBatch(read)
-                : interactiveQueue.countReadsAhead(read.connection));
-    if (congestion.predictWaitNanos(aheadCount, nowNanos) > read.maxWaitNanos
-        || getQueue(read).isFull(read.connection)) {
-
+                : interactiveQueue.countReadsAhead(read.requester));
+    // A datagram may have spent its timeout in the socket's buffer.
+    long remainingNanos = read.timeoutNanos - (nowNanos - read.arrivalNanos);
+    if (congestion.predictWaitNanos(aheadCount, nowNanos)
+            > Math.min(read.maxWaitNanos, remainingNanos)
+        || getQueue(read).isFull(read.requester)) {
       refuseRead(read, ErrorCode.OVERLOADED);
     } else if (hasFreeSlot(read.lane)
         && !isBacklogged()
-        && read.connection.replies.hasCapacity(read.partition.getDisk())) {
+        && read.requester.hasCapacity(read.partition.getDisk())) {
       startRead(read, nowNanos);
     } else {
       getQueue(read).addRead(read);
@@ -93,10 +96,10 @@ public final class ReadScheduler implements DiskReader.Listener {
     }
   }
 
-  /** Starts or, once it is closed, discards the queued reads of {@code connection}. */
-  void resumeConnection(Connection connection) {
-    interactiveQueue.resumeConnection(connection);
-    batchQueue.resumeConnection(connection);
+  /** Starts or, once it is closed, discards the queued reads of {@code requester}. */
+  void resumeRequester(Requester requester) {
+    interactiveQueue.resumeRequester(requester);
+    batchQueue.resumeRequester(requester);
     dispatchReads(clock.getAsLong());
   }
 
@@ -107,27 +110,29 @@ public final class ReadScheduler implements DiskReader.Listener {
   @Override
   public void completeRead(DiskRead read, @Nullable IOException failure) {
     long nowNanos = clock.getAsLong();
-    Connection connection = read.connection;
+    Requester requester = read.requester;
     read.partition.endRead();
-    connection.runningReadCount--;
+    requester.runningReadCount--;
     boolean needsFurtherRead = false;
     try {
-      connection.reportLoad(congestion.getSignal(), nowNanos);
+      requester.reportLoad(congestion.getSignal(), nowNanos);
       needsFurtherRead = listener.processRead(read, failure, nowNanos);
     } catch (RuntimeException | OutOfMemoryError e) {
-      connection.closeOnFailure(e);
+      requester.handleFailure(e);
     }
+    // A purged record must not stay in memory until a later read happens to use this slot.
+    slotBuffers[read.slot].clear().put(0, EMPTY_SLOT);
     freeSlotBits |= 1L << read.slot;
     runningBatchReadCount -= read.lane == Lane.BATCH ? 1 : 0;
     if (read.largeBuffer != null) {
-      connection.replies.releaseAfterFlush(read.largeBuffer, read.partition.getDisk());
+      requester.releaseLargeBuffer(read.largeBuffer, read.partition.getDisk());
       read.largeBuffer = null;
     }
     if (needsFurtherRead) {
       getQueue(read).addRead(read);
     } else {
       recordLookup(read, nowNanos);
-      recycleRead(read);
+      finishLookup(read);
     }
     dispatchReads(nowNanos);
   }
@@ -175,7 +180,7 @@ public final class ReadScheduler implements DiskReader.Listener {
   }
 
   private void startRead(DiskRead read, long nowNanos) {
-    if (read.connection.isClosed() || !read.partition.beginRead()) {
+    if (read.requester.isClosed() || !read.partition.beginRead()) {
       refuseRead(read, ErrorCode.PARTITION_NOT_HELD);
       return;
     }
@@ -185,8 +190,7 @@ public final class ReadScheduler implements DiskReader.Listener {
       read.dataAddress = slotMemory.address() + (long) read.slot * SLOT_BYTES;
     } else {
       ByteBuf buffer =
-          read.connection.replies.allocateLargeBuffer(
-              read.length + SLOT_BYTES, read.partition.getDisk());
+          read.requester.allocateLargeBuffer(read.length + SLOT_BYTES, read.partition.getDisk());
       if (buffer == null) {
         read.partition.endRead();
         getQueue(read).addRead(read);
@@ -198,27 +202,33 @@ public final class ReadScheduler implements DiskReader.Listener {
       read.dataAddress = MemorySegment.ofBuffer(read.data).address();
     }
     freeSlotBits &= ~(1L << read.slot);
-    read.connection.runningReadCount++;
+    read.requester.runningReadCount++;
     runningBatchReadCount += read.lane == Lane.BATCH ? 1 : 0;
     read.startNanos = nowNanos;
     reader.submitRead(read);
   }
 
   private void refuseRead(DiskRead read, ErrorCode code) {
-    if (!read.connection.isClosed()) {
+    if (!read.requester.isClosed()) {
       try {
         listener.refuseRead(read, code);
       } catch (OutOfMemoryError e) {
-        read.connection.closeOnFailure(e);
+        read.requester.handleFailure(e);
       }
     }
-    recycleRead(read);
+    finishLookup(read);
   }
 
+  private void finishLookup(DiskRead read) {
+    SlowReadNotifier.removeRead(read);
+    read.requester.finishLookup();
+    releaseRead(read);
+  }
+
+  /** Takes back a result of {@link #acquireRead} that has ended, or was never admitted. */
   @SuppressWarnings("NullAway") // A pooled object must not keep a closed partition's index alive.
-  private void recycleRead(DiskRead read) {
-    read.connection.removePendingLookup();
-    read.connection = null;
+  void releaseRead(DiskRead read) {
+    read.requester = null;
     read.entry = null;
     read.partition = null;
     read.key = null;

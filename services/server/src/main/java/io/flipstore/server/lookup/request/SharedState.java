@@ -2,6 +2,7 @@ package io.flipstore.server.lookup.request;
 
 import io.flipstore.server.lookup.cache.RecordCache;
 import io.flipstore.server.lookup.catalog.Catalog;
+import io.flipstore.server.lookup.datagram.TicketIssuer;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.AuthenticatedChannels;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
@@ -31,6 +32,7 @@ public final class SharedState {
       new AuthenticatedChannels(Runtime.getRuntime().maxMemory());
   public final LookupStatistics statistics = new LookupStatistics();
   final BufferBudget largeBufferBudget = new BufferBudget();
+  final TicketIssuer tickets;
   final ExtentCache extents = new ExtentCache();
   public volatile Catalog catalog = new Catalog(List.of(), null);
   public volatile boolean isDraining;
@@ -43,6 +45,7 @@ public final class SharedState {
       BiConsumer<OpenPartition, IOException> damageListener) {
     this.clock = clock;
     this.endpoint = endpoint;
+    tickets = new TicketIssuer(endpoint.ticketKeys());
     this.relay = relay;
     this.cache = cache;
     clientReports = new ClientReports(relay::getRouting);

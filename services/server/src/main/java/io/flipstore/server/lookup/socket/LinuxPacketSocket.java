@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.flipstore.protocol.datagram.Datagrams;
 import io.flipstore.server.lookup.socket.PacketStatistics.DropReason;
 import io.flipstore.server.lookup.system.Libc;
 import io.netty.channel.IoEvent;
@@ -54,6 +55,9 @@ final class LinuxPacketSocket implements PacketSocket, EpollIoHandle {
   private static final int IPV6_ADDRESS_FIELD = 8;
   private static final int IPV6_ADDRESS_BYTES = 16;
 
+  /** More would balance a few busy clients better, and cache each ticket's keys more often. */
+  private static final int SOCKETS_PER_TICKET = 4;
+
   /** Bounds the error of a timestamp from before a step of the wall clock. */
   private static final long MAX_WAIT_NANOS = 10_000_000_000L;
 
@@ -72,16 +76,12 @@ final class LinuxPacketSocket implements PacketSocket, EpollIoHandle {
 
   /** Binds socket {@code index} of the {@code socketCount} that share {@code address}. */
   LinuxPacketSocket(
-      InetSocketAddress address,
-      int index,
-      int socketCount,
-      int maxPacketBytes,
-      PacketStatistics statistics)
+      InetSocketAddress address, int index, int socketCount, PacketStatistics statistics)
       throws IOException {
     this.statistics = statistics;
-    incoming = new MessageBatch(maxPacketBytes);
-    outgoing = new MessageBatch(maxPacketBytes);
-    packet = new byte[maxPacketBytes];
+    incoming = new MessageBatch(Datagrams.MAX_BYTES);
+    outgoing = new MessageBatch(Datagrams.MAX_BYTES);
+    packet = new byte[Datagrams.MAX_BYTES];
     socket = Socket.newSocketDgram();
     try {
       socket.setReceiveBufferSize(PacketSockets.BUFFER_BYTES);
@@ -108,10 +108,11 @@ final class LinuxPacketSocket implements PacketSocket, EpollIoHandle {
   public void startReceiving(IoEventLoop loop, Receiver packetReceiver) {
     receiver = packetReceiver;
     IoRegistration registered = loop.register(this).syncUninterruptibly().getNow();
-    loop.submit(() -> {
-          registration = registered;
-          registered.submit(EpollIoOps.EPOLLIN);
-        })
+    loop.submit(
+            () -> {
+              registration = registered;
+              registered.submit(EpollIoOps.EPOLLIN);
+            })
         .syncUninterruptibly();
   }
 
@@ -182,10 +183,10 @@ final class LinuxPacketSocket implements PacketSocket, EpollIoHandle {
   }
 
   /**
-   * Makes the kernel choose a packet's socket by its last four bytes, which are part of its
-   * authentication tag, and not by its source port. So one client's packets spread over all loops,
-   * a replay reaches the replay window that saw the original, and a socket that another process
-   * adds to the port gets no packet.
+   * Makes the kernel choose a packet's socket by its ticket and its tag, and not by its source
+   * port. So one client thread's requests spread over {@link #SOCKETS_PER_TICKET} loops, a replay
+   * reaches the replay window that saw the original, and a socket that another process adds to the
+   * port gets no packet. A packet that is too short for a load goes to the first socket.
    */
   private void attachSteeringProgram(int socketCount) throws IOException {
     int[][] instructions = {
@@ -193,6 +194,10 @@ final class LinuxPacketSocket implements PacketSocket, EpollIoHandle {
       {0x14, Integer.BYTES}, // A -= 4
       {0x07, 0}, // X = A
       {0x40, 0}, // A = the word at X
+      {0x94, SOCKETS_PER_TICKET}, // A %= SOCKETS_PER_TICKET
+      {0x07, 0}, // X = A
+      {0x20, Datagrams.TICKET_OFFSET + Integer.BYTES}, // A = the first word of the ticket's nonce
+      {0x0C, 0}, // A += X
       {0x94, socketCount}, // A %= socketCount
       {0x16, 0} // return A
     };
@@ -253,7 +258,8 @@ final class LinuxPacketSocket implements PacketSocket, EpollIoHandle {
     public InetAddress getAddress() {
       return PacketSockets.createAddress(
           nameLength == MessageBatch.MAX_NAME_BYTES
-              ? Arrays.copyOfRange(name, IPV6_ADDRESS_FIELD, IPV6_ADDRESS_FIELD + IPV6_ADDRESS_BYTES)
+              ? Arrays.copyOfRange(
+                  name, IPV6_ADDRESS_FIELD, IPV6_ADDRESS_FIELD + IPV6_ADDRESS_BYTES)
               : Arrays.copyOfRange(name, IPV4_ADDRESS_FIELD, IPV4_ADDRESS_FIELD + Integer.BYTES));
     }
 

@@ -29,11 +29,7 @@ public final class PacketSockets {
    * @throws IOException also if another socket has the port, even one that allows sharing it
    */
   public static List<PacketSocket> bindSockets(
-      Transport transport,
-      InetSocketAddress address,
-      int loopCount,
-      int maxPacketBytes,
-      PacketStatistics statistics)
+      Transport transport, InetSocketAddress address, int loopCount, PacketStatistics statistics)
       throws IOException {
     boolean canSharePort;
     try (DatagramChannel exclusive = DatagramChannel.open()) {
@@ -46,13 +42,12 @@ public final class PacketSockets {
         int socketCount = canSharePort ? loopCount : 1;
         for (InetSocketAddress local : expandWildcard(address)) {
           for (int index = 0; index < socketCount; index++) {
-            sockets.add(
-                new PortablePacketSocket(local, socketCount > 1, maxPacketBytes, statistics));
+            sockets.add(new PortablePacketSocket(local, socketCount > 1, statistics));
           }
         }
       } else if (Libc.IS_AVAILABLE) {
         for (int index = 0; index < loopCount; index++) {
-          sockets.add(new LinuxPacketSocket(address, index, loopCount, maxPacketBytes, statistics));
+          sockets.add(new LinuxPacketSocket(address, index, loopCount, statistics));
         }
       } else {
         throw new IOException("lookup.transport must be nio on this processor");

@@ -1,7 +1,9 @@
 package io.flipstore.server.lookup.socket;
 
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 
 /** The packet counts of a server since its start. Thread-safe. */
 public final class PacketStatistics {
@@ -25,8 +27,13 @@ public final class PacketStatistics {
 
   final LongAdder receivedPackets = new LongAdder();
   final LongAdder sentPackets = new LongAdder();
-  private final LongAdder[] drops =
-      Stream.generate(LongAdder::new).limit(DropReason.values().length).toArray(LongAdder[]::new);
+  private final Map<DropReason, LongAdder> drops = new EnumMap<>(DropReason.class);
+
+  public PacketStatistics() {
+    for (DropReason reason : DropReason.values()) {
+      drops.put(reason, new LongAdder());
+    }
+  }
 
   public long getReceivedCount() {
     return receivedPackets.sum();
@@ -37,10 +44,10 @@ public final class PacketStatistics {
   }
 
   public long getDropCount(DropReason reason) {
-    return drops[reason.ordinal()].sum();
+    return Objects.requireNonNull(drops.get(reason)).sum();
   }
 
   public void recordDrops(DropReason reason, long count) {
-    drops[reason.ordinal()].add(count);
+    Objects.requireNonNull(drops.get(reason)).add(count);
   }
 }

@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.socket;
 
+import io.flipstore.protocol.datagram.Datagrams;
 import io.flipstore.server.lookup.socket.PacketStatistics.DropReason;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
@@ -31,11 +32,10 @@ final class PortablePacketSocket implements PacketSocket {
 
   private @Nullable IoRegistration registration;
 
-  PortablePacketSocket(
-      InetSocketAddress address, boolean isShared, int maxPacketBytes, PacketStatistics statistics)
+  PortablePacketSocket(InetSocketAddress address, boolean isShared, PacketStatistics statistics)
       throws IOException {
     this.statistics = statistics;
-    packet = ByteBuffer.allocate(maxPacketBytes + 1);
+    packet = ByteBuffer.allocate(Datagrams.MAX_BYTES + 1);
     try {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, PacketSockets.BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_SNDBUF, PacketSockets.BUFFER_BYTES);
@@ -59,10 +59,11 @@ final class PortablePacketSocket implements PacketSocket {
           }
         };
     IoRegistration registered = loop.register(handle).syncUninterruptibly().getNow();
-    loop.submit(() -> {
-          registration = registered;
-          registered.submit(NioIoOps.READ);
-        })
+    loop.submit(
+            () -> {
+              registration = registered;
+              registered.submit(NioIoOps.READ);
+            })
         .syncUninterruptibly();
   }
 

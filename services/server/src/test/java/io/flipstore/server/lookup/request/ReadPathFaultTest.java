@@ -176,7 +176,6 @@ class ReadPathFaultTest {
   }
 
   @Test
-  @ExpectedToFail("Only a later read overwrites the memory of a read slot")
   void closingFileErasesItsRecordsFromReadSlots() throws IOException {
     OpenPartition partition = serveFile(writeFile(1, 900), 0);
     sendLookups(connectClient(), 1, Lane.INTERACTIVE, 1);

@@ -13,8 +13,9 @@ import java.util.stream.IntStream;
 /**
  * A range of free loopback TCP ports that no other reservation on this machine gets.
  *
- * <p>The lock on each block of ports is the UDP port with the block's first number. It leaves the
- * TCP ports free for nodes to bind, and the kernel releases it if this process dies.
+ * <p>The lock on each block of ports is the UDP port with the block's second number, since servers
+ * bind even UDP ports. It leaves the TCP ports free for nodes to bind, and the kernel releases it
+ * if this process dies.
  */
 public final class PortReservation implements AutoCloseable {
   private static final Path EPHEMERAL_RANGE_FILE =
@@ -80,7 +81,7 @@ public final class PortReservation implements AutoCloseable {
   private boolean tryLockBlocks(int portCount) throws IOException {
     try {
       for (int port = firstPort; port < firstPort + portCount; port += BLOCK_SIZE) {
-        locks.add(new DatagramSocket(LoopbackPorts.createAddress(port)));
+        locks.add(new DatagramSocket(LoopbackPorts.createAddress(port + 1)));
       }
       return true;
     } catch (BindException e) {

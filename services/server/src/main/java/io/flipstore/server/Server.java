@@ -6,7 +6,6 @@ import io.flipstore.format.Manifest;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.protocol.Limits;
-import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.runtime.ByteSize;
@@ -44,6 +43,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +97,7 @@ public final class Server implements AutoCloseable {
       Configuration configuration = node.getConfiguration();
       settings = configuration.getSection(ServerSettings.SECTION, ServerSettings.DEFAULTS);
       LookupEndpoint endpoint =
-          LookupEndpoints.createEndpoint(node, addresses.lookupAddress(), () -> TicketKeys.NONE);
+          LookupEndpoints.createEndpoint(node, addresses.lookupAddress(), ticketKeys);
       DataDirectory directory =
           new DataDirectory(node.getDataDirectory(), configuration.getClusterId(), node.getId());
       long diskId = directory.initializeDirectory();
@@ -143,8 +143,12 @@ public final class Server implements AutoCloseable {
       canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration));
       closeActions.push(canary::close);
 
-      ServerIdentity identity =
-          createIdentity(node, zone, addresses, diskId, directory.getCopyIds(), ioSupport);
+      Limits.checkName("zone", zone);
+      long incarnation = new SecureRandom().nextLong();
+      List<Long> copyIds = directory.getCopyIds();
+      // Its fallbacks are complete only once the lookup port is bound.
+      Supplier<ServerIdentity> identity =
+          () -> createIdentity(node, zone, addresses, incarnation, diskId, copyIds, ioSupport);
       heartbeats =
           new HeartbeatLoop(
               sender,
@@ -162,9 +166,9 @@ public final class Server implements AutoCloseable {
       heartbeats.start();
       LOG.info(
           "Server {} in zone {} listens on {} and holds {}",
-          identity.id(),
+          node.getId(),
           zone,
-          identity.lookupAddress(),
+          addresses.getAdvertisedLookupAddress(),
           ByteSize.format(state.getInventory().usedBytes()));
     } catch (IOException | RuntimeException e) {
       closeResources();
@@ -218,14 +222,15 @@ public final class Server implements AutoCloseable {
       NodeContext node,
       String zone,
       ServerAddresses addresses,
+      long incarnation,
       long diskId,
       List<Long> copyIds,
       IoSupport ioSupport) {
     return new ServerIdentity(
         node.getConfiguration().getClusterId(),
         node.getId(),
-        Limits.checkName("zone", zone),
-        new SecureRandom().nextLong(),
+        zone,
+        incarnation,
         diskId,
         copyIds,
         addresses.getAdvertisedLookupAddress(),

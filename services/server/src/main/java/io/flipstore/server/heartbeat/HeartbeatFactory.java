@@ -18,11 +18,12 @@ import io.flipstore.server.storage.Inventory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Describes the server's present state as a {@link Heartbeat}. Not thread-safe. */
 public final class HeartbeatFactory {
   private final NodeContext node;
-  private final ServerIdentity identity;
+  private final Supplier<ServerIdentity> identity;
   private final ServingState state;
   private final RoutingStore routingStore;
   private final LookupServer lookupServer;
@@ -32,7 +33,7 @@ public final class HeartbeatFactory {
 
   public HeartbeatFactory(
       NodeContext node,
-      ServerIdentity identity,
+      Supplier<ServerIdentity> identity,
       ServingState state,
       RoutingStore routingStore,
       LookupServer lookupServer,
@@ -53,7 +54,7 @@ public final class HeartbeatFactory {
     RoutingStore.Position position = routingStore.getPosition();
     ProcessStatus process = ProcessStatus.describeProcess(node);
     return new Heartbeat(
-        identity,
+        identity.get(),
         ++sequence,
         isStopping || process.isCertificateExpired(),
         position.revision(),
@@ -65,7 +66,7 @@ public final class HeartbeatFactory {
         position.isUnstored(),
         inventory.hasUnscannedDisk(),
         process,
-        /* acceptsDatagrams= */ false);
+        lookupServer.acceptsDatagrams());
   }
 
   private static List<BuildReport> reportBuilds(ClusterView view, Inventory inventory) {

@@ -20,7 +20,7 @@ measure zone echo_steps= 'steps=wait:40 kill:40 wait:40' 'faulty_servers=server-
 Building and loading took 170 s, and each measurement 4 to 7 minutes.
 The 1,020-server run had `servers_per_host=17 keys=400000000 partitions=340 load_processes=3`, a 384 MB heap and a 16 MiB cache: under a quarter of a core each.
 
-**The runner printed no summary.** The first host waited for the load hosts' 2 MB result records until it was stopped. The figures come from the load hosts' histories.
+**The runner printed no summary.** The first host waited for the load hosts' 2 MB result records until it was stopped ([the cause](bugs/runner-waits-for-large-result.md)). The figures come from the load hosts' histories.
 
 ### Lookups
 Latencies are in ms. "Typical" is the median of the 45 client machines over the period, because the worst zone is decided by one machine with 45% steal time.

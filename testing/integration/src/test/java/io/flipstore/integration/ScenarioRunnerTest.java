@@ -44,6 +44,8 @@ class ScenarioRunnerTest {
               "generations=2",
               "rate=100",
               "clients=4",
+              "single_client_processes=1",
+              "echo_transport=udp",
               "load_heap=256m",
               "client_settings=timeout=20s")
           .assertSuccess();
@@ -63,6 +65,9 @@ class ScenarioRunnerTest {
     assertThat(result.at("/swaps/0/publishes").findValuesAsText("outcome"))
         .containsExactly("live", "live");
     assertThat(result.at("/swaps/0/downloaded_share").asDouble()).isPositive();
+    assertThat(directory.resolve("output/result.md"))
+        .content()
+        .contains("| echo, 2 s |", "A client in its own JVM started", "| server-a-0 | 127.0.0.1 |");
   }
 
   private void runAction(String... action) throws Exception {

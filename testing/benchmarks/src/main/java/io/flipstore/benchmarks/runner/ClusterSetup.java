@@ -30,11 +30,11 @@ final class ClusterSetup {
 
   /** Returns on every host once the cluster serves its tables. */
   void startCluster() throws IOException, InterruptedException {
-    try (SharedRecords records = new SharedRecords(host, "setup")) {
+    try (SharedRecords records = SharedRecords.openScope(host, "setup")) {
       try {
         startAndPreload(records);
       } catch (IOException | RuntimeException e) {
-        records.reportFailure(e);
+        records.reportFailure(e, /* endsRun= */ true);
         throw e;
       }
     }
@@ -49,12 +49,17 @@ final class ClusterSetup {
     if (host.isPublisher()) {
       Swapper.saveBuilds(
           host,
-          records.awaitHostRecords("builds", Role.BUILDER, Build[].class).stream()
+          records
+              .awaitHostRecords("builds", host.topology().getHosts(Role.BUILDER), Build[].class)
+              .stream()
               .flatMap(Arrays::stream)
               .toList());
       Runner.printProgress("Preloading");
       Swapper swapper = new Swapper(host, transfer.publishOptions());
-      swapper.awaitServers();
+      long missingCount = swapper.awaitServers(settings.getInt("timeout"));
+      if (missingCount > 0) {
+        throw new IOException(missingCount + " servers are not serving");
+      }
       for (int index = 0; index < settings.getInt("preloaded_generations"); index++) {
         Swap swap = swapper.swapTables();
         if (!swap.isLive()) {
@@ -66,6 +71,7 @@ final class ClusterSetup {
         pushBulkTable("kilobyte", 10_000 + BulkReaders.FIRST_KEY_COUNT, 1024);
       }
       records.putRecord("preloaded", true);
+      Runner.printProgress("The cluster is serving");
     }
     records.awaitRecord("preloaded", Boolean.class);
   }

@@ -69,7 +69,7 @@ final class Commands {
     return options;
   }
 
-  private static Stream<String> flattenArguments(Object argument) {
+  static Stream<String> flattenArguments(Object argument) {
     return argument instanceof Collection<?> elements
         ? elements.stream().flatMap(Commands::flattenArguments)
         : Stream.of(argument.toString());

@@ -10,20 +10,19 @@ final class Faults {
   private final Host host;
   private final NodeProcesses processes;
   private final Network network;
-  private final List<Node> servers;
 
   Faults(Host host, NodeProcesses processes, Network network) {
     this.host = host;
     this.processes = processes;
     this.network = network;
-    servers =
-        host.getNodes(Role.SERVER).stream()
-            .filter(node -> node.id().matches(host.settings().getText("faulty_servers")))
-            .toList();
   }
 
   /** Returns when the fault of {@code step} has been removed, which may be before the step ends. */
   void injectFault(Step step, long startMillis) throws IOException, InterruptedException {
+    String pattern =
+        step.servers().isEmpty() ? host.settings().getText("faulty_servers") : step.servers();
+    List<Node> servers =
+        host.getNodes(Role.SERVER).stream().filter(node -> node.id().matches(pattern)).toList();
     long durationMillis = step.seconds() * 1000L;
     long endMillis = startMillis + durationMillis;
     long restartMillis = startMillis + durationMillis * 3 / 10;
@@ -55,10 +54,10 @@ final class Faults {
       case STALLS -> {
         for (long stallMillis = startMillis; stallMillis < endMillis; stallMillis += 50) {
           Tasks.sleepUntil(stallMillis);
-          pauseServers(stallMillis + 12);
+          pauseServers(servers, stallMillis + 12);
         }
       }
-      case PAUSE -> pauseServers(resumeMillis);
+      case PAUSE -> pauseServers(servers, resumeMillis);
       case KILL -> killNodes(servers, restartMillis);
       case KILL_LEADER ->
           killNodes(
@@ -81,7 +80,8 @@ final class Faults {
     network.clearFaults();
   }
 
-  private void pauseServers(long resumeMillis) throws IOException, InterruptedException {
+  private void pauseServers(List<Node> servers, long resumeMillis)
+      throws IOException, InterruptedException {
     List<Long> pids = processes.findPids(servers);
     if (!pids.isEmpty()) {
       Commands.runCommand("kill", "-STOP", pids);

@@ -1,19 +1,16 @@
 package io.flipstore.benchmarks.runner;
 
 import io.flipstore.benchmarks.runner.Topology.Role;
-import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 
 /** Samples the CPU use of this host, its processes and its emulated links once a second. */
 final class HostSampler implements AutoCloseable {
@@ -31,7 +28,7 @@ final class HostSampler implements AutoCloseable {
     LINK_QUEUE_MILLIS
   }
 
-  record Sample(long epochSecond, Map<Gauge, Double> values) {}
+  record Sample(long epochSecond, Map<Gauge, Double> values, HostUsage usage) {}
 
   // Columns of /proc/stat.
   private static final List<Integer> BUSY_COLUMNS = List.of(1, 2, 3, 6, 7);
@@ -41,16 +38,18 @@ final class HostSampler implements AutoCloseable {
   private final NodeProcesses processes;
   private final Network network;
   private final List<Long> generatorPids;
+  private final List<Long> childPids;
   private final Map<String, Double> counters = new HashMap<>();
   private final Future<List<Sample>> task;
   private volatile boolean isStopped;
   private double elapsedSeconds = 1;
 
-  HostSampler(Host host, NodeProcesses processes, Network network, List<Long> generatorPids) {
+  HostSampler(Host host, NodeProcesses processes, Network network, LoadProcesses load) {
     this.host = host;
     this.processes = processes;
     this.network = network;
-    this.generatorPids = generatorPids;
+    generatorPids = load.getGeneratorPids();
+    childPids = load.getAllPids();
     task = Tasks.startTask(this::collectSamples);
   }
 
@@ -66,13 +65,16 @@ final class HostSampler implements AutoCloseable {
 
   private List<Sample> collectSamples() throws IOException, InterruptedException {
     List<Sample> samples = new ArrayList<>();
+    UsageReader usageReader = new UsageReader(host);
     for (long previousMillis = 0;
         !isStopped;
         Tasks.sleepUntil((Tasks.getEpochSecond() + 1) * 1000)) {
       long nowMillis = System.currentTimeMillis();
       elapsedSeconds = Math.max(1, nowMillis - previousMillis) / 1000.0;
       previousMillis = nowMillis;
-      samples.add(new Sample(nowMillis / 1000 - 1, readGauges()));
+      List<Long> pids = new ArrayList<>(childPids);
+      pids.addAll(processes.findPids(processes.getNodes()));
+      samples.add(new Sample(nowMillis / 1000 - 1, readGauges(), usageReader.readUsage(pids)));
     }
     return samples;
   }
@@ -80,26 +82,20 @@ final class HostSampler implements AutoCloseable {
   /** A tick is 10 ms, so ticks per second are percent of a core. */
   private Map<Gauge, Double> readGauges() throws IOException, InterruptedException {
     Cores cores = Cores.divideCores(host.settings());
-    List<List<String>> rows =
-        ProcFiles.readFile("stat")
-            .lines()
-            .filter(line -> line.matches("cpu[0-9].*"))
-            .map(Settings::splitWords)
-            .toList();
     Map<Gauge, Double> values = new EnumMap<>(Gauge.class);
-    values.put(
-        Gauge.STEAL_PERCENT, updateRate("steal", averageTicks(rows, cores.all(), STEAL_COLUMNS)));
+    values.put(Gauge.STEAL_PERCENT, updateRate("steal", averageTicks(cores.all(), STEAL_COLUMNS)));
     values.put(
         Gauge.LOAD_CORES_PERCENT,
-        updateRate("load", averageTicks(rows, cores.load(), BUSY_COLUMNS))
+        updateRate("load", averageTicks(cores.load(), BUSY_COLUMNS))
             * Math.min(1, generatorPids.size()));
     values.put(
         Gauge.SERVER_CORES_PERCENT,
-        updateRate("server", averageTicks(rows, cores.server(), BUSY_COLUMNS))
+        updateRate("server", averageTicks(cores.server(), BUSY_COLUMNS))
             * Math.min(1, host.getNodes(Role.SERVER).size()));
     values.put(
         Gauge.LOAD_THREAD_PERCENT,
-        readHighestCpuPercent(generatorPids.stream().flatMap(HostSampler::streamThreads).toList()));
+        readHighestCpuPercent(
+            generatorPids.stream().flatMap(pid -> ProcFiles.listThreads(pid).stream()).toList()));
     values.put(Gauge.LOAD_PROCESS_PERCENT, readHighestCpuPercent(generatorPids));
     values.put(
         Gauge.SERVER_PROCESS_PERCENT,
@@ -125,9 +121,9 @@ final class HostSampler implements AutoCloseable {
   private double readHighestCpuPercent(List<?> procDirectories) {
     double highest = 0;
     for (Object directory : procDirectories) {
-      OptionalLong ticks = ProcFiles.readCpuTicks(directory.toString());
-      if (ticks.isPresent()) {
-        highest = Math.max(highest, updateRate(directory.toString(), (double) ticks.getAsLong()));
+      Optional<ProcFiles.Task> state = ProcFiles.readTask(directory.toString());
+      if (state.isPresent()) {
+        highest = Math.max(highest, updateRate(directory.toString(), (double) state.get().ticks()));
       }
     }
     return highest;
@@ -139,19 +135,11 @@ final class HostSampler implements AutoCloseable {
         / elapsedSeconds;
   }
 
-  private static double averageTicks(
-      List<List<String>> rows, List<Integer> cores, List<Integer> columns) {
-    return rows.stream()
-        .filter(row -> cores.contains(Integer.valueOf(row.getFirst().substring("cpu".length()))))
+  private static double averageTicks(List<Integer> cores, List<Integer> columns) {
+    return ProcFiles.readCoreRows(cores).stream()
         .mapToDouble(row ->
             columns.stream().mapToDouble(column -> Double.parseDouble(row.get(column))).sum())
         .average()
         .orElse(0);
-  }
-
-  private static Stream<String> streamThreads(long pid) {
-    return Stream.ofNullable(new File("/proc/" + pid + "/task").list())
-        .flatMap(Arrays::stream)
-        .map(id -> pid + "/task/" + id);
   }
 }

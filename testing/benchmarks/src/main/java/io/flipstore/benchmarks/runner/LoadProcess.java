@@ -2,13 +2,16 @@ package io.flipstore.benchmarks.runner;
 
 import io.flipstore.client.FlipstoreClient;
 import io.flipstore.load.data.Dataset;
+import io.flipstore.load.echo.DatagramEchoTarget;
 import io.flipstore.load.echo.EchoTarget;
 import io.flipstore.load.gateway.GatewayTarget;
 import io.flipstore.load.generator.ClientTarget;
 import io.flipstore.load.generator.LoadGenerator;
 import io.flipstore.load.generator.LoadTarget;
 import io.flipstore.load.generator.Workload;
+import io.flipstore.load.history.HistoryEvent.ClientStart;
 import io.flipstore.load.history.HistoryEvent.TargetKind;
+import io.flipstore.load.history.HistoryWriter;
 import io.flipstore.runtime.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -42,6 +45,7 @@ final class LoadProcess {
       int connectThreadCount,
       Path clientConfigFile,
       List<String> echoAddresses,
+      String echoTransport,
       String gatewayUrl,
       String bulkReaders,
       Dataset dataset,
@@ -49,6 +53,9 @@ final class LoadProcess {
       Path historyDirectory) {}
 
   static final String READY_LINE = "ready";
+
+  /** The default timeout of a lookup. */
+  private static final Duration DATAGRAM_ECHO_TIMEOUT = Duration.ofSeconds(1);
 
   private LoadProcess() {}
 
@@ -83,21 +90,31 @@ final class LoadProcess {
   private static List<LoadTarget> connectTargets(Options options, List<FlipstoreClient> clients)
       throws IOException, InterruptedException {
     if (!options.echoAddresses().isEmpty()) {
-      return EchoTarget.connectClients(
-          options.zone(), options.echoAddresses(), options.clientCount());
+      return options.echoTransport().equals("udp")
+          ? DatagramEchoTarget.createClients(
+              options.zone(), options.echoAddresses(), options.clientCount(), DATAGRAM_ECHO_TIMEOUT)
+          : EchoTarget.connectClients(
+              options.zone(), options.echoAddresses(), options.clientCount());
     }
     if (!options.gatewayUrl().isEmpty()) {
       return GatewayTarget.connectClients(URI.create(options.gatewayUrl()), options.clientCount());
     }
+    List<ClientStart> starts = Collections.synchronizedList(new ArrayList<>());
     clients.addAll(
         Tasks.mapConcurrently(
             Collections.nCopies(options.clientCount(), options.zone()),
             options.connectThreadCount(),
-            zone ->
-                FlipstoreClient.builder()
-                    .configFile(options.clientConfigFile())
-                    .zone(zone)
-                    .build()));
+            zone -> {
+              long startNanos = System.nanoTime();
+              FlipstoreClient client =
+                  FlipstoreClient.builder()
+                      .configFile(options.clientConfigFile())
+                      .zone(zone)
+                      .build();
+              starts.add(new ClientStart((System.nanoTime() - startNanos) / 1_000_000));
+              return client;
+            }));
+    HistoryWriter.writeFile(options.historyDirectory(), "starts", starts);
     return clients.stream()
         .<LoadTarget>map(client -> new ClientTarget(options.zone(), client))
         .toList();

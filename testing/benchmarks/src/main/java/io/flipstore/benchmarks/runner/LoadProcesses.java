@@ -21,6 +21,13 @@ import java.util.stream.Stream;
 final class LoadProcesses implements AutoCloseable {
   private record Child(Process process, Path logFile) {}
 
+  /** The subdirectories of a pass's history. */
+  static final String SHARED_PROCESSES = "shared";
+
+  static final String SINGLE_CLIENT_PROCESSES = "single-client";
+
+  private static final String SMALL_HEAP = "256m";
+
   private final Host host;
   private final Settings settings;
   private final Cores cores;
@@ -45,8 +52,9 @@ final class LoadProcesses implements AutoCloseable {
               "echo-server",
               Commands.createCommand(
                   Cores.getCommandPrefix(cores.server()),
-                  Commands.getJavaCommand("256m", ""),
+                  Commands.getJavaCommand(SMALL_HEAP, ""),
                   EchoProcess.class.getName(),
+                  settings.getText("echo_transport"),
                   addresses)));
       awaitLine(echoServers.getFirst());
     }
@@ -54,45 +62,34 @@ final class LoadProcesses implements AutoCloseable {
 
   /** Returns once every client is connected. */
   void connectClients(TargetKind kind, Network network, Path historyDirectory) throws IOException {
-    int processCount = settings.getInt("load_processes");
     int nodeCount = host.topology().getNodes(Role.LOAD).size();
-    int totalProcessCount = nodeCount * processCount;
-    boolean isEcho = kind == TargetKind.ECHO;
-    boolean usesClient = !isEcho && !settings.hasValue("gateway");
+    int sharedProcessCount = nodeCount * settings.getInt("load_processes");
+    int singleProcessCount = nodeCount * settings.getInt("single_client_processes");
+    int sharedClientCount = settings.getInt("clients") - singleProcessCount;
+    Path sharedDirectory = Files.createDirectories(historyDirectory.resolve(SHARED_PROCESSES));
+    Path singleDirectory =
+        Files.createDirectories(historyDirectory.resolve(SINGLE_CLIENT_PROCESSES));
     Path configFile = writeClientConfig();
     for (Node node : host.getNodes(Role.LOAD)) {
       for (int index = node.index();
-          index < Math.min(totalProcessCount, settings.getInt("clients"));
+          index < Math.min(sharedProcessCount, sharedClientCount);
           index += nodeCount) {
-        int clientCount = Math.ceilDiv(settings.getInt("clients") - index, totalProcessCount);
-        LoadProcess.Options options =
-            new LoadProcess.Options(
-                node.zone(),
-                clientCount,
-                settings.getInt("connect_threads"),
-                configFile,
-                isEcho
-                    ? host.topology().getServers(node.zone()).stream()
-                        .map(server -> server.host() + ":" + server.getEchoPort())
-                        .toList()
-                    : List.of(),
-                getGatewayUrl(node),
-                settings.getText("bulk_readers"),
-                host.getDataset(),
-                createWorkload(settings, clientCount),
-                historyDirectory);
-        generators.add(
-            startChild(
-                "generator-" + index,
-                Commands.createCommand(
-                    network.getCommandPrefix(node),
-                    Cores.getCommandPrefix(cores.load()),
-                    Commands.getJavaCommand(
-                        settings.getText("load_heap"),
-                        usesClient ? host.getClientRelease().directory() + "/lib/client/*:" : ""),
-                    Commands.getJavaOptions(settings, "load_java_options"),
-                    LoadProcess.class.getName(),
-                    Json.toText(options))));
+        int clientCount = Math.ceilDiv(sharedClientCount - index, sharedProcessCount);
+        startGenerator(
+            "generator-" + index,
+            network.getCommandPrefix(node),
+            settings.getText(
+                kind == TargetKind.ECHO && settings.hasValue("echo_heap")
+                    ? "echo_heap"
+                    : "load_heap"),
+            createOptions(kind, node, clientCount, configFile, sharedDirectory));
+      }
+      for (int index = node.index(); index < singleProcessCount; index += nodeCount) {
+        startGenerator(
+            "single-client-" + index,
+            network.getCommandPrefix(node),
+            SMALL_HEAP,
+            createOptions(kind, node, 1, configFile, singleDirectory));
       }
     }
     for (Child generator : generators) {
@@ -119,6 +116,12 @@ final class LoadProcesses implements AutoCloseable {
     return generators.stream().map(child -> child.process().pid()).toList();
   }
 
+  List<Long> getAllPids() {
+    return Stream.concat(generators.stream(), echoServers.stream())
+        .map(child -> child.process().pid())
+        .toList();
+  }
+
   /** Starts the warm-up, which lasts until {@code startSecond}. */
   void startLoad(long startSecond) throws IOException {
     for (Child generator : generators) {
@@ -126,8 +129,11 @@ final class LoadProcesses implements AutoCloseable {
     }
   }
 
-  /** Waits until the histories are complete, and returns the lines that the generators printed. */
-  List<String> stopLoad() throws IOException, InterruptedException {
+  /**
+   * Waits until the histories are complete, and returns the lines that the generators printed. Adds
+   * a line to {@code errors} for each one that has failed.
+   */
+  List<String> stopLoad(List<String> errors) throws IOException, InterruptedException {
     for (Child generator : generators) {
       generator.process().getOutputStream().close();
     }
@@ -135,7 +141,7 @@ final class LoadProcesses implements AutoCloseable {
     for (Child generator : generators) {
       lines.addAll(generator.process().inputReader(StandardCharsets.UTF_8).lines().toList());
       if (generator.process().waitFor() != 0) {
-        throw createFailure(generator);
+        errors.add(host.name() + ": " + createFailure(generator).getMessage());
       }
     }
     return lines;
@@ -145,6 +151,44 @@ final class LoadProcesses implements AutoCloseable {
   public void close() {
     Stream.concat(generators.stream(), echoServers.stream())
         .forEach(child -> child.process().destroyForcibly());
+  }
+
+  private LoadProcess.Options createOptions(
+      TargetKind kind, Node node, int clientCount, Path configFile, Path historyDirectory) {
+    return new LoadProcess.Options(
+        node.zone(),
+        clientCount,
+        settings.getInt("connect_threads"),
+        configFile,
+        kind == TargetKind.ECHO
+            ? host.topology().getServers(node.zone()).stream()
+                .map(server -> server.host() + ":" + server.getEchoPort())
+                .toList()
+            : List.of(),
+        settings.getText("echo_transport"),
+        getGatewayUrl(node),
+        settings.getText("bulk_readers"),
+        host.getDataset(),
+        createWorkload(settings, clientCount),
+        historyDirectory);
+  }
+
+  private void startGenerator(
+      String name, List<String> commandPrefix, String heapSize, LoadProcess.Options options)
+      throws IOException {
+    boolean usesClient = options.echoAddresses().isEmpty() && options.gatewayUrl().isEmpty();
+    generators.add(
+        startChild(
+            name,
+            Commands.createCommand(
+                commandPrefix,
+                Cores.getCommandPrefix(cores.load()),
+                Commands.getJavaCommand(
+                    heapSize,
+                    usesClient ? host.getClientRelease().directory() + "/lib/client/*:" : ""),
+                Commands.getJavaOptions(settings, "load_java_options"),
+                LoadProcess.class.getName(),
+                Json.toText(options))));
   }
 
   private String getGatewayUrl(Node load) {

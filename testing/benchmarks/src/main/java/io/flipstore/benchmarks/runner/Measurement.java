@@ -12,16 +12,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.LongSupplier;
 
 /**
  * This host's part of one measurement: a pass over the echo's schedule, then one over the lookups'.
  * All hosts run the same steps, and the publisher decides the times that the settings leave open.
  */
 final class Measurement {
+  /** What the publisher does once the hosts have reached a barrier. */
+  private interface BarrierAction {
+    long chooseEpochSecond() throws IOException, InterruptedException;
+  }
+
   private static final int CAPACITY_SECONDS = 3;
   private static final int CAPACITY_KEYS_IN_FLIGHT = 400;
   private static final int MAX_ECHO_WARM_UP_SECONDS = 8;
@@ -36,6 +42,8 @@ final class Measurement {
   private final List<Swap> swaps = new ArrayList<>();
   private final List<Sample> samples = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
+  private final Set<String> missingHosts = new HashSet<>();
   private Host host;
   private Future<List<Swap>> runningSwaps = CompletableFuture.completedFuture(List.of());
   private volatile boolean shouldRepeatSwaps;
@@ -56,12 +64,9 @@ final class Measurement {
   }
 
   HostRecord runMeasurement() throws IOException, InterruptedException {
-    processes.startNodes();
-    if (host.isPublisher()) {
-      swapper.awaitServers();
-    }
+    startNodes();
     pinProcesses();
-    List<HistoryEvent> events = new ArrayList<>();
+    List<String> passes = new ArrayList<>();
     try (var _ =
         new DiskLimit(
             processes, host.getNodes(Role.SERVER), host.settings().getInt("disk_read_limit"))) {
@@ -71,16 +76,58 @@ final class Measurement {
       }
       Settings settings = host.settings();
       if (settings.hasValue("echo_steps")) {
-        events.addAll(
-            runPass(
-                "echo", TargetKind.ECHO, createAuxiliarySettings(settings.getText("echo_steps"))));
+        runPass("echo", TargetKind.ECHO, createAuxiliarySettings(settings.getText("echo_steps")));
+        passes.add("echo");
       }
-      events.addAll(runPass("lookups", TargetKind.LOOKUP, settings));
+      runPass("lookups", TargetKind.LOOKUP, settings);
+      passes.add("lookups");
     }
+    List<HistoryEvent> events = new ArrayList<>(readEvents(passes, LoadProcesses.SHARED_PROCESSES));
     if (host.isPublisher()) {
       events.addAll(swapper.readVersionEvents());
     }
-    return new HostRecord(host.name(), host.settings(), ranges, swaps, events, samples, notes);
+    return new HostRecord(
+        host.name(),
+        host.settings(),
+        ranges,
+        swaps,
+        events,
+        readEvents(passes, LoadProcesses.SINGLE_CLIENT_PROCESSES),
+        samples,
+        notes,
+        errors);
+  }
+
+  /** Returns the hosts that the publisher has stopped waiting for. */
+  Set<String> getMissingHosts() {
+    return missingHosts;
+  }
+
+  private void startNodes() throws IOException, InterruptedException {
+    if (host.settings().isEnabled("restart_servers")) {
+      processes.killNodes(host.getNodes(Role.SERVER));
+      for (Node server : host.getNodes(Role.SERVER)) {
+        processes.stopNode(server);
+      }
+    }
+    processes.startNodes();
+    awaitHosts(
+        "started",
+        Role.SERVER,
+        () -> {
+          long missingCount = swapper.awaitServers(host.settings().getInt("host_timeout"));
+          if (missingCount > 0) {
+            errors.add(missingCount + " servers were not serving at the start");
+          }
+          return Tasks.getEpochSecond();
+        });
+  }
+
+  private List<HistoryEvent> readEvents(List<String> passes, String processKind)
+      throws IOException {
+    return History.readFiles(
+            passes.stream().map(pass -> historyDirectory.resolve(pass, processKind)).toList())
+        .events();
   }
 
   private void pinProcesses() throws IOException, InterruptedException {
@@ -110,6 +157,7 @@ final class Measurement {
     return host.settings()
         .withValue("steps", steps)
         .withValue("idle", 0)
+        .withValue("warm_up_label", "")
         .withValue("start_after", 0)
         .withValue(
             "warm_up", Math.min(MAX_ECHO_WARM_UP_SECONDS, host.settings().getInt("warm_up")));
@@ -124,7 +172,8 @@ final class Measurement {
             .withValue(
                 "concurrency",
                 Math.ceilDiv(CAPACITY_KEYS_IN_FLIGHT, host.settings().getInt("batch_size")));
-    History history = new History(runPass(pass, TargetKind.LOOKUP, settings));
+    runPass(pass, TargetKind.LOOKUP, settings);
+    History history = History.readFiles(List.of(historyDirectory.resolve(pass)));
     TimeRange range = ranges.removeLast();
     records.putRecord(
         pass + "/answers/" + host.name(),
@@ -132,62 +181,84 @@ final class Measurement {
             .filter(interval -> range.containsSecond(interval.epochSecond()))
             .mapToLong(interval -> interval.counts().answers())
             .sum());
-    return records.awaitHostRecords(pass + "/answers", Role.LOAD, Long.class).stream()
+    return records
+            .awaitHostRecords(pass + "/answers", host.topology().getHosts(Role.LOAD), Long.class)
+            .stream()
             .mapToLong(Long::longValue)
             .sum()
         / CAPACITY_SECONDS;
   }
 
-  private List<HistoryEvent> runPass(String pass, TargetKind kind, Settings settings)
+  private void runPass(String pass, TargetKind kind, Settings settings)
       throws IOException, InterruptedException {
     Path directory = Files.createDirectories(historyDirectory.resolve(pass));
     try (LoadProcesses load = new LoadProcesses(host.withSettings(settings))) {
       if (kind == TargetKind.ECHO) {
         load.startEchoServers();
+        awaitHosts(pass + "/listening", Role.SERVER, Tasks::getEpochSecond);
       }
-      awaitHosts(pass + "/listening", Role.SERVER, Tasks::getEpochSecond);
       load.connectClients(kind, network, directory);
       long firstSecond =
           awaitHosts(pass + "/connected", Role.LOAD, () -> chooseFirstSecond(settings));
       if (host.isPublisher()) {
         Runner.printProgress("Measuring " + pass + " from epoch second " + firstSecond);
       }
-      Tasks.sleepUntil((firstSecond - settings.getInt("warm_up")) * 1000);
+      long warmUpSecond = firstSecond - settings.getInt("warm_up");
+      if (settings.hasValue("warm_up_label")) {
+        ranges.add(
+            new TimeRange(kind, settings.getText("warm_up_label"), warmUpSecond, firstSecond));
+      }
+      if (Tasks.getEpochSecond() > firstSecond) {
+        errors.add(host.name() + " joined the " + pass + " after the first step");
+      }
+      Tasks.sleepUntil(warmUpSecond * 1000);
       load.startLoad(firstSecond);
-      try (HostSampler sampler =
-          new HostSampler(host, processes, network, load.getGeneratorPids())) {
+      try (HostSampler sampler = new HostSampler(host, processes, network, load)) {
         Tasks.sleepUntil((firstSecond - 1) * 1000);
         network.limitLink(settings.getInt("link_capacity_percent"));
         runSteps(pass, kind, Step.parseSteps(settings.getList("steps")), firstSecond);
-        notes.addAll(load.stopLoad());
+        notes.addAll(load.stopLoad(errors));
         samples.addAll(sampler.stopSampling());
       }
       network.limitLink(0);
       network.clearFaults();
-      if (kind == TargetKind.ECHO) {
-        awaitHosts(pass + "/stopped", Role.LOAD, Tasks::getEpochSecond);
-      }
+      // No host stops or restarts a server while another still sends load.
+      awaitHosts(pass + "/stopped", Role.LOAD, Tasks::getEpochSecond);
     }
-    return History.readFiles(List.of(directory)).events();
   }
 
   /**
    * Waits until the hosts with {@code role} reach {@code barrier}, and returns the time that the
-   * publisher then chooses.
+   * publisher then chooses. A host that misses a barrier is not awaited again.
    */
-  private long awaitHosts(String barrier, Role role, LongSupplier epochSecond)
+  private long awaitHosts(String barrier, Role role, BarrierAction action)
       throws IOException, InterruptedException {
     records.putRecord(barrier + "/" + host.name(), true);
     if (host.isPublisher()) {
-      records.awaitHostRecords(barrier, role, Boolean.class);
-      records.putRecord(barrier + "-time", epochSecond.getAsLong());
+      List<String> lateHosts =
+          records.awaitHosts(
+              barrier,
+              host.topology().getHosts(role).stream()
+                  .filter(other -> !missingHosts.contains(other))
+                  .toList(),
+              host.settings().getInt("timeout"),
+              host.settings().getInt("host_timeout"));
+      if (missingHosts.addAll(lateHosts)) {
+        String error = "Missing at " + barrier + ": " + records.describeMissingHosts(lateHosts);
+        Runner.printProgress(error);
+        errors.add(error);
+      }
+      records.putRecord(barrier + "-time", action.chooseEpochSecond());
     }
     return records.awaitRecord(barrier + "-time", Long.class);
   }
 
   private long chooseFirstSecond(Settings settings) {
     long earliestSecond =
-        Tasks.getEpochSecond() + 1 + settings.getInt("idle") + settings.getInt("warm_up");
+        Tasks.getEpochSecond()
+            + (host.isOnlyHost() ? 1 : 2)
+            + settings.getInt("idle")
+            + settings.getInt("warm_up");
     long requestedSecond = startSecond + settings.getInt("start_after");
     if (settings.getInt("start_after") > 0 && earliestSecond > requestedSecond) {
       notes.add(
@@ -203,6 +274,11 @@ final class Measurement {
     for (Step step : steps) {
       Tasks.sleepUntil(second * 1000);
       long endSecond = second + step.seconds();
+      if (host.isPublisher() && !host.isOnlyHost()) {
+        Runner.printProgress(
+            "Step %s %s at epoch second %d"
+                .formatted(step.action().getName(), step.label(), second));
+      }
       switch (step.action()) {
         case START_SWAP, START_SWAPS -> startSwaps(step.action() == Step.Action.START_SWAPS);
         case AWAIT_SWAPS -> endSecond = awaitSwaps(pass, second);
@@ -243,11 +319,16 @@ final class Measurement {
     String name = pass + "/end-of-" + stepSecond;
     if (host.isPublisher()) {
       shouldRepeatSwaps = false;
-      swaps.addAll(Tasks.awaitResult(runningSwaps));
+      long endMillis;
+      try {
+        swaps.addAll(Tasks.awaitResult(runningSwaps));
+        endMillis = swaps.getLast().endMillis();
+      } catch (IOException e) {
+        errors.add("A swap failed: " + e.getMessage());
+        endMillis = System.currentTimeMillis();
+      }
       int windowSeconds = host.settings().getInt("window");
-      long elapsedMillis =
-          Math.max(
-              0, swaps.getLast().endMillis() + Windows.SWAP_CLEANUP_MILLIS - stepSecond * 1000);
+      long elapsedMillis = Math.max(0, endMillis + Windows.SWAP_CLEANUP_MILLIS - stepSecond * 1000);
       records.putRecord(
           name, stepSecond + Math.ceilDiv(elapsedMillis, windowSeconds * 1000L) * windowSeconds);
     }

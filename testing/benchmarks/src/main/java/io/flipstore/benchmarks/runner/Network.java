@@ -23,7 +23,7 @@ final class Network {
   private static final int FIRST_GROUP_ID = 61_000;
   private static final int QUEUES_PER_DELAY_LINE = 4;
 
-  /** The request, the reply and an ACK. */
+  /** The request, the reply and an ACK. A link has the same capacity whatever the transport. */
   private static final int PACKETS_PER_LOOKUP = 3;
 
   /** The token bucket charges each packet at least this much, so it limits the packet rate. */
@@ -58,8 +58,9 @@ final class Network {
                 .toList();
         addRules(
             "zones",
-            "tcp flags == syn meta skgid %d tcp dport %s ct mark set %d"
-                .formatted(FIRST_GROUP_ID + load.index(), formatPorts(remoteServers), ZONE_MARK));
+            "ct state new meta skgid %d %s ct mark set %d"
+                .formatted(
+                    FIRST_GROUP_ID + load.index(), matchPorts("dport", remoteServers), ZONE_MARK));
       }
       addRules("zones", "ct mark %d meta mark set %d".formatted(ZONE_MARK, ZONE_MARK));
     }
@@ -73,13 +74,12 @@ final class Network {
   }
 
   void delayReplies(List<Node> servers) throws IOException, InterruptedException {
-    addRules("delays", "tcp sport %s meta mark set %d".formatted(formatPorts(servers), FAULT_MARK));
+    addRules("delays", matchPorts("sport", servers) + " meta mark set " + FAULT_MARK);
   }
 
   void dropPackets(List<Node> servers, int percent) throws IOException, InterruptedException {
-    String condition =
-        formatPorts(servers) + (percent < 100 ? " numgen random mod 100 < " + percent : "");
-    addRules("drops", "tcp sport " + condition + " drop", "tcp dport " + condition + " drop");
+    String action = (percent < 100 ? " numgen random mod 100 < " + percent : "") + " drop";
+    addRules("drops", matchPorts("sport", servers) + action, matchPorts("dport", servers) + action);
   }
 
   void clearFaults() throws IOException, InterruptedException {
@@ -165,10 +165,11 @@ final class Network {
     hasChains = true;
   }
 
-  private static String formatPorts(List<Node> nodes) {
+  /** Matches TCP and UDP packets whose {@code field} is the lookup port of one of {@code nodes}. */
+  private static String matchPorts(String field, List<Node> nodes) {
     return nodes.stream()
         .map(node -> Integer.toString(node.port()))
-        .collect(Collectors.joining(",", "{ ", " }"));
+        .collect(Collectors.joining(",", "meta l4proto { tcp, udp } th " + field + " { ", " }"));
   }
 
   private static String runCommand(String command) throws IOException, InterruptedException {

@@ -9,7 +9,6 @@ import io.flipstore.load.history.Histograms;
 import io.flipstore.load.history.History;
 import io.flipstore.load.history.HistoryEvent.FailureLatency;
 import io.flipstore.load.history.HistoryEvent.Interval;
-import io.flipstore.load.history.HistoryEvent.TargetKind;
 import io.flipstore.load.history.HistoryEvent.Traffic;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -29,6 +29,7 @@ import org.HdrHistogram.Histogram;
  * @param failedCount failed lookups, those of the warm-up included
  * @param unverifiedVersionCount versions whose generation is unknown; only the publisher knows any
  * @param violations wrong answers and version regressions, or examples of them
+ * @param errors what the result lacks because a host or a process failed
  * @param bottlenecks for each limit of the harness that was reached, the periods that it distorts
  */
 record Result(
@@ -42,6 +43,7 @@ record Result(
     List<String> violations,
     Map<String, Set<String>> bottlenecks,
     List<String> notes,
+    List<String> errors,
     List<Period> periods,
     List<Swap> swaps,
     List<Window> windows) {
@@ -88,9 +90,9 @@ record Result(
       Map<Gauge, Double> gauges) {}
 
   /** The first of {@code records} is the publisher's. */
-  static Result mergeRecords(String name, Settings settings, List<HostRecord> records) {
-    History history =
-        new History(records.stream().flatMap(host -> host.events().stream()).toList());
+  static Result mergeRecords(
+      String name, Settings settings, List<HostRecord> records, List<String> errors) {
+    History history = new History(records.stream().flatMap(HostRecord::streamAllEvents).toList());
     HostRecord publisher = records.getFirst();
     List<Window> windows = new ArrayList<>();
     for (TimeRange range : Windows.createWindows(publisher.ranges(), publisher.swaps(), settings)) {
@@ -127,6 +129,8 @@ record Result(
         violations,
         Bottlenecks.findBottlenecks(windows),
         records.stream().flatMap(host -> host.notes().stream()).distinct().toList(),
+        Stream.concat(errors.stream(), records.stream().flatMap(host -> host.errors().stream()))
+            .toList(),
         periods,
         publisher.swaps(),
         windows);
@@ -168,12 +172,8 @@ record Result(
             .mapToLong(FailureLatency::maxMicros)
             .max()
             .orElse(0);
-    String period =
-        range.kind() == TargetKind.LOOKUP
-            ? range.label()
-            : range.label().equals("steady") ? "echo" : "echo-" + range.label();
     return new Window(
-        period,
+        range.getPeriodName(),
         range,
         zone,
         RequestTotals.sumIntervals(intervals),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -42,7 +43,9 @@ final class RunDirectory {
   static void prepareRun(Settings requested) throws IOException, InterruptedException {
     Topology topology = new Topology(requested);
     Files.createDirectories(resolvePath("releases"));
-    for (String path : List.of(requested.getText("servers"), requested.getText("client"))) {
+    List<String> releasePaths = new ArrayList<>(requested.getList("other_releases"));
+    releasePaths.addAll(List.of(requested.getText("servers"), requested.getText("client")));
+    for (String path : releasePaths) {
       if (!Files.exists(getCopyPath(path))) {
         Commands.runCommand("cp", "-RL", findRelease(path).directory(), getCopyPath(path));
       }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The command line of {@code run-scenario}. */
@@ -26,8 +27,9 @@ final class Runner {
           measure NAME [NAME=VALUE...]  measure; the first host prints the summary of all hosts
           report NAME [NAME=VALUE...]   wait for a measurement and print it; a load host prints its own part
           stop                          kill the nodes
+      NAME+=VALUE adds to a list.
       SCENARIO is a name in scenarios/ or a .properties file. scenarios/defaults.properties describes every setting.
-      The exit code is 1 if an answer was wrong or a swap did not go live. Failed lookups do not affect it.\
+      The exit code is 1 if an answer was wrong, a swap did not go live or a result is missing. Failed lookups do not affect it.\
       """;
 
   private static final List<String> CLUSTER_SETTINGS =
@@ -36,6 +38,7 @@ final class Runner {
           "servers_per_host",
           "servers_per_process",
           "groups_per_zone",
+          "other_releases",
           "tls",
           "base_port",
           "keys",
@@ -49,8 +52,8 @@ final class Runner {
           "disk_servers",
           "zone_round_trip_micros");
 
-  /** A fault may have ended the runner of a host without load, so its samples are optional. */
-  private static final int OPTIONAL_RECORD_TIMEOUT_SECONDS = 3;
+  /** The result of a host without load has only samples, and is ready when the schedule ends. */
+  private static final int SAMPLE_TIMEOUT_SECONDS = 3;
 
   private static final long START_SECOND = Tasks.getEpochSecond();
 
@@ -116,14 +119,14 @@ final class Runner {
           "Invalid measurement name '" + name + "': expected letters, digits, '_', '.' and '-'");
     }
     List<String> overrides = arguments.subList(6, arguments.size());
-    if (action.equals("measure")) {
-      runMeasurement(host.withSettings(createVariant(settings, overrides)), name, new Network());
+    if (action.equals("report")) {
+      return (!host.isPublisher() && host.getNodes(Role.LOAD).isEmpty())
+          || isSuccessful(reportResult(host, name, name, overrides, Set.of()));
     }
-    boolean hasSummary =
-        host.isPublisher() || (action.equals("report") && !host.getNodes(Role.LOAD).isEmpty());
-    return !hasSummary
-        || isSuccessful(
-            reportResult(host, name, name, action.equals("report") ? overrides : List.of()));
+    Set<String> missingHosts =
+        runMeasurement(host.withSettings(createVariant(settings, overrides)), name, new Network());
+    return !host.isPublisher()
+        || isSuccessful(reportResult(host, name, name, List.of(), missingHosts));
   }
 
   private static boolean runOnOneMachine(List<String> arguments)
@@ -147,7 +150,11 @@ final class Runner {
       runMeasurement(host.withSettings(createVariant(host.settings(), variant)), name, network);
       results.add(
           reportResult(
-              host, name, variant.isEmpty() ? scenario : String.join(" ", variant), List.of()));
+              host,
+              name,
+              variant.isEmpty() ? scenario : String.join(" ", variant),
+              List.of(),
+              Set.of()));
     }
     if (results.size() > 1) {
       System.out.println("\n" + Summary.formatComparison(results));
@@ -186,67 +193,84 @@ final class Runner {
         topology.getHosts().getFirst(), settings, topology, dataDirectory, outputDirectory);
   }
 
-  private static void runMeasurement(Host host, String name, Network network)
+  /** Returns, on the publisher, the hosts that missed a barrier. */
+  private static Set<String> runMeasurement(Host host, String name, Network network)
       throws IOException, InterruptedException {
-    try (SharedRecords records = new SharedRecords(host, "measurements/" + name)) {
+    try (SharedRecords records = SharedRecords.openScope(host, "measurements/" + name)) {
       Measurement measurement = new Measurement(host, name, network, records);
       try {
         network.prepareLinks(host, Step.parseSteps(host.settings().getList("steps")));
         records.putRecord("result/" + host.name(), measurement.runMeasurement());
       } catch (IOException | RuntimeException e) {
-        records.reportFailure(e);
+        records.reportFailure(e, /* endsRun= */ host.isPublisher());
         throw e;
       }
+      return measurement.getMissingHosts();
     }
   }
 
   /**
    * Prints and writes the result of all hosts on the publisher, and elsewhere that of this host's
-   * load.
+   * load. It does not wait for {@code missingHosts}.
    */
-  private static Result reportResult(Host host, String name, String title, List<String> overrides)
+  private static Result reportResult(
+      Host host, String name, String title, List<String> overrides, Set<String> missingHosts)
       throws IOException, InterruptedException {
     if (!Files.exists(host.getHistoryDirectory(name))) {
       throw new IllegalArgumentException("This host has no measurement named '" + name + "'");
     }
-    List<HostRecord> hostRecords = new ArrayList<>();
-    try (SharedRecords records = new SharedRecords(host, "measurements/" + name)) {
+    List<HostRecord> hostRecords;
+    List<String> errors = new ArrayList<>();
+    Settings settings;
+    try (SharedRecords records = SharedRecords.openScope(host, "measurements/" + name)) {
       HostRecord own = records.awaitRecord("result/" + host.name(), HostRecord.class);
+      settings = own.settings().withOverrides(overrides);
       if (host.isPublisher()) {
-        records.awaitHostRecords("result", Role.LOAD, HostRecord.class);
-        long deadlineMillis = System.currentTimeMillis() + OPTIONAL_RECORD_TIMEOUT_SECONDS * 1000;
-        for (String other : host.topology().getHosts()) {
-          if (!records.hasRecord("result/" + other)) {
-            Tasks.sleepUntil(deadlineMillis);
-          }
-          records.findRecord("result/" + other, HostRecord.class).ifPresent(hostRecords::add);
-        }
+        hostRecords = collectResults(host.withSettings(settings), records, missingHosts, errors);
       } else {
-        List<Swap> swaps =
-            records
-                .awaitRecord("result/" + host.topology().getHosts().getFirst(), HostRecord.class)
-                .swaps();
-        hostRecords.add(
-            new HostRecord(
-                own.host(),
-                own.settings(),
-                own.ranges(),
-                swaps,
-                own.events(),
-                own.samples(),
-                own.notes()));
+        String publisher = host.topology().getHosts().getFirst();
+        hostRecords =
+            List.of(
+                own.withSwaps(
+                    records.awaitRecord("result/" + publisher, HostRecord.class).swaps()));
       }
     }
-    Result result =
-        Result.mergeRecords(
-            title, hostRecords.getFirst().settings().withOverrides(overrides), hostRecords);
+    Result result = Result.mergeRecords(title, settings, hostRecords, errors);
     Files.write(host.outputDirectory().resolve(name + ".json"), Json.toBytes(result));
-    System.out.println(Summary.formatResult(result));
+    String tables =
+        new FullSummary(result, new Breakdown(host.topology(), hostRecords)).formatResult();
+    Files.writeString(host.outputDirectory().resolve(name + ".md"), tables + "\n");
+    System.out.println(settings.isEnabled("print_tables") ? tables : Summary.formatResult(result));
     return result;
   }
 
+  /** Returns the results that arrive in time, and adds to {@code errors} if some do not. */
+  static List<HostRecord> collectResults(
+      Host host, SharedRecords records, Set<String> missingHosts, List<String> errors)
+      throws IOException, InterruptedException {
+    List<String> hosts = host.topology().getHosts();
+    List<String> loadHosts =
+        host.topology().getHosts(Role.LOAD).stream()
+            .filter(other -> !missingHosts.contains(other))
+            .toList();
+    int timeoutSeconds = host.settings().getInt("host_timeout");
+    records.awaitHosts("result", loadHosts, timeoutSeconds, timeoutSeconds);
+    int sampleTimeoutSeconds = Math.min(timeoutSeconds, SAMPLE_TIMEOUT_SECONDS);
+    List<String> absentHosts =
+        records.awaitHosts("result", hosts, sampleTimeoutSeconds, sampleTimeoutSeconds);
+    if (!absentHosts.isEmpty()) {
+      errors.add("No result from " + records.describeMissingHosts(absentHosts));
+    }
+    return records.awaitHostRecords(
+        "result",
+        hosts.stream().filter(other -> !absentHosts.contains(other)).toList(),
+        HostRecord.class);
+  }
+
   private static boolean isSuccessful(Result result) {
-    return result.violations().isEmpty() && result.swaps().stream().allMatch(Swap::isLive);
+    return result.violations().isEmpty()
+        && result.errors().isEmpty()
+        && result.swaps().stream().allMatch(Swap::isLive);
   }
 
   private static Settings readScenario(String scenario, List<String> overrides) throws IOException {
@@ -277,6 +301,20 @@ final class Runner {
       if (settings.getInt(name) == 0) {
         throw new IllegalArgumentException("Invalid " + name + " 0: expected at least 1");
       }
+    }
+    if (!settings.getText("echo_transport").matches("tcp|udp")) {
+      throw new IllegalArgumentException(
+          "Invalid echo_transport '"
+              + settings.getText("echo_transport")
+              + "': expected tcp or udp");
+    }
+    long singleClientCount =
+        (long) settings.getInt("single_client_processes")
+            * new Topology(settings).getNodes(Role.LOAD).size();
+    if (singleClientCount > settings.getInt("clients")) {
+      throw new IllegalArgumentException(
+          "Invalid clients %d: expected at least the %d of single_client_processes"
+              .formatted(settings.getInt("clients"), singleClientCount));
     }
     Step.parseSteps(settings.getList("steps"));
     Step.parseSteps(settings.getList("echo_steps"));

@@ -56,7 +56,9 @@ record Settings(Map<String, String> values) {
     return groups;
   }
 
-  /** Applies assignments of the form {@code NAME=VALUE}. */
+  /**
+   * Applies assignments of the form {@code NAME=VALUE}, or {@code NAME+=VALUE} to extend a list.
+   */
   Settings withOverrides(List<String> assignments) {
     Settings settings = this;
     for (String assignment : assignments) {
@@ -65,7 +67,11 @@ record Settings(Map<String, String> values) {
         throw new IllegalArgumentException(
             "Invalid setting '" + assignment + "': expected NAME=VALUE");
       }
-      settings = settings.withValue(parts[0], parts[1]);
+      String name = parts[0].replaceFirst("\\+$", "");
+      settings =
+          settings.withValue(
+              name,
+              name.equals(parts[0]) ? parts[1] : (settings.getText(name) + " " + parts[1]).strip());
     }
     return settings;
   }

@@ -9,11 +9,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * One step of a schedule, written {@code ACTION[:SECONDS[:LABEL]]}.
+ * One step of a schedule, written {@code ACTION[:SECONDS[:LABEL[:SERVERS]]]}.
  *
  * @param label the period under which its windows are reported; if empty, "steady" or "swap"
+ * @param servers if not empty, the pattern that replaces {@code faulty_servers} for this step
  */
-record Step(Action action, int seconds, String label) {
+record Step(Action action, int seconds, String label, String servers) {
   /** Faults hit the servers that match {@code faulty_servers}. */
   enum Action {
     /** Starts one swap of all tables. */
@@ -65,7 +66,7 @@ record Step(Action action, int seconds, String label) {
   }
 
   private static final Pattern SYNTAX =
-      Pattern.compile("([a-z-]+)(?::([1-9][0-9]{0,5})(?::(.+))?)?");
+      Pattern.compile("([a-z-]+)(?::([1-9][0-9]{0,5})(?::([^:]+)(?::(.+))?)?)?");
 
   static List<Step> parseSteps(List<String> texts) {
     List<Step> steps = texts.stream().map(Step::parseStep).toList();
@@ -99,8 +100,9 @@ record Step(Action action, int seconds, String label) {
                 action,
                 Integer.parseInt(parts.group(2)),
                 Objects.requireNonNullElse(
-                    parts.group(3), action == Action.WAIT ? "" : action.getName()))
-            : new Step(action, 0, "");
+                    parts.group(3), action == Action.WAIT ? "" : action.getName()),
+                Objects.requireNonNullElse(parts.group(4), ""))
+            : new Step(action, 0, "", "");
       }
     }
     throw new IllegalArgumentException(

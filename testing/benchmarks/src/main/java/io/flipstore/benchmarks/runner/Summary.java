@@ -13,12 +13,15 @@ import java.util.stream.Stream;
 final class Summary {
   static final int MAX_LENGTH = 1500;
   private static final int MAX_SWAP_COUNT = 2;
+  private static final int MAX_NOTE_COUNT = 3;
+  private static final int MAX_ERROR_LENGTH = 400;
   private static final String HEADER =
       "period seconds: worst p50 p90 p99 p99.9 ms, failed, requests/lookup, cross-zone";
 
   private Summary() {}
 
-  static String formatResult(Result result) {
+  /** Returns the totals, and everything that limits the validity of the result. */
+  static List<String> formatHeadline(Result result) {
     List<String> lines = new ArrayList<>();
     lines.add(
         "== %s: %d answers, %d failed (%d in warm-up), %s"
@@ -30,6 +33,14 @@ final class Summary {
                 result.violations().isEmpty()
                     ? "none wrong"
                     : "WRONG " + result.violations().stream().limit(2).toList()));
+    result.errors().stream()
+        .limit(MAX_NOTE_COUNT)
+        .map(error -> error.substring(0, Math.min(error.length(), MAX_ERROR_LENGTH)))
+        .forEach(error -> lines.add("INCOMPLETE: " + error.replace('\n', ' ')));
+    result.notes().stream().limit(MAX_NOTE_COUNT).forEach(lines::add);
+    if (!result.swaps().stream().allMatch(Swap::isLive)) {
+      lines.add("A SWAP DID NOT GO LIVE");
+    }
     result
         .bottlenecks()
         .forEach((description, periods) ->
@@ -40,6 +51,11 @@ final class Summary {
                     + (periods.size() > 4
                         ? periods.size() + " periods"
                         : String.join(" ", periods))));
+    return lines;
+  }
+
+  static String formatResult(Result result) {
+    List<String> lines = formatHeadline(result);
     lines.add(HEADER);
     streamPeriods(result).forEach(period -> lines.add(formatPeriod(result, period)));
     result
@@ -75,10 +91,6 @@ final class Summary {
                   .collect(Collectors.joining(", ")));
     }
     lines.add("p99 of each window: " + formatWindows(result));
-    if (!result.swaps().stream().allMatch(Swap::isLive)) {
-      lines.add(1, "A SWAP DID NOT GO LIVE");
-    }
-    lines.addAll(1, result.notes().stream().limit(3).toList());
     return joinLines(lines);
   }
 
@@ -104,7 +116,7 @@ final class Summary {
     return joinLines(lines);
   }
 
-  private static Stream<Result.Period> streamPeriods(Result result) {
+  static Stream<Result.Period> streamPeriods(Result result) {
     return result.periods().stream().filter(period -> !period.name().equals("skip"));
   }
 
@@ -140,7 +152,7 @@ final class Summary {
   }
 
   /** Returns the worst p99 of any zone for each window of lookups, in the order of time. */
-  private static String formatWindows(Result result) {
+  static String formatWindows(Result result) {
     Map<Long, Double> p99ByStartSecond = new TreeMap<>();
     result.windows().stream()
         .filter(window -> !window.period().matches("echo.*|skip"))
@@ -172,7 +184,7 @@ final class Summary {
   }
 
   /** A percentile that falls among the failures is "inf". */
-  private static String formatNumber(double value) {
+  static String formatNumber(double value) {
     return Double.isInfinite(value)
         ? "inf"
         : value < 10

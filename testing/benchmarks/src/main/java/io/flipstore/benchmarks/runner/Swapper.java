@@ -25,7 +25,10 @@ final class Swapper {
   /** What the publisher keeps between its actions. */
   private record State(List<Build> builds, List<Publish> publishes, int swapCount) {}
 
-  private static final long DELETION_PROGRESS_TIMEOUT_MILLIS = 120_000;
+  private interface Gauge {
+    long fetchValue() throws IOException, InterruptedException;
+  }
+
   private static final long NEGLIGIBLE_SURPLUS_BYTES = 16 << 20;
 
   private final Host host;
@@ -49,11 +52,14 @@ final class Swapper {
         .toList();
   }
 
-  void awaitServers() throws IOException, InterruptedException {
+  /**
+   * Waits until all servers are serving, or their number has not risen for {@code timeoutSeconds}.
+   * Returns the number of those that are not.
+   */
+  long awaitServers(int timeoutSeconds) throws IOException, InterruptedException {
     int serverCount = host.topology().getNodes(Role.SERVER).size();
-    pollUntil(
-        serverCount + " serving servers",
-        () -> streamServingServers(api.fetchStatus()).count() == serverCount);
+    return awaitZero(
+        () -> serverCount - streamServingServers(api.fetchStatus()).count(), timeoutSeconds);
   }
 
   Swap swapTables() throws IOException, InterruptedException {
@@ -66,16 +72,18 @@ final class Swapper {
     List<PhaseTimer> timers =
         builds.stream().map(build -> new PhaseTimer(build.table(), before, startMillis)).toList();
     Future<List<?>> commands = Tasks.startTask(() -> publishBuilds(builds));
-    pollUntil(
-        "the swap to generation " + generation,
-        () -> {
-          if (commands.isDone()) {
-            Tasks.awaitResult(commands);
-          }
-          JsonNode status = api.fetchStatus();
-          timers.forEach(timer -> timer.addSample(status, System.currentTimeMillis()));
-          return timers.stream().allMatch(PhaseTimer::isFinished);
-        });
+    DownloadTimer downloads = new DownloadTimer(before);
+    long deadlineMillis = startMillis + host.settings().getInt("swap_timeout") * 1000L;
+    while (!timers.stream().allMatch(PhaseTimer::isFinished)
+        && System.currentTimeMillis() < deadlineMillis) {
+      Thread.sleep(host.settings().getInt("status_interval_millis"));
+      if (commands.isDone()) {
+        Tasks.awaitResult(commands);
+      }
+      JsonNode status = api.fetchStatus();
+      timers.forEach(timer -> timer.addSample(status, System.currentTimeMillis()));
+      downloads.addSample(status, System.currentTimeMillis());
+    }
     long finishedMillis = System.currentTimeMillis();
     List<Publish> publishes = timers.stream().map(PhaseTimer::toPublish).toList();
     Files.write(
@@ -85,9 +93,10 @@ final class Swapper {
                 state.builds(),
                 Stream.concat(state.publishes().stream(), publishes.stream()).toList(),
                 state.swapCount() + 1)));
-    awaitDeletion();
+    awaitZero(this::fetchSurplusBytes, host.settings().getInt("deletion_timeout"));
 
     JsonNode after = api.fetchStatus();
+    downloads.addSample(after, System.currentTimeMillis());
     double writtenBytes =
         timers.stream().mapToDouble(timer -> (double) timer.getSizeBytes()).sum()
             * after.path("zones").size()
@@ -105,8 +114,9 @@ final class Swapper {
         last.getPhaseSeconds(),
         phases,
         transferSeconds == 0 ? 0 : writtenBytes / transferSeconds,
-        sumIncrease(before, after, "downloaded_bytes") / writtenBytes,
-        publishes);
+        sumIncrease(before, after, "downloaded_bytes") / Math.max(1, writtenBytes),
+        publishes,
+        downloads.getDownloads());
   }
 
   /** Generations are published in rotation, so each gets the present as its data time. */
@@ -130,18 +140,19 @@ final class Swapper {
         publishOptions);
   }
 
-  /** Returns once no server has surplus files, or their size has stopped falling. */
-  private void awaitDeletion() throws IOException, InterruptedException {
-    long lowestBytes = Long.MAX_VALUE;
+  /** Returns the last value, once it is 0 or has not fallen for {@code timeoutSeconds}. */
+  private long awaitZero(Gauge gauge, int timeoutSeconds) throws IOException, InterruptedException {
+    long lowestValue = Long.MAX_VALUE;
     long deadlineMillis = Long.MAX_VALUE;
-    for (long bytes;
-        (bytes = fetchSurplusBytes()) > 0 && System.currentTimeMillis() < deadlineMillis; ) {
-      if (bytes < lowestBytes) {
-        lowestBytes = bytes;
-        deadlineMillis = System.currentTimeMillis() + DELETION_PROGRESS_TIMEOUT_MILLIS;
+    long value;
+    while ((value = gauge.fetchValue()) > 0 && System.currentTimeMillis() < deadlineMillis) {
+      if (value < lowestValue) {
+        lowestValue = value;
+        deadlineMillis = System.currentTimeMillis() + timeoutSeconds * 1000L;
       }
       Thread.sleep(host.settings().getInt("status_interval_millis"));
     }
+    return value;
   }
 
   private long fetchSurplusBytes() throws IOException, InterruptedException {
@@ -151,15 +162,6 @@ final class Swapper {
                 - server.path("assigned_bytes").asLong())
         .filter(bytes -> bytes > NEGLIGIBLE_SURPLUS_BYTES)
         .sum();
-  }
-
-  private void pollUntil(String description, Tasks.Condition condition)
-      throws IOException, InterruptedException {
-    Tasks.waitUntil(
-        description,
-        host.settings().getInt("timeout"),
-        host.settings().getInt("status_interval_millis"),
-        condition);
   }
 
   private State readState() throws IOException {

@@ -14,7 +14,11 @@ final class Topology {
     BUILDER,
     COORDINATOR,
     LOAD,
-    SERVER
+    SERVER;
+
+    String getName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   /**
@@ -60,8 +64,7 @@ final class Topology {
     }
     for (Role role : Role.values()) {
       if (getNodes(role).isEmpty()) {
-        throw new IllegalArgumentException(
-            "No entry of hosts has the role " + role.name().toLowerCase(Locale.ROOT));
+        throw new IllegalArgumentException("No entry of hosts has the role " + role.getName());
       }
     }
   }
@@ -98,9 +101,7 @@ final class Topology {
   private void addNode(Role role, String host, String zone, int basePort) {
     int index = getNodes(role).size();
     String id =
-        role.name().toLowerCase(Locale.ROOT)
-            + "-"
-            + (role == Role.SERVER ? zone + "-" + getServers(zone).size() : index);
+        role.getName() + "-" + (role == Role.SERVER ? zone + "-" + getServers(zone).size() : index);
     int hostNodeCount = (int) nodes.stream().filter(node -> node.host().equals(host)).count();
     nodes.add(new Node(role, index, id, host, zone, basePort + PORTS_PER_NODE * hostNodeCount));
   }

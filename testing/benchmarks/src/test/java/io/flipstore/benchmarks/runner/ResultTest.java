@@ -72,17 +72,27 @@ class ResultTest {
             new TimeRange(TargetKind.LOOKUP, "", 0, 30),
             new TimeRange(TargetKind.LOOKUP, "kill", 30, 40),
             new TimeRange(TargetKind.LOOKUP, "", 40, 60));
-    Swap swap = new Swap(10_000, 18_000, 19_000, Map.of(), Map.of(), 0, 0, List.of());
-    Sample sample = new Sample(35, Map.of(Gauge.DELAY_DROPPED_PACKETS, 3.0));
+    Swap swap = new Swap(10_000, 18_000, 19_000, Map.of(), Map.of(), 0, 0, List.of(), List.of());
+    Sample sample =
+        new Sample(35, Map.of(Gauge.DELAY_DROPPED_PACKETS, 3.0), HostUsage.sumUsages(List.of()));
     return Result.mergeRecords(
         "test",
         settings,
         List.of(
             new HostRecord(
-                "host", settings, steps, List.of(swap), events, List.of(sample), List.of())));
+                "host",
+                settings,
+                steps,
+                List.of(swap),
+                events,
+                List.of(),
+                List.of(sample),
+                List.of(),
+                List.of())),
+        List.of());
   }
 
-  private static String encodeLatency(long micros) {
+  static String encodeLatency(long micros) {
     Histogram histogram = new Histogram(Histograms.SIGNIFICANT_DIGITS);
     histogram.recordValueWithCount(micros, 100);
     return Histograms.encodeHistogram(histogram);

@@ -31,12 +31,28 @@ class SettingsTest {
     }
   }
 
+  @Test
+  void extendsListSetting() throws IOException {
+    Settings settings =
+        Settings.readScenario(SCENARIOS, "defaults")
+            .withOverrides(List.of("client_settings+=timeout=2s", "client_settings+=zone=a"));
+    assertThat(settings.getText("client_settings")).isEqualTo("timeout=2s zone=a");
+  }
+
+  @Test
+  void parsesStepWithItsOwnServers() {
+    assertThat(Step.parseSteps(List.of("kill:40:zone:server-(?:a|b)-.*")))
+        .containsExactly(new Step(Step.Action.KILL, 40, "zone", "server-(?:a|b)-.*"));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "rat=1,Unknown setting",
     "rate=fast,Invalid rate",
     "rate,expected NAME=VALUE",
     "window=0,at least 1",
+    "echo_transport=sctp,expected tcp or udp",
+    "single_client_processes=9,Invalid clients",
     "keys=5,is fixed",
     "servers_per_process=2,is fixed",
     "steps=kill,kill:SECONDS",

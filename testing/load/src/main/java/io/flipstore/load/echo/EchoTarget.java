@@ -28,7 +28,7 @@ public final class EchoTarget implements LoadTarget {
   private static final int MESSAGE_BYTES = 56;
 
   /** Shared by all instances, as the I/O threads of the Flipstore client are. */
-  private static final EventLoopGroup GROUP =
+  static final EventLoopGroup GROUP =
       EchoServer.TRANSPORT.createEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), "echo-client");
 

@@ -86,7 +86,11 @@ public final class ClientTarget implements LoadTarget {
     long requestCount =
         metrics.lookupCount() + metrics.hedgeCount() + metrics.retryCount() + getPingCount(metrics);
     return new Statistics(
-        metrics.lookupCount(), requestCount, metrics.hedgeCount(), metrics.crossZoneAnswerCount());
+        metrics.lookupCount(),
+        requestCount,
+        metrics.hedgeCount(),
+        metrics.crossZoneAnswerCount(),
+        metrics.connectionCount());
   }
 
   @Override

@@ -22,16 +22,23 @@ public interface LoadTarget extends AutoCloseable {
    * Counters since the target was created.
    *
    * @param requestCount the lookups plus their hedges, retries and pings
+   * @param connectionCount the connections that are open now
    */
-  record Statistics(long lookupCount, long requestCount, long hedgeCount, long crossZoneCount) {
-    public static final Statistics ZERO = new Statistics(0, 0, 0, 0);
+  record Statistics(
+      long lookupCount,
+      long requestCount,
+      long hedgeCount,
+      long crossZoneCount,
+      long connectionCount) {
+    public static final Statistics ZERO = new Statistics(0, 0, 0, 0, 0);
 
     Statistics plus(Statistics other) {
       return new Statistics(
           lookupCount + other.lookupCount,
           requestCount + other.requestCount,
           hedgeCount + other.hedgeCount,
-          crossZoneCount + other.crossZoneCount);
+          crossZoneCount + other.crossZoneCount,
+          connectionCount + other.connectionCount);
     }
   }
 

@@ -6,6 +6,7 @@ import io.flipstore.load.generator.LoadTarget.Statistics;
 import io.flipstore.load.history.Counts;
 import io.flipstore.load.history.Histograms;
 import io.flipstore.load.history.HistoryEvent;
+import io.flipstore.load.history.HistoryEvent.Connections;
 import io.flipstore.load.history.HistoryEvent.FailureLatency;
 import io.flipstore.load.history.HistoryEvent.Interval;
 import io.flipstore.load.history.HistoryEvent.TargetKind;
@@ -127,6 +128,9 @@ final class ZoneRecorder {
             total.lookupCount() - previous.lookupCount(),
             total.requestCount() - previous.requestCount(),
             Histograms.encodeHistogram(sendDelays)));
+    if (kind == TargetKind.LOOKUP) {
+      events.add(new Connections(epochSecond, targets.size(), total.connectionCount()));
+    }
     Interval interval =
         new Interval(
             kind,

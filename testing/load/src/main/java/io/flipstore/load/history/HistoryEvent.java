@@ -11,6 +11,8 @@ import java.util.Map;
   @JsonSubTypes.Type(value = HistoryEvent.Header.class, name = "header"),
   @JsonSubTypes.Type(value = HistoryEvent.Interval.class, name = "interval"),
   @JsonSubTypes.Type(value = HistoryEvent.Traffic.class, name = "traffic"),
+  @JsonSubTypes.Type(value = HistoryEvent.Connections.class, name = "connections"),
+  @JsonSubTypes.Type(value = HistoryEvent.ClientStart.class, name = "client_start"),
   @JsonSubTypes.Type(value = HistoryEvent.FailureLatency.class, name = "failure_latency"),
   @JsonSubTypes.Type(value = HistoryEvent.VersionObservation.class, name = "observation"),
   @JsonSubTypes.Type(value = HistoryEvent.Violation.class, name = "violation"),
@@ -64,6 +66,13 @@ public sealed interface HistoryEvent {
       long requestCount,
       String sendDelayMicros)
       implements HistoryEvent {}
+
+  /** The open connections of the clients of one load process and zone, at the end of a second. */
+  record Connections(long epochSecond, int clientCount, long connectionCount)
+      implements HistoryEvent {}
+
+  /** The time that one client instance needed until it could send lookups. */
+  record ClientStart(long durationMillis) implements HistoryEvent {}
 
   /** The longest time until an error, among the failed requests of one {@link Interval}. */
   record FailureLatency(TargetKind kind, String zone, long epochSecond, long maxMicros)

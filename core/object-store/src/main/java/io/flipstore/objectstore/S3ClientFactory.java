@@ -11,11 +11,15 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
+import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.http.io.SocketConfig;
 import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -23,7 +27,9 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SystemPropertyTlsKeyManagersProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.internal.conn.SdkTlsSocketFactory;
 import software.amazon.awssdk.http.apache5.internal.impl.ConnectionManagerAwareHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.RetryStrategy;
@@ -50,11 +56,8 @@ final class S3ClientFactory {
         Apache5HttpClient.builder()
             .maxConnections(MAX_CONNECTIONS)
             .connectionTimeout(CONNECT_TIMEOUT)
-            .socketTimeout(SOCKET_TIMEOUT);
-    if (settings.caFile() != null) {
-      TrustManager[] trustManagers = loadTrustManagers(settings.caFile());
-      httpClient.tlsTrustManagersProvider(() -> trustManagers);
-    }
+            .socketTimeout(SOCKET_TIMEOUT)
+            .tlsSocketStrategy(createTlsStrategy(settings.caFile()));
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(defaults ->
@@ -116,6 +119,22 @@ final class S3ClientFactory {
         .circuitBreakerEnabled(false)
         .retryOnException(S3Errors::isConditionalConflict)
         .build();
+  }
+
+  /** Returns the SDK's own strategy, on a {@link BufferedSocket}. */
+  private static TlsSocketStrategy createTlsStrategy(@Nullable Path caFile) throws IOException {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(
+          SystemPropertyTlsKeyManagersProvider.create().keyManagers(),
+          caFile == null ? null : loadTrustManagers(caFile),
+          null);
+      TlsSocketStrategy strategy = new SdkTlsSocketFactory(context, new DefaultHostnameVerifier());
+      return (socket, host, port, attachment, httpContext) ->
+          strategy.upgrade(new BufferedSocket(socket), host, port, attachment, httpContext);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("Cannot initialize TLS for the blob store: " + e, e);
+    }
   }
 
   private static TrustManager[] loadTrustManagers(Path caFile) throws IOException {

@@ -116,6 +116,7 @@ public final class Server implements AutoCloseable {
       lookupServer =
           new LookupServer(ioSupport.lookupSettings(), endpoint, clientRouting, this::reportDamage);
       closeActions.push(lookupServer::close);
+      closeActions.push(lookupServer.attachPacer(transfers.pacer())::close);
       state = new ServingState(node.getId(), routingStore, clientRouting, lookupServer);
       ResourceMonitor resources = new ResourceMonitor(transfers, lookupServer.getStatistics());
       FileSources sources =

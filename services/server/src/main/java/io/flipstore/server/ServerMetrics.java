@@ -122,6 +122,10 @@ final class ServerMetrics {
         "transfer_limit_bytes_per_second",
         "Present rate of the transfer budget.",
         context::getLimitBytesPerSecond);
+    metrics.addGauge(
+        "lookup_delay_seconds",
+        "Recent p90 of the wait for a lookup loop plus that of the slowest disk's reads.",
+        context.pacer()::getLookupDelaySeconds);
     metrics.addCounter(
         "staged_bytes_total",
         "Bytes written to new partition files.",

@@ -16,6 +16,8 @@ import io.flipstore.protocol.routing.TaggedFields;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ final class FakeCoordinator {
   private final Map<Long, VersionRouting> versions = new TreeMap<>();
   private final Map<Long, Long> leaseMillisByVersion = new HashMap<>();
   private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+  private final Map<Long, Instant> deadlinesByVersion = new HashMap<>();
   private Map<String, Integer> transferGroups = Map.of();
   private boolean usesTransferTurns;
   private boolean isReachable = true;
@@ -66,7 +69,10 @@ final class FakeCoordinator {
         versions.keySet().stream()
             .map(version ->
                 new Lease(
-                    TABLE, version, leaseMillisByVersion.getOrDefault(version, 600_000L), null))
+                    TABLE,
+                    version,
+                    leaseMillisByVersion.getOrDefault(version, 600_000L),
+                    findDownloadMillis(version)))
             .toList();
     return new HeartbeatResponse(
         null,
@@ -114,6 +120,10 @@ final class FakeCoordinator {
     leaseMillisByVersion.put(version, leaseMillis);
   }
 
+  synchronized void setDeadline(long version, Instant deadline) {
+    deadlinesByVersion.put(version, deadline);
+  }
+
   synchronized void setReachable(boolean isReachable) {
     this.isReachable = isReachable;
   }
@@ -124,6 +134,11 @@ final class FakeCoordinator {
 
   synchronized Heartbeat getLastHeartbeat(int serverNumber) {
     return heartbeats.get(serverNumber);
+  }
+
+  private Long findDownloadMillis(long version) {
+    Instant deadline = deadlinesByVersion.get(version);
+    return deadline == null ? null : Math.max(0, Instant.now().until(deadline, ChronoUnit.MILLIS));
   }
 
   private void publishRouting() {

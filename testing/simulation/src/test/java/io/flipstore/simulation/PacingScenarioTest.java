@@ -27,6 +27,15 @@ class PacingScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void swapWithLateLookupsUsesMoreThanHalfOfTheDeadlineAndKeepsAMargin() {
+    cluster.servers.forEach(server -> {
+      server.baseBytesPerSecond = BASE_BYTES_PER_SECOND;
+      server.hasLateLookups = true;
+    });
+    assertThat(swapTo(createLargeBuild(300))).isBetween(18 * MINUTE_MILLIS, 22 * MINUTE_MILLIS);
+  }
+
+  @Test
   void serverAtItsBaseRateIsNoStragglerBesideServersAtFullSpeed() {
     cluster.servers.getFirst().baseBytesPerSecond = BASE_BYTES_PER_SECOND;
     swapTo(createLargeBuild(10));

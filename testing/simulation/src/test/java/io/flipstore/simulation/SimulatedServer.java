@@ -83,6 +83,9 @@ final class SimulatedServer {
   /** If set, the server downloads at this rate unless a deadline needs more. */
   Long baseBytesPerSecond;
 
+  /** Whether a paced server downloads only at its floor. */
+  boolean hasLateLookups;
+
   private Long pacedBytesPerSecond;
 
   private TransferPlanner planner = new TransferPlanner();
@@ -356,7 +359,10 @@ final class SimulatedServer {
     TransferPlan plan = reconcileFiles();
     long bytesPerSecond = cluster.transferBytesPerSecond;
     if (baseBytesPerSecond != null) {
-      pacedBytesPerSecond = Math.max(baseBytesPerSecond, plan.deadlineBytesPerSecond());
+      pacedBytesPerSecond =
+          Math.max(
+              baseBytesPerSecond,
+              hasLateLookups ? plan.floorBytesPerSecond() : plan.deadlineBytesPerSecond());
       bytesPerSecond = Math.min(bytesPerSecond, pacedBytesPerSecond);
     }
     long budgetBytes = (long) (bytesPerSecond * downloadRateFactor * elapsedMillis / 1000);

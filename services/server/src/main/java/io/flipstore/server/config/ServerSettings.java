@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     null
  * @param baseNetworkRate the rate of downloads, and of uploads, unless a deadline needs more
  * @param baseDiskRate the rate at which each disk is written, unless a deadline needs more
- * @param readLatencyTarget the p90 of reads that adaptive pacing allows, or null to derive it from
- *     the p90 without transfers
+ * @param readLatencyTarget the p90 of lookups' delay that adaptive pacing allows, or null to derive
+ *     it from the p90 without transfers
  * @param directIo whether transfers bypass the page cache
  * @param writeSize the largest paced write or read
  * @param downloadThreads the number of files that are downloaded at once to each disk
@@ -73,7 +73,7 @@ public record ServerSettings(
   /** The rate of fixed pacing without {@code transferRate}. */
   private static final long FIXED_BYTES_PER_SECOND = 160_000_000;
 
-  private static final long MIN_BASE_BYTES_PER_SECOND = 1_000_000;
+  public static final long MIN_BASE_BYTES_PER_SECOND = 1_000_000;
 
   /** Includes the data directory. */
   public static final int MAX_DISK_COUNT = 32;
@@ -83,7 +83,7 @@ public record ServerSettings(
 
   /** How the rate of transfers is chosen. */
   public enum Pacing {
-    /** The base rates, or the rate that finishes each swap by half of its deadline. */
+    /** What the lookups tolerate, and at least what the deadlines need. */
     ADAPTIVE,
     /**
      * Always {@code transferRate}, which makes the swap time predictable. Off because it ignores

@@ -36,7 +36,7 @@ public final class ResourceMonitor {
   }
 
   ServerResources getResources(Inventory inventory) {
-    long pacedRate = transfers.pacer().getDownloadLimiter().getBytesPerSecond();
+    long pacedRate = transfers.pacer().getSustainedBytesPerSecond();
     return new ServerResources(
         inventory.usedBytes(),
         transfers.volumes().getFreeBytes(inventory.usedBytes()),

@@ -79,6 +79,10 @@ final class LookupLoops implements AutoCloseable {
         new LookupLoop("large-value", socketTransport, shared, _ -> {}, readPool, null);
   }
 
+  List<LookupLoop> getLookupLoops() {
+    return List.copyOf(lookupLoops);
+  }
+
   /** Returns why some loop reads the disk from the thread pool although io_uring is configured. */
   Optional<Throwable> findRingFailure() {
     return lookupLoops.stream().map(loop -> loop.ringFailure).filter(Objects::nonNull).findFirst();

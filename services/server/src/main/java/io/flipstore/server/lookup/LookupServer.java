@@ -28,6 +28,8 @@ import io.flipstore.server.lookup.routing.RoutingRelay;
 import io.flipstore.server.lookup.routing.RoutingValidity;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.lookup.system.IoUring;
+import io.flipstore.server.pacing.LoopDelayProbe;
+import io.flipstore.server.pacing.ServerPacer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -205,6 +207,12 @@ public final class LookupServer implements AutoCloseable {
   /** Returns one message for each configured fast path that is not in use. */
   public List<String> getFallbacks() {
     return Stream.concat(getLoopFallbacks().stream(), Stream.ofNullable(datagramFallback)).toList();
+  }
+
+  /** Lets {@code pacer} measure the loops' delay, until the result is closed, and limit warming. */
+  public LoopDelayProbe attachPacer(ServerPacer pacer) {
+    cacheWarmer.setRateFraction(pacer::getMaintenanceFraction);
+    return pacer.startProbe(loops.getLookupLoops());
   }
 
   public KeyProber createProber() {

@@ -6,13 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Sizes and spaces the transfer operations of one disk, within the server's budget. Thread-safe.
  */
 public final class DiskPacer {
   /** The size of the operations at low rates. Smaller ones only cost more CPU. */
-  public static final int MIN_OPERATION_BYTES = 128 << 10;
+  public static final int MIN_OPERATION_BYTES = 256 << 10;
 
   /** A read may wait for a whole write, so the rate is set through the size of the writes. */
   private static final long OPERATIONS_PER_SECOND = 1000;
@@ -32,7 +33,7 @@ public final class DiskPacer {
   private final RateLimiter limiter;
   private final RateLimiter serverBudget;
   private volatile long permitAcquiredAtNanos = System.nanoTime();
-  private volatile long operationEndedAtNanos = System.nanoTime();
+  private final AtomicBoolean hasTransferred = new AtomicBoolean();
 
   public DiskPacer(long bytesPerSecond, RateLimiter serverBudget) {
     limiter = new RateLimiter(bytesPerSecond);
@@ -43,12 +44,17 @@ public final class DiskPacer {
     return Math.min(limiter.getBytesPerSecond(), serverBudget.getBytesPerSecond());
   }
 
-  void setBytesPerSecond(long bytesPerSecond) {
+  public void setBytesPerSecond(long bytesPerSecond) {
     limiter.setBytesPerSecond(bytesPerSecond);
   }
 
-  boolean hasTransferredSince(long startNanos) {
-    return operationEndedAtNanos - startNanos > 0 || operationPermit.availablePermits() == 0;
+  void markTransfer() {
+    hasTransferred.set(true);
+  }
+
+  /** Returns whether an operation has run since the previous call. */
+  boolean takeTransferMark() {
+    return hasTransferred.getAndSet(false) || operationPermit.availablePermits() == 0;
   }
 
   /** Returns the preferred size of the next read or write. */
@@ -65,7 +71,7 @@ public final class DiskPacer {
     try {
       operation.run();
     } finally {
-      operationEndedAtNanos = System.nanoTime();
+      markTransfer();
       if (hasPermit) {
         operationPermit.release();
       }

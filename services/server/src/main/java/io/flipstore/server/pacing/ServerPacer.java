@@ -5,13 +5,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.LatencyHistogram;
+import io.flipstore.server.pacing.BackgroundShare.Activity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
- * Sets the rates of a server's network and disks. Each is the larger of its base rate, which slow
- * lookups reduce, and the rate that the deadlines need. See journal/transfer-pacing.md. The
- * limiters are thread-safe; all else is for one thread.
+ * Sets the rates of all of a server's background work from one {@link BackgroundShare}, which
+ * follows the lookups' delay: their wait for a loop, plus their read of the slowest disk. See
+ * journal/transfer-pacing.md.
+ *
+ * <p>{@link #addDisk}, {@link #sampleLookups} and {@link #updateRates} are for one thread. All else
+ * is thread-safe.
  */
 public final class ServerPacer {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(200);
@@ -20,33 +25,58 @@ public final class ServerPacer {
   private static final long MIN_BUSY_LOOKUP_COUNT = 10;
   private static final long IDLE_WINDOW_NANOS = SECONDS.toNanos(1);
 
-  private static final class PacedDisk {
-    final DiskPacer pacer;
-    final LatencyBackoff backoff;
-    double baseFraction = 1;
+  private static final long OWN_LOOKUPS_PER_SECOND = 4000;
 
-    PacedDisk(DiskPacer pacer, LatencyBackoff backoff) {
-      this.pacer = pacer;
-      this.backoff = backoff;
-    }
-  }
+  /** The leader compares a server's progress with its paced rate over about this time. */
+  private static final double AVERAGING_SECONDS = 10;
 
+  /**
+   * What the pending downloads need.
+   *
+   * @param targetBytesPerSecond the rate that finishes by half of each deadline
+   * @param floorBytesPerSecond the rate that meets each deadline with a margin
+   * @param targetDiskCount the disks that share those rates
+   */
+  public record Demand(
+      long targetBytesPerSecond, long floorBytesPerSecond, boolean isUrgent, int targetDiskCount) {}
+
+  private record PacedDisk(DiskPacer pacer, LatencySampler readLatencies) {}
+
+  final LatencyHistogram loopDelays = new LatencyHistogram();
+
+  private final LatencySampler loopDelaySampler = new LatencySampler(loopDelays);
   private final RateLimiter downloadLimiter = new RateLimiter(RateLimiter.UNLIMITED);
   private final RateLimiter uploadLimiter = new RateLimiter(RateLimiter.UNLIMITED);
+
+  /** Counts each lookup as one byte. */
+  private final RateLimiter lookupLimiter = new RateLimiter(OWN_LOOKUPS_PER_SECOND);
+
   private final List<PacedDisk> disks = new ArrayList<>();
   private final ServerSettings settings;
+  private final BackgroundShare share;
+  private Demand demand = new Demand(0, 0, false, 1);
+  private Activity activity = Activity.QUIET;
+  private double meanShare = BackgroundShare.INITIAL_SHARE;
   private long sampledAtNanos = System.nanoTime();
   private long windowStartNanos = sampledAtNanos;
   private long windowStartLookupCount;
-  private boolean isIdle = true;
+  private volatile boolean isIdle = true;
+  private volatile long lookupDelayNanos;
+  private volatile double maintenanceFraction = 1;
+  private volatile long sustainedBytesPerSecond = RateLimiter.UNLIMITED;
 
   public ServerPacer(ServerSettings settings) {
     this.settings = settings;
+    share = new BackgroundShare(settings.readLatencyTarget());
   }
 
   public void addDisk(DiskPacer pacer, LatencyHistogram readLatencies) {
-    disks.add(
-        new PacedDisk(pacer, new LatencyBackoff(readLatencies, settings.readLatencyTarget())));
+    disks.add(new PacedDisk(pacer, new LatencySampler(readLatencies)));
+  }
+
+  /** Measures the wait for {@code loops} while there are lookups, until the result is closed. */
+  public LoopDelayProbe startProbe(List<? extends Executor> loops) {
+    return new LoopDelayProbe(loops, loopDelays, () -> !isIdle);
   }
 
   public RateLimiter getDownloadLimiter() {
@@ -57,43 +87,117 @@ public final class ServerPacer {
     return uploadLimiter;
   }
 
+  /** Blocks until the server may make {@code lookupCount} lookups of its own. */
+  public void acquireLookups(int lookupCount) {
+    lookupLimiter.acquireBytes(lookupCount);
+  }
+
+  /**
+   * Returns the fraction of their usual rates for warming, the scrub and the server's own lookups.
+   * These need no slow start, so it is 1 down to the initial share.
+   */
+  public double getMaintenanceFraction() {
+    return maintenanceFraction;
+  }
+
+  /** Returns the rate that the leader can expect of a download, which a rising limit overstates. */
+  public long getSustainedBytesPerSecond() {
+    return sustainedBytesPerSecond;
+  }
+
+  public double getLookupDelaySeconds() {
+    return lookupDelayNanos / 1e9;
+  }
+
   /**
    * Call it every few seconds, also while nothing is transferred.
    *
    * @param lookupCount the total since the process started
+   * @param isOtherGroupsTurn whether another replica group of the zone is transferring
    * @param nowNanos a reading of {@link System#nanoTime()}
    */
-  public void sampleLookups(long lookupCount, long nowNanos) {
+  public void sampleLookups(long lookupCount, boolean isOtherGroupsTurn, long nowNanos) {
     boolean isBusy = lookupCount - windowStartLookupCount >= MIN_BUSY_LOOKUP_COUNT;
     if (isBusy || nowNanos - windowStartNanos >= IDLE_WINDOW_NANOS) {
       isIdle = !isBusy;
       windowStartLookupCount = lookupCount;
       windowStartNanos = nowNanos;
     }
-    if (nowNanos - sampledAtNanos >= SAMPLE_NANOS) {
-      for (PacedDisk disk : disks) {
-        disk.baseFraction =
-            disk.backoff.updateFraction(
-                disk.pacer.hasTransferredSince(sampledAtNanos), (nowNanos - sampledAtNanos) / 1e9);
-      }
-      sampledAtNanos = nowNanos;
+    if (nowNanos - sampledAtNanos < SAMPLE_NANOS) {
+      return;
     }
+    lookupDelayNanos = sampleDelayNanos(nowNanos);
+    if (!isIdle && lookupDelayNanos > 0) {
+      double seconds = (nowNanos - sampledAtNanos) / 1e9;
+      double maxShare = Math.max(1, (double) demand.targetBytesPerSecond / getLowerBaseRate());
+      activity = getActivity(isOtherGroupsTurn);
+      share.recordDelay(lookupDelayNanos, seconds, activity, maxShare);
+      meanShare += -Math.expm1(-seconds / AVERAGING_SECONDS) * (share.getShare() - meanShare);
+    }
+    sampledAtNanos = nowNanos;
   }
 
-  /** {@code targetDiskCount} disks share {@code deadlineBytesPerSecond}. */
-  public void updateRates(long deadlineBytesPerSecond, boolean isUrgent, int targetDiskCount) {
-    boolean isUnpaced = isUrgent || isIdle || settings.pacing() != ServerSettings.Pacing.ADAPTIVE;
-    long minRate = isUnpaced ? RateLimiter.UNLIMITED : deadlineBytesPerSecond;
-    long minDiskRate = isUnpaced ? minRate : minRate / Math.max(1, targetDiskCount);
-    double networkFraction = 1;
+  public void updateRates(Demand newDemand) {
+    demand = newDemand;
+    boolean isAdaptive = !isIdle && settings.pacing() == ServerSettings.Pacing.ADAPTIVE;
+    maintenanceFraction =
+        isAdaptive ? Math.min(1, share.getShare() / BackgroundShare.INITIAL_SHARE) : 1;
+    lookupLimiter.setBytesPerSecond((long) (OWN_LOOKUPS_PER_SECOND * maintenanceFraction));
+
+    boolean isPaced = isAdaptive && !demand.isUrgent;
+    double current = isPaced ? share.getShare() : Double.POSITIVE_INFINITY;
+    long diskRate =
+        computeRate(settings.baseDiskRate().bytes(), current, Math.max(1, demand.targetDiskCount));
     for (PacedDisk disk : disks) {
-      disk.pacer.setBytesPerSecond(
-          Math.max(minDiskRate, (long) (settings.baseDiskRate().bytes() * disk.baseFraction)));
-      networkFraction = Math.min(networkFraction, disk.baseFraction);
+      disk.pacer.setBytesPerSecond(diskRate);
     }
-    long networkRate =
-        Math.max(minRate, (long) (settings.baseNetworkRate().bytes() * networkFraction));
-    downloadLimiter.setBytesPerSecond(networkRate);
-    uploadLimiter.setBytesPerSecond(networkRate);
+    long networkRate = settings.baseNetworkRate().bytes();
+    downloadLimiter.setBytesPerSecond(computeRate(networkRate, current, 1));
+    // A peer has deadlines of its own, and abandons a source that is too slow.
+    uploadLimiter.setBytesPerSecond(
+        computeRate(networkRate, Math.max(current, BackgroundShare.INITIAL_SHARE), 1));
+    sustainedBytesPerSecond = computeRate(networkRate, isPaced ? predictShare() : current, 1);
+  }
+
+  private double predictShare() {
+    boolean isUnused = activity == Activity.QUIET && maintenanceFraction == 1;
+    return isUnused ? Math.max(1, share.getShare()) : Math.min(share.getShare(), meanShare);
+  }
+
+  /** Returns the rate of one of {@code partCount} resources that share the demand. */
+  private long computeRate(long baseRate, double rateShare, int partCount) {
+    if (Double.isInfinite(rateShare)) {
+      return RateLimiter.UNLIMITED;
+    }
+    long ceiling = Math.max(baseRate, demand.targetBytesPerSecond / partCount);
+    return Math.max(
+        Math.max(ServerSettings.MIN_BASE_BYTES_PER_SECOND, demand.floorBytesPerSecond / partCount),
+        Math.min((long) (baseRate * rateShare), ceiling));
+  }
+
+  private long sampleDelayNanos(long nowNanos) {
+    long readNanos = 0;
+    for (PacedDisk disk : disks) {
+      readNanos = Math.max(readNanos, disk.readLatencies.samplePercentileNanos(nowNanos));
+    }
+    return loopDelaySampler.samplePercentileNanos(nowNanos) + readNanos;
+  }
+
+  private Activity getActivity(boolean isOtherGroupsTurn) {
+    boolean hasTransferred = false;
+    for (PacedDisk disk : disks) {
+      hasTransferred |= disk.pacer.takeTransferMark();
+    }
+    if (!hasTransferred) {
+      return isOtherGroupsTurn ? Activity.WAITING : Activity.QUIET;
+    }
+    return downloadLimiter.getBytesPerSecond()
+            <= settings.baseNetworkRate().bytes() * BackgroundShare.MIN_SHARE
+        ? Activity.NEGLIGIBLE
+        : Activity.TRANSFERRING;
+  }
+
+  private long getLowerBaseRate() {
+    return Math.min(settings.baseNetworkRate().bytes(), settings.baseDiskRate().bytes());
   }
 }

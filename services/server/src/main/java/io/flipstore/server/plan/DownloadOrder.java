@@ -16,6 +16,7 @@ final class DownloadOrder {
    *
    * @param deadlineRemainingMillis {@link Long#MAX_VALUE} if no swap waits for the build
    * @param targetRemainingMillis the time in which the download should finish
+   * @param floorRemainingMillis the time in which it should finish although lookups are late
    * @param isUnpublished whether the build is only staged
    */
   record PendingBuild(
@@ -23,10 +24,18 @@ final class DownloadOrder {
       long pendingBytes,
       long deadlineRemainingMillis,
       long targetRemainingMillis,
+      long floorRemainingMillis,
       boolean isUnpublished,
       boolean isUrgent) {
     PendingBuild(BuildKey build, long pendingBytes, long deadlineRemainingMillis) {
-      this(build, pendingBytes, deadlineRemainingMillis, deadlineRemainingMillis / 2, false, false);
+      this(
+          build,
+          pendingBytes,
+          deadlineRemainingMillis,
+          deadlineRemainingMillis / 2,
+          deadlineRemainingMillis,
+          false,
+          false);
     }
 
     boolean isSmall() {

@@ -17,6 +17,7 @@ import java.util.Set;
  * @param urgentBuilds the pending builds that are downloaded at full speed
  * @param deadlineBytesPerSecond the rate, while transfers run, that finishes each swap by half of
  *     its deadline
+ * @param floorBytesPerSecond the rate, while transfers run, that meets each deadline with a margin
  */
 public record TransferPlan(
     Map<BuildKey, BitSet> unassignedPartitions,
@@ -25,4 +26,5 @@ public record TransferPlan(
     boolean hasTurn,
     boolean isScrubPermitted,
     Set<BuildKey> urgentBuilds,
-    long deadlineBytesPerSecond) {}
+    long deadlineBytesPerSecond,
+    long floorBytesPerSecond) {}

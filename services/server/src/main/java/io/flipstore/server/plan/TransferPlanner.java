@@ -16,13 +16,17 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a server's files with the routing. It does no I/O and reads no clock, so the simulation
  * runs it too. Its only state is when it first saw the current turn. Not thread-safe.
  */
 public final class TransferPlanner {
+  /**
+   * Late lookups may use up half of the slack. The rest is the margin, which covers a whole turn.
+   */
+  private static final int FLOOR_SLACK_DIVISOR = 2;
+
   private final TransferTurns turns = new TransferTurns();
 
   /** {@code bytesPerSecond} is the rate that the server can reach during its turns. */
@@ -71,6 +75,9 @@ public final class TransferPlanner {
             .collect(Collectors.toSet()),
         hasTurn
             ? DownloadOrder.computeRate(ordered, PendingBuild::targetRemainingMillis) * groupCount
+            : 0,
+        hasTurn
+            ? DownloadOrder.computeRate(ordered, PendingBuild::floorRemainingMillis) * groupCount
             : 0);
   }
 
@@ -90,6 +97,7 @@ public final class TransferPlanner {
     long missingBytes = missing.stream().mapToLong(build::getPartitionBytes).sum();
     long earliestMillis = Long.MAX_VALUE;
     long targetMillis = Long.MAX_VALUE;
+    long floorMillis = Long.MAX_VALUE;
     boolean isUrgent = view.assignment().lacksReplicaInZone(key, missing);
     for (ServerAssignment.AssignedVersion version : view.assignment().getVersions(key)) {
       Long remainingMillis =
@@ -97,12 +105,15 @@ public final class TransferPlanner {
               .getDeadlineRemainingMillis(key.table(), version.routing().version(), nowNanos);
       if (remainingMillis != null) {
         earliestMillis = Math.min(earliestMillis, remainingMillis);
-        targetMillis =
+        long slackMillis =
+            Objects.requireNonNullElse(
+                view.leases().getSlackMillis(key.table(), version.routing().version()),
+                remainingMillis / 2);
+        targetMillis = Math.min(targetMillis, computeTargetMillis(remainingMillis, slackMillis));
+        floorMillis =
             Math.min(
-                targetMillis,
-                computeTargetMillis(
-                    remainingMillis,
-                    view.leases().getSlackMillis(key.table(), version.routing().version())));
+                floorMillis,
+                computeTargetMillis(remainingMillis, slackMillis / FLOOR_SLACK_DIVISOR));
         isUrgent |= version.routing().fields().getValue(VersionRouting.IS_URGENT);
       }
     }
@@ -111,19 +122,18 @@ public final class TransferPlanner {
         Math.max(0, missingBytes - build.getPartialBytes()),
         earliestMillis,
         targetMillis,
+        floorMillis,
         view.assignment().getVersions(key).stream()
             .noneMatch(version -> version.routing().isPublished()),
         isUrgent);
   }
 
   /**
-   * Returns the time until half of the deadline. After that, it grows with the delay, so the last
-   * bytes of a download do not slow down and a download that is stuck does not hold the rate high.
+   * Returns the time until only {@code slackMillis} remain. After that, it grows with the delay, so
+   * the last bytes of a download do not slow down and a download that is stuck does not hold the
+   * rate high.
    */
-  private static long computeTargetMillis(long remainingMillis, @Nullable Long slackMillis) {
-    if (slackMillis == null) {
-      return remainingMillis / 2;
-    }
+  private static long computeTargetMillis(long remainingMillis, long slackMillis) {
     long targetMillis = remainingMillis - slackMillis;
     return targetMillis > 0 ? targetMillis : Math.min(-targetMillis / 8, remainingMillis / 2);
   }

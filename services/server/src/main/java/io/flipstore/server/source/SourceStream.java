@@ -2,6 +2,7 @@ package io.flipstore.server.source;
 
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.server.config.ServerSettings;
+import io.flipstore.server.pacing.DiskPacer;
 import io.flipstore.server.pacing.RateLimiter;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -16,7 +17,10 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
   private static final int MAX_READ_BYTES = 128 << 10;
 
   /** TLS returns 16 KiB at a time, and each wait for the limiter costs a context switch. */
-  private static final int MIN_ACQUIRED_BYTES = 64 << 10;
+  private static final int MAX_UNACQUIRED_BYTES = DiskPacer.MIN_OPERATION_BYTES;
+
+  /** Keeps a download at a low rate from running far ahead of it. */
+  private static final int MIN_ACQUISITIONS_PER_SECOND = 16;
 
   private static final long MIN_SAMPLE_NANOS = 1_000_000_000;
 
@@ -90,7 +94,10 @@ public final class SourceStream extends FilterInputStream implements ReadableByt
       windowBytes += byteCount;
       byteCounter.accept(byteCount);
       unacquiredBytes += byteCount;
-      if (unacquiredBytes >= MIN_ACQUIRED_BYTES) {
+      if (unacquiredBytes
+          >= Math.min(
+              MAX_UNACQUIRED_BYTES,
+              downloadLimiter.getBytesPerSecond() / MIN_ACQUISITIONS_PER_SECOND)) {
         downloadLimiter.acquireBytes(unacquiredBytes);
         unacquiredBytes = 0;
       }

@@ -7,6 +7,7 @@ import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.pacing.ServerPacer;
 import io.flipstore.server.plan.TransferPlan;
 import io.flipstore.server.plan.TransferPlanner;
 import io.flipstore.server.source.FileSources;
@@ -182,10 +183,17 @@ public final class FileReconciler implements AutoCloseable {
     rereads.scheduleRereads(nowNanos);
     List<Volume> targets = volumes.findTargets();
     downloads.scheduleDownloads(plan, targets, nowNanos);
-    context.pacer().sampleLookups(lookupCount.getAsLong(), System.nanoTime());
     context
         .pacer()
-        .updateRates(plan.deadlineBytesPerSecond(), downloads.hasUrgentDownload(), targets.size());
+        .sampleLookups(lookupCount.getAsLong(), !plan.isScrubPermitted(), System.nanoTime());
+    context
+        .pacer()
+        .updateRates(
+            new ServerPacer.Demand(
+                plan.deadlineBytesPerSecond(),
+                plan.floorBytesPerSecond(),
+                downloads.hasUrgentDownload(),
+                targets.size()));
     deletions.scheduleDeletions(plan.hasTurn(), nowNanos);
     scrubs.scheduleScrub(plan.isScrubPermitted(), nowNanos);
   }

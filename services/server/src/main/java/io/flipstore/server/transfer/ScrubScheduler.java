@@ -41,12 +41,14 @@ final class ScrubScheduler {
   private final Map<OpenPartition, Long> retryNanosByFile = new HashMap<>();
 
   private final ManifestScrub manifests;
+  private final DiskPacer pacer;
   private @Nullable Target current;
 
   ScrubScheduler(TransferContext context, LocalFiles files, TransferPool pool) {
     this.context = context;
     this.files = files;
     this.pool = pool;
+    pacer = new DiskPacer(MIN_BYTES_PER_SECOND, context.volumes().getBudget());
     manifests = new ManifestScrub(context, files);
   }
 
@@ -66,6 +68,12 @@ final class ScrubScheduler {
     if (target == null) {
       return;
     }
+    pacer.setBytesPerSecond(
+        Math.max(
+            1,
+            (long)
+                (computeBytesPerSecond(context.settings(), files.getUsedBytes())
+                    * context.pacer().getMaintenanceFraction())));
     if (!target.isStillHeld()) {
       // Its attempt may be blocked on a hung disk, so the next scrub does not wait for it.
       target.scrub().requestPause();
@@ -107,18 +115,13 @@ final class ScrubScheduler {
   }
 
   private Target createTarget(LocalBuild build, LocalBuild.HeldFile held, boolean isUrgent) {
-    DiskPacer pacer =
-        !isUrgent
-            ? new DiskPacer(
-                computeBytesPerSecond(context.settings(), files.getUsedBytes()),
-                context.volumes().getBudget())
-            : context.volumes().getVolume(held.file()).getPacer();
+    DiskPacer filePacer = isUrgent ? context.volumes().getVolume(held.file()).getPacer() : pacer;
     return new Target(
         build,
         held,
         isUrgent,
         new PartitionScrub(
-            held.file(), build.getPartitionInfo(held.getPartition()), pacer, context));
+            held.file(), build.getPartitionInfo(held.getPartition()), filePacer, context));
   }
 
   private void handleResult(Target target, @Nullable Throwable failure) {

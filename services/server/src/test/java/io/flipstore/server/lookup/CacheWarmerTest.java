@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +91,23 @@ class CacheWarmerTest {
     server.setCatalog(List.of(createVersion(1, 1), second));
 
     assertThat(isWarming(second)).isFalse();
+  }
+
+  @Test
+  void hitsThatAnyDiskAbsorbsAreNotRepeated() throws IOException {
+    ServedVersion live = createVersion(1, 1);
+    ServedVersion next = createVersion(2, 2);
+    KeyHasher hasher = new KeyHasher(next.hashSeed());
+    server.setCatalog(List.of(live, next));
+
+    // Three rounds make 400 hits, so their mean rate stays below the allowance at any speed.
+    for (int round = 0; round < 3; round++) {
+      lookUpHotKeys(live, () -> LockSupport.parkNanos(500_000));
+    }
+
+    assertThat(IntStream.range(0, HOT_KEY_COUNT))
+        .noneMatch(index -> isCachedIfHeld(next, hasher, createKey(index)));
+    assertThat(isWarming(next)).isFalse();
   }
 
   @Test

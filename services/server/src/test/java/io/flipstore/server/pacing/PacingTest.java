@@ -4,27 +4,42 @@ import static io.flipstore.server.pacing.RateLimiter.UNLIMITED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.flipstore.runtime.Configuration;
 import io.flipstore.server.config.ServerSettings;
 import io.flipstore.server.lookup.disk.LatencyHistogram;
+import io.flipstore.server.pacing.ServerPacer.Demand;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacingTest {
   private static final long NETWORK_RATE = ServerSettings.DEFAULTS.baseNetworkRate().bytes();
   private static final long DISK_RATE = ServerSettings.DEFAULTS.baseDiskRate().bytes();
 
+  private static final long SAMPLE_MILLIS = 250;
+  private static final Demand NO_DEMAND = new Demand(0, 0, false, 1);
+
   private final LatencyHistogram reads = new LatencyHistogram();
-  private LatencyBackoff backoff = new LatencyBackoff(reads, null);
   private ServerPacer pacer;
   private DiskPacer disk;
+  private Demand demand = NO_DEMAND;
+  private boolean isOtherGroupsTurn;
+  private boolean hasTransfer;
+  private long lookupCount;
+  private long nowNanos;
 
+  /** Creates a server whose lookups have had a delay of 0.2 ms. */
   private void createBusyServer(String... overrides) {
     ServerSettings settings =
         Configuration.createEmpty()
@@ -33,26 +48,37 @@ class PacingTest {
     pacer = new ServerPacer(settings);
     disk = new DiskPacer(UNLIMITED, new RateLimiter(settings.computeMaxBytesPerSecond()));
     pacer.addDisk(disk, reads);
-    pacer.sampleLookups(1000, System.nanoTime());
+    nowNanos = System.nanoTime();
+    runServer(10, false, 100, 100);
   }
 
   /** Returns the rates of the network and of the disk. */
-  private List<Long> updateRates(long deadlineRate, boolean isUrgent, int diskCount) {
-    pacer.updateRates(deadlineRate, isUrgent, diskCount);
+  private List<Long> getRates() {
     return List.of(pacer.getDownloadLimiter().getBytesPerSecond(), disk.getBytesPerSecond());
   }
 
-  private void recordReads(int readCount, long latencyMicros) {
-    IntStream.range(0, readCount).forEach(_ -> reads.recordLatency(latencyMicros * 1000));
+  private static void recordLatencies(LatencyHistogram histogram, int count, long micros) {
+    IntStream.range(0, count).forEach(_ -> histogram.recordLatency(micros * 1000));
   }
 
-  private double runBackoff(int seconds, boolean hasTransfer, long latencyMicros) {
-    double fraction = 0;
-    for (int sample = 0; sample < seconds * 4; sample++) {
-      recordReads(100, latencyMicros);
-      fraction = backoff.updateFraction(hasTransfer, 0.25);
+  private List<Long> runServer(int seconds, boolean transfers, long loopMicros, long readMicros) {
+    hasTransfer = transfers;
+    for (int sample = 0; sample < seconds * 1000L / SAMPLE_MILLIS; sample++) {
+      recordLatencies(pacer.loopDelays, 20, loopMicros);
+      recordLatencies(reads, 100, readMicros);
+      finishSample(100);
     }
-    return fraction;
+    return getRates();
+  }
+
+  private void finishSample(int addedLookupCount) {
+    lookupCount += addedLookupCount;
+    nowNanos += MILLISECONDS.toNanos(SAMPLE_MILLIS);
+    if (hasTransfer) {
+      disk.markTransfer();
+    }
+    pacer.sampleLookups(lookupCount, isOtherGroupsTurn, nowNanos);
+    pacer.updateRates(demand);
   }
 
   @Test
@@ -68,44 +94,81 @@ class PacingTest {
   }
 
   @Test
-  void eachRateIsTheLargerOfItsBaseRateAndTheDeadlineRate() {
+  void transferStartsSlowlyAndReachesTheBaseRates() {
     createBusyServer();
-    assertThat(updateRates(1_000_000, false, 1)).containsExactly(NETWORK_RATE, DISK_RATE);
-    assertThat(updateRates(150_000_000, false, 1)).containsExactly(150_000_000L, DISK_RATE);
-    assertThat(updateRates(780_000_000, false, 2)).containsExactly(780_000_000L, 390_000_000L);
+    assertThat(getRates()).containsExactly(NETWORK_RATE / 4, DISK_RATE / 4);
+    assertThat(pacer.getSustainedBytesPerSecond()).isEqualTo(NETWORK_RATE);
+    assertThat(runServer(4, true, 100, 100)).containsExactly(NETWORK_RATE, DISK_RATE);
+    assertThat(runServer(600, true, 100, 100)).containsExactly(NETWORK_RATE, DISK_RATE);
+  }
+
+  @Test
+  void eachRateIsTheLargerOfItsBaseRateAndTheTargetRate() {
+    createBusyServer();
+    demand = new Demand(150_000_000, 1_000_000, false, 1);
+    assertThat(runServer(10, true, 100, 100)).containsExactly(150_000_000L, DISK_RATE);
+    demand = new Demand(780_000_000, 1_000_000, false, 2);
+    assertThat(runServer(10, true, 100, 100)).containsExactly(780_000_000L, 390_000_000L);
   }
 
   @Test
   void urgentDownloadAndIdleServerRunAtFullSpeed() {
     createBusyServer();
-    assertThat(updateRates(0, true, 1)).containsOnly(UNLIMITED);
-    long laterNanos = System.nanoTime() + SECONDS.toNanos(2);
-    pacer.sampleLookups(1001, laterNanos);
-    assertThat(updateRates(0, false, 1)).containsOnly(UNLIMITED);
-    pacer.sampleLookups(1100, laterNanos + 1);
-    assertThat(updateRates(0, false, 1)).containsExactly(NETWORK_RATE, DISK_RATE);
+    pacer.updateRates(new Demand(0, 0, true, 1));
+    assertThat(getRates()).containsOnly(UNLIMITED);
+    IntStream.range(0, 8).forEach(_ -> finishSample(1));
+    assertThat(getRates()).containsOnly(UNLIMITED);
+    finishSample(100);
+    assertThat(getRates()).containsExactly(NETWORK_RATE / 4, DISK_RATE / 4);
   }
 
   @Test
   void deadlineRaisesTheRateAndTheOperationSizeUpToTheServerBudget() {
     createBusyServer("server.transfer_rate=2GB");
-    updateRates(0, false, 1);
     assertThat(disk.getOperationBytes()).isEqualTo(DiskPacer.MIN_OPERATION_BYTES);
-    assertThat(updateRates(9_000_000_000L, false, 1)).endsWith(2_000_000_000L);
+    pacer.updateRates(new Demand(0, 9_000_000_000L, false, 1));
+    assertThat(getRates()).endsWith(2_000_000_000L);
     assertThat(disk.getOperationBytes()).isGreaterThan(DiskPacer.MIN_OPERATION_BYTES);
   }
 
-  @Test
-  void slowLookupsLowerOnlyAdaptivePacingAndNeverBelowTheDeadlineRate() throws IOException {
-    assertThat(measureRatesAfterSlowReads("fixed")).containsExactly(UNLIMITED, 160_000_000L);
-    assertThat(measureRatesAfterSlowReads("adaptive")).containsOnly(90_000_000L);
+  @ParameterizedTest
+  @CsvSource({"5000, 100", "100, 5000", "600, 600"})
+  void lateLookupsLowerTheRatesToTheFloorUntilTheyRecover(long loopMicros, long readMicros) {
+    createBusyServer();
+    demand = new Demand(90_000_000, 40_000_000, false, 1);
+    runServer(10, true, 100, 100);
+
+    assertThat(runServer(600, true, loopMicros, readMicros)).containsOnly(40_000_000L);
+    assertThat(pacer.getMaintenanceFraction()).isEqualTo(0.25);
+    assertThat(pacer.getUploadLimiter().getBytesPerSecond()).isEqualTo(40_000_000);
+
+    assertThat(runServer(7, true, 100, 100)).containsExactly(NETWORK_RATE, DISK_RATE);
+    assertThat(pacer.getMaintenanceFraction()).isEqualTo(1);
+    assertThat(pacer.getSustainedBytesPerSecond()).isLessThan(NETWORK_RATE / 2);
   }
 
-  private List<Long> measureRatesAfterSlowReads(String pacing) throws IOException {
-    createBusyServer("server.pacing=" + pacing);
-    disk.runOperation(0, () -> recordReads(1000, 9000));
-    pacer.sampleLookups(2000, System.nanoTime() + SECONDS.toNanos(5));
-    return updateRates(90_000_000, false, 1);
+  @Test
+  void rateFallsToAQuarterWithinOneSecond() {
+    createBusyServer();
+    runServer(10, true, 100, 100);
+    assertThat(runServer(1, true, 5000, 100).getFirst()).isLessThan(NETWORK_RATE / 4);
+  }
+
+  /** The target rate grows without bound as half of the deadline approaches. */
+  @Test
+  void missedTargetDoesNotRaiseTheRateOfALateServer() {
+    createBusyServer();
+    demand = new Demand(90_000_000, 40_000_000, false, 1);
+    runServer(10, true, 5000, 100);
+    demand = new Demand(90_000_000_000L, 40_000_000, false, 1);
+    assertThat(runServer(10, true, 5000, 100)).containsOnly(40_000_000L);
+  }
+
+  @Test
+  void fixedPacingIgnoresLateLookups() {
+    createBusyServer("server.pacing=fixed");
+    assertThat(runServer(10, true, 9000, 9000)).containsExactly(UNLIMITED, 160_000_000L);
+    assertThat(pacer.getMaintenanceFraction()).isEqualTo(1);
   }
 
   @Test
@@ -117,41 +180,77 @@ class PacingTest {
   }
 
   @Test
-  void baselineDoesNotRiseDuringLongTransferAndTheRateRecovers() {
-    runBackoff(5, false, 100);
-    assertThat(runBackoff(600, true, 100)).isEqualTo(1);
-    assertThat(runBackoff(1, true, 5000)).isLessThan(0.51);
-    assertThat(runBackoff(600, true, 5000)).isEqualTo(LatencyBackoff.MIN_FRACTION);
-    assertThat(runBackoff(3, true, 100)).isEqualTo(1);
-  }
-
-  @Test
-  void rateHalvesWithinOneSecondAndRecoversWithNewBaseline() {
-    runBackoff(5, false, 100);
-    assertThat(runBackoff(1, true, 5000)).isLessThan(0.51);
-    assertThat(runBackoff(10, true, 5000)).isEqualTo(LatencyBackoff.MIN_FRACTION);
-
-    runBackoff(2, false, 5000);
-    assertThat(runBackoff(600, true, 5000)).isEqualTo(1);
-  }
-
-  @Test
   void slownessWithAnotherCauseDoesNotLowerTheRate() {
-    runBackoff(1, false, 9000);
-    assertThat(runBackoff(10, true, 9000)).isEqualTo(1);
+    createBusyServer();
+    runServer(30, false, 4500, 4500);
+    assertThat(runServer(10, true, 4500, 4500)).containsExactly(NETWORK_RATE, DISK_RATE);
+  }
+
+  @Test
+  void slownessThatPersistsAtTheMinimumRateDoesNotHoldTheRateThere() {
+    createBusyServer();
+    runServer(10, true, 100, 100);
+    assertThat(runServer(3, true, 9000, 100).getFirst()).isEqualTo(NETWORK_RATE / 16);
+    assertThat(pacer.getUploadLimiter().getBytesPerSecond()).isEqualTo(NETWORK_RATE / 4);
+    assertThat(measureMeanRate(_ -> 9000)).isGreaterThan(NETWORK_RATE / 4.0);
+  }
+
+  @Test
+  void burstOfDelayDoesNotRaiseTheTargetForTheRestOfTheTransfer() {
+    createBusyServer();
+    runServer(15, true, 50_000, 100);
+    runServer(300, true, 100, 100);
+    assertThat(measureMeanRate(rate -> rate > NETWORK_RATE / 2 ? 3000 : 100))
+        .isLessThan(NETWORK_RATE / 2.0);
+  }
+
+  /**
+   * Returns the network's mean rate over five minutes, in which the loops' delay follows that rate.
+   */
+  private double measureMeanRate(LongUnaryOperator loopMicros) {
+    return IntStream.range(0, 300)
+        .mapToLong(
+            _ -> runServer(1, true, loopMicros.applyAsLong(getRates().getFirst()), 100).getFirst())
+        .average()
+        .orElseThrow();
+  }
+
+  @Test
+  void turnOfAnotherGroupDoesNotRaiseTheBaseline() {
+    createBusyServer();
+    isOtherGroupsTurn = true;
+    runServer(60, false, 5000, 100);
+    isOtherGroupsTurn = false;
+    demand = new Demand(90_000_000, 40_000_000, false, 1);
+    pacer.updateRates(demand);
+    assertThat(runServer(20, true, 5000, 100)).containsOnly(40_000_000L);
   }
 
   @Test
   void configuredTargetReplacesTheBaseline() {
-    backoff = new LatencyBackoff(reads, Duration.ofMillis(2));
-    runBackoff(1, false, 9000);
-    assertThat(runBackoff(10, true, 9000)).isEqualTo(LatencyBackoff.MIN_FRACTION);
+    createBusyServer("server.read_latency_target=2ms");
+    runServer(30, false, 100, 9000);
+    assertThat(runServer(60, true, 100, 9000).getFirst()).isEqualTo(NETWORK_RATE / 16);
   }
 
   @Test
-  void backoffIgnoresSmallSamples() {
-    recordReads(5, 100_000);
-    assertThat(backoff.updateFraction(true, 0.25)).isEqualTo(1);
+  void smallSamplesAreIgnored() {
+    LatencySampler sampler = new LatencySampler(reads);
+    recordLatencies(reads, 5, 100_000);
+    assertThat(sampler.samplePercentileNanos(System.nanoTime())).isZero();
+  }
+
+  @Test
+  void probeMeasuresTheBacklogOfALoop() {
+    LatencyHistogram delays = new LatencyHistogram();
+    LatencySampler sampler = new LatencySampler(delays);
+    Executor loop = CompletableFuture.delayedExecutor(50, MILLISECONDS);
+    try (var _ = new LoopDelayProbe(List.of(loop), delays, () -> true)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> sampler.samplePercentileNanos(System.nanoTime()) >= MILLISECONDS.toNanos(50));
+    }
   }
 
   /**
@@ -159,17 +258,22 @@ class PacingTest {
    */
   @Test
   void stallsOfTheMachineLeaveMostOfTheRate() {
+    createBusyServer();
     Random random = new Random(1);
     double fractionSum = 0;
-    for (int sample = -8; sample < 240; sample++) {
-      for (int millis = 0; millis < 250; millis += 2) {
+    for (int sample = -40; sample < 240; sample++) {
+      for (int millis = 0; millis < SAMPLE_MILLIS; millis += 2) {
         int stalledIntervals = random.nextInt(10) == 0 ? (int) (4.5 * random.nextExponential()) : 0;
-        recordReads(50, 300);
-        IntStream.rangeClosed(1, stalledIntervals).forEach(index -> recordReads(50, 2000L * index));
+        for (int index = 0; index <= stalledIntervals; index++) {
+          long micros = index == 0 ? 300 : 2000L * index;
+          recordLatencies(reads, 50, micros);
+          recordLatencies(pacer.loopDelays, random.nextInt(8) == 0 ? 1 : 0, micros);
+        }
         millis += 2 * stalledIntervals;
       }
-      double fraction = backoff.updateFraction(sample >= 0, 0.25);
-      fractionSum += sample >= 0 ? fraction : 0;
+      hasTransfer = sample >= 0;
+      finishSample(100);
+      fractionSum += hasTransfer ? (double) getRates().getFirst() / NETWORK_RATE : 0;
     }
     assertThat(fractionSum / 240).isGreaterThan(0.8);
   }

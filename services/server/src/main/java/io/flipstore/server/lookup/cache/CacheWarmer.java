@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -24,6 +25,8 @@ import java.util.stream.Collectors;
  *
  * <p>The repeated lookups need the same disk reads as a flip would add, and end with the flip. So
  * once the warmer keeps up with them, the disk is known to carry the flip.
+ *
+ * <p>Warming starts only if the hits that flips would turn into reads exceed what any disk absorbs.
  *
  * <p>It also marks the entries of files that are no longer served as the first to evict.
  * Thread-safe.
@@ -44,6 +47,8 @@ public final class CacheWarmer implements AutoCloseable {
   /** By the traffic of the older version. */
   private final Map<VersionTraffic, HitMirror> mirrors = new ConcurrentHashMap<>();
 
+  private volatile DoubleSupplier rateFraction = () -> 1;
+
   // Confined to the loop's thread.
   private final WarmingRate rate = new WarmingRate();
   private Catalog checkedCatalog;
@@ -62,6 +67,11 @@ public final class CacheWarmer implements AutoCloseable {
     loader = new KeyLoader(cache, catalog, usesIoUring);
     checkedCatalog = catalog.get();
     loop.start();
+  }
+
+  /** Limits warming to the {@code fraction} of its rate that the server's pacer allows. */
+  public void setRateFraction(DoubleSupplier fraction) {
+    rateFraction = fraction;
   }
 
   /** Returns whether a flip to {@code version} needs more reads than the disk is known to carry. */
@@ -115,8 +125,14 @@ public final class CacheWarmer implements AutoCloseable {
         samples.put(mirror, mirror.takeSample(successor, startNanos));
       }
     });
+    double hitsPerSecond = 0;
     for (VersionTraffic source : successors.keySet()) {
-      mirrors.computeIfAbsent(source, _ -> new HitMirror(source, startNanos));
+      hitsPerSecond += source.cacheHits.measureEventsPerSecond();
+    }
+    if (hitsPerSecond > WarmingRate.MIN_READS_PER_SECOND) {
+      for (VersionTraffic source : successors.keySet()) {
+        mirrors.computeIfAbsent(source, _ -> new HitMirror(source, startNanos));
+      }
     }
     loadSamples(new ArrayList<>(samples.values()));
     samples.forEach(HitMirror::recordResult);
@@ -141,7 +157,9 @@ public final class CacheWarmer implements AutoCloseable {
     // A busy table must not use up the reads of the others.
     samples.sort(Comparator.comparingInt(sample -> sample.keys.size()));
     if (!samples.isEmpty()) {
-      loader.loadBatches(samples, rate.getReadsPerSecond(), ROUND_INTERVAL);
+      double readsPerSecond = rate.getReadsPerSecond() * rateFraction.getAsDouble();
+      loader.loadBatches(
+          samples, Math.max(readsPerSecond, WarmingRate.MIN_READS_PER_SECOND), ROUND_INTERVAL);
     }
   }
 

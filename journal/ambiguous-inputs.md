@@ -58,3 +58,25 @@ constant column is often correct.
 would not help a first build, and refusing all fractional keys would refuse release numbers. Keys now have the form `integer_as_float`, and a publish is refused if
 it occurs among mostly whole numbers with no true fraction. A table whose keys are really `1.0` and `2.0` needs `--force` once. Converted values are still detected only
 by comparison, because a column of whole floating-point values is ordinary.
+
+## Recording the input files
+
+0.4.0 served a deleted key if a smaller export overwrote a larger one within an hour. A stale part and the part of a writer that finished early have the same name and time, so
+no threshold separates them. A build now stores the files that it read, and the next build refuses a directory with both rewritten and unchanged files.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where | The manifest: every server and coordinator reads it, and 100,000 paths are megabytes | `inputs.jsonl.gz` among the build's objects. 0.4.0 ignores it, and deletes it with the build |
+| When | After the partitions: a builder whose build had been cleaned up in a pause left the list behind (`PausedBuilderTest`), and a denied write would show after hours | First. It counts only with a manifest, so a refused or killed build changes nothing for its retry |
+| Which build | The live one: after an unpublished build, the stale part differs from the live build's too, and looks rewritten. The newest one: exports that alternate between two directories are never compared | For each directory, the newest of eight builds that read two of its files |
+| What is a rewrite | A new ETag: a smaller export whose first part has the same rows looks unchanged | A new time, size or ETag |
+| Named files | Exempting them, as the rules from times did: a shell expands `export/*.csv` to named files | Compared like any others |
+| A deliberate edit of one file | `--force`: it would also skip the checks at publish. `--expect-rows`: a rerun that failed midway can have the right count | `--allow-partial-rewrite` |
+
+The record made three guesses redundant: the names of hours, which took 74 lines to exempt a rewritten `2027-01-08_00.csv`; parts that are newer than `_SUCCESS`; and the hour within which
+a counted series had to be written. Four patterns for the position of a part number became "any number in the name", and the exemption of a later Redshift manifest went too.
+
+The rule that the highest parts must not be an hour older than the others stays, for files that no build has read. Without it, a first build would accept what 0.4.0 refused, and so would a
+build after a day whose export was never built. It still refuses a slow first writer, and now also a first build of hourly files whose first hour was rewritten last. Both need the option.
+
+Still undetected: a recent stale part that no finished build has read, and a stale `name=value` directory, which looks like one that a job had no need to rewrite. `--expect-rows` finds both.

@@ -67,15 +67,14 @@ public final class TableBuilder {
               buildId,
               /* isIdRandom= */ settings.buildId() == null,
               () -> {
-                Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-                history.recordFiles(buildId, startTime, files);
-                return base.addToManifest(runBuild(context, source, startTime));
+                history.recordFiles(buildId, Instant.now(), files);
+                return base.addToManifest(runBuild(context, source));
               });
     }
   }
 
-  private Manifest runBuild(BuildContext context, RecordSource source, Instant startTime)
-      throws IOException {
+  private Manifest runBuild(BuildContext context, RecordSource source) throws IOException {
+    Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     try (BucketSet buckets = new BucketSet(HashRange.ALL, BUCKET_INDEX_BITS, context.directory());
         PartitionUploader uploader =
             new PartitionUploader(store, Math.max(MIN_UPLOAD_COUNT, settings.getWorkerCount()))) {

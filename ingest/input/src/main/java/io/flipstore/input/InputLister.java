@@ -145,7 +145,7 @@ final class InputLister implements AutoCloseable {
     }
     ancestorChecks.checkAncestors(input, "/" + key, checks.getDataTime());
     retainDataFiles(input, files);
-    checks.checkEntries(files.keySet());
+    checks.checkEntries();
     if (isPartPrefix && !files.isEmpty()) {
       checkSiblings(input, bucket, key, files.keySet(), ancestorChecks);
     } else if (!files.isEmpty()) {
@@ -258,7 +258,7 @@ final class InputLister implements AutoCloseable {
       Path root = Path.of(input);
       addLocalFiles(root, root, checks, files);
       retainDataFiles(input, files);
-      checks.checkEntries(files.keySet());
+      checks.checkEntries();
       localAncestorChecks.checkAncestors(input, root.toRealPath().toString(), checks.getDataTime());
       if (Files.isDirectory(root)) {
         localAncestorChecks.checkManifests(

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.PartitionPath;
+import io.flipstore.input.history.InputHistory;
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.protocol.BuildId;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +41,8 @@ class WholeExportTest {
 
   @TempDir Path directory;
   private final Map<String, Instant> timesByKey = new HashMap<>();
+  private final BlobStore buildStore = new InMemoryBlobStore();
+  private final InputHistory history = new InputHistory(buildStore, "users");
   private final BlobStore store =
       new InMemoryBlobStore() {
         @Override
@@ -106,19 +113,21 @@ class WholeExportTest {
 
   @Test
   void countedPartsOfTwoRunsDoNotExcuseUncommittedOutput() throws IOException {
-    createFiles(yesterday, "a/users-00000-of-00002");
+    createFiles(yesterday, "a/users-00000-of-00002", "a/users-00001-of-00002");
+    recordBuild("a");
     createFiles(today, "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
 
-    assertPrefixRefused("a/users-", "failed or is still running");
+    assertPrefixRefused("a/users-", "earlier export");
   }
 
   @Test
-  @ExpectedToFail("Parts that are under an hour apart count as one run")
   void refusesCountedPartsOfTwoRunsWithinAnHour() throws IOException {
-    createFiles(today.minus(Duration.ofMinutes(40)), "a/users-00000-of-00002");
+    createFiles(
+        today.minus(Duration.ofMinutes(40)), "a/users-00000-of-00002", "a/users-00001-of-00002");
+    recordBuild("a");
     createFiles(today, "a/users-00001-of-00002", "a/.temp-beam-1/0a1b");
 
-    assertPrefixRefused("a/users-", "failed or is still running");
+    assertPrefixRefused("a/users-", "Unchanged: users-00000-of-00002");
   }
 
   @Test
@@ -231,17 +240,10 @@ class WholeExportTest {
   }
 
   @Test
-  void manifestDecidesWhetherOlderPartsAreStale() throws IOException {
-    createFiles(yesterday, "a/venue_0001_part_00");
-    createFiles(today, "a/venue_0000_part_00");
-    createManifest(yesterday, "a/venue_manifest", "venue_0000_part_00", "venue_0001_part_00");
-    assertRefused("a", "and all later parts");
-
+  void manifestRefusesPartThatItOmits() throws IOException {
+    createFiles(today, "a/venue_0000_part_00", "a/venue_0001_part_00");
     createManifest(today, "a/venue_manifest", "venue_0000_part_00");
     assertRefused("a", "manifest does not list venue_0001_part_00");
-
-    createFiles(today, "a/venue_manifest");
-    assertRefused("a", "and all later parts");
 
     createManifest(today, "a/venue_manifest", "venue_0000_part_00", "venue_0001_part_00");
     assertFileCount("a", 2);
@@ -273,14 +275,25 @@ class WholeExportTest {
   }
 
   @Test
-  void refusesPartlyOverwrittenExportUntilMarkerIsUpdated() throws IOException {
-    createFiles(yesterday, "a/part-00001.csv", "a/_SUCCESS", "b/part-00000.csv", "b/_SUCCESS");
-    createFiles(today, "a/part-00000.csv", "a/part-00002.csv", "b/part-00001.csv");
+  void refusesPartlyOverwrittenExportButNotAppendedPart() throws IOException {
+    createFiles(
+        yesterday, "a/part-00000.csv", "a/part-00001.csv", "a/part-00002.csv", "a/_SUCCESS");
+    recordBuild("a");
+    createFiles(today, "a/part-00003.csv");
+    assertFileCount("a", 4);
 
-    assertRefused("a", "part-00001.csv may be left from an earlier export");
-    assertFileCount("b", 2);
-    createFiles(today, "a/_SUCCESS");
-    assertFileCount("a", 3);
+    createFiles(today, "a/part-00000.csv", "a/part-00002.csv");
+    assertRefused("a", "Unchanged: part-00001.csv");
+  }
+
+  @Test
+  void acceptsOldPartsThatAnEarlierBuildHasAccepted() throws IOException {
+    createFiles(yesterday, "a/data_1.csv");
+    createFiles(today, "a/data_0.csv");
+    assertRefused("a", "--allow-partial-rewrite");
+
+    recordBuild("a");
+    assertFileCount("a", 2);
   }
 
   @ParameterizedTest
@@ -339,29 +352,6 @@ class WholeExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "2027-01-08_%02d.csv",
-        "log_20270108_%02d00.csv",
-        "20270108-%02d0000",
-        "20270108T%02d.csv",
-        "2027-01-08_h%02d.csv",
-        "08Jan2027_%02d.csv",
-        "1-8-2027 %02d.csv",
-        "08.01.27_%02d.csv",
-        "2027-01-08_events_hour=%02d.csv",
-        "2027-01-08T00:%d0.csv",
-        "hour_%02d.csv",
-        "hour%d.csv"
-      })
-  void acceptsRewrittenFirstHourOfDay(String nameFormat) throws IOException {
-    createFiles(today, "a/" + nameFormat.formatted(0));
-    createFiles(yesterday, "a/" + nameFormat.formatted(1));
-
-    assertFileCount("a", 2);
-  }
-
-  @ParameterizedTest
   @CsvSource({"0, 100", "0, 50000", "000000, 500000", "0000, 0075"})
   void refusesStalePartWithRowOffsetAfterDate(String first, String second) throws IOException {
     createFiles(today, "a/users_20270108_" + first + ".csv");
@@ -371,30 +361,11 @@ class WholeExportTest {
   }
 
   @Test
-  void refusesStalePartAfterDateWhoseNumberIsNoHour() throws IOException {
-    for (int number = 0; number <= 24; number++) {
-      createFiles(number < 2 ? today : yesterday, "a/users_20270108_%02d.csv".formatted(number));
-    }
-
-    assertRefused("a", "users_20270108_02.csv and all later parts");
-  }
-
-  @Test
-  @ExpectedToFail("Hourly files whose first hour was rewritten have the same names and times")
   void refusesStalePartWithTwoDigitsAfterDate() throws IOException {
     createFiles(today, "a/users_20270108_00.csv");
     createFiles(yesterday, "a/users_20270108_01.csv");
 
     assertRefused("a", "earlier export");
-  }
-
-  @Test
-  @ExpectedToFail("An export over a larger one leaves the same names and times, and is refused")
-  void acceptsRewrittenFirstHourWithoutLeadingZero() throws IOException {
-    createFiles(today, "a/2027-01-08-0.csv");
-    createFiles(yesterday, "a/2027-01-08-1.csv");
-
-    assertFileCount("a", 2);
   }
 
   @Test
@@ -527,17 +498,26 @@ class WholeExportTest {
   }
 
   @Test
-  @ExpectedToFail("A job that appends the last part leaves the same files")
   void refusesFailedRerunThatReplacedOnlyItsLastPart() throws IOException {
-    createFiles(yesterday, "a/part-00000", "a/_SUCCESS");
+    createFiles(yesterday, "a/part-00000", "a/part-00001", "a/_SUCCESS");
+    recordBuild("a");
     createFiles(today, "a/part-00001");
 
     assertRefused("a", "earlier export");
   }
 
   @Test
-  @ExpectedToFail("A writer of the same export that finishes early leaves the same files")
   void refusesStalePartThatIsLessThanAnHourOld() throws IOException {
+    createFiles(today.minusSeconds(1), "a/data_0.csv", "a/data_1.csv");
+    recordBuild("a");
+    createFiles(today, "a/data_0.csv");
+
+    assertRefused("a", "Unchanged: data_1.csv");
+  }
+
+  @Test
+  @ExpectedToFail("A writer of the same export that finishes early leaves the same files")
+  void refusesRecentStalePartThatNoBuildHasRead() throws IOException {
     createFiles(today.minus(Duration.ofMinutes(30)), "a/data_1.csv");
     createFiles(today, "a/data_0.csv");
 
@@ -635,7 +615,28 @@ class WholeExportTest {
   }
 
   private Map<InputFile, String> listFiles(String input) throws IOException {
-    return new InputLister(List.of(input), bucket -> store).listFiles();
+    Map<InputFile, String> files = new InputLister(List.of(input), bucket -> store).listFiles();
+    history.checkFiles(describeFiles(files.keySet()));
+    return files;
+  }
+
+  private static List<ListedFile> describeFiles(Set<InputFile> files) throws IOException {
+    List<ListedFile> listedFiles = new ArrayList<>();
+    for (InputFile file : files) {
+      listedFiles.add(file.describeFile().orElseThrow());
+    }
+    return listedFiles;
+  }
+
+  /** Records one finished build of {@code input} on the disk and in the bucket. */
+  private void recordBuild(String input) throws IOException {
+    List<String> inputs = List.of(directory + "/" + input, "s3://bucket/" + input);
+    BuildId buildId = BuildId.createRandom();
+    history.recordFiles(
+        buildId,
+        today,
+        describeFiles(new InputLister(inputs, bucket -> store).listFiles().keySet()));
+    buildStore.put(BucketLayout.getManifestKey("users", buildId), new byte[0]);
   }
 
   private Map<InputFile, String> listInputs(String root, String paths) throws IOException {

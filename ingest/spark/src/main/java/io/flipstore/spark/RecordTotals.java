@@ -31,6 +31,10 @@ final class RecordTotals implements Serializable {
     keyHashSum += other.keyHashSum;
   }
 
+  long getRecordCount() {
+    return recordCount;
+  }
+
   long getRawBytes() {
     return rawBytes;
   }

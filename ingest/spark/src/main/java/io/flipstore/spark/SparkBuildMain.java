@@ -72,6 +72,12 @@ public final class SparkBuildMain implements Callable<Integer> {
   @Option(names = "--base", paramLabel = "BUILD", description = "As for 'flipstore build'.")
   private Optional<String> base;
 
+  @Option(names = "--expect-rows", paramLabel = "COUNT", description = "As for 'flipstore build'.")
+  private Optional<Long> expectedRowCount;
+
+  @Option(names = "--allow-partial-rewrite", description = "As for 'flipstore build'.")
+  private boolean allowsPartialRewrite;
+
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new SparkBuildMain()).setExpandAtFiles(false);
     commandLine.setExecutionExceptionHandler((error, command, parseResult) -> {
@@ -100,6 +106,10 @@ public final class SparkBuildMain implements Callable<Integer> {
     valueColumns.forEach(builder::valueColumn);
     partitionCount.ifPresent(builder::partitionCount);
     base.ifPresent(builder::base);
+    expectedRowCount.ifPresent(builder::expectRows);
+    if (allowsPartialRewrite) {
+      builder.allowPartialRewrite();
+    }
     try (SparkSession session =
         SparkSession.builder().appName("flipstore build " + table).getOrCreate()) {
       System.out.println(

@@ -7,6 +7,7 @@ import io.flipstore.input.StreamedFile;
 import io.flipstore.input.StreamedInput;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.directory.PartitionTypes;
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
@@ -135,6 +136,14 @@ final class SparkInput {
             textOptions.getDirectoryNullTexts(),
             liveManifest);
     return new Selected(input.getSelection(), TextRecords.distributeFiles(session, input));
+  }
+
+  List<ListedFile> describeFiles() {
+    return listing.getRelativePaths().keySet().stream()
+        .map(file ->
+            new ListedFile(
+                file.getPath().toString(), file.sizeBytes(), file.modificationMillis(), null))
+        .toList();
   }
 
   /** Fails if a file was added, removed or modified since the listing. */

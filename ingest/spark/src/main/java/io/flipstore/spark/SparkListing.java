@@ -245,7 +245,7 @@ final class SparkListing {
               files.keySet(),
               file -> fileSystem.open(requireNonNull(files.get(file)).getPath()));
       if (!isStreamingOutput) {
-        checks.checkEntries(dataPaths);
+        checks.checkEntries();
       }
       if (match.isDirectory()) {
         ancestorChecks.checkManifests(input, path.toUri().getPath(), dataPaths, dataPaths);
@@ -354,7 +354,7 @@ final class SparkListing {
               selectedNames,
               name -> fileSystem.open(new Path(directory.getKey(), name)));
       checks.checkCommittedFiles(selectedNames, selection.manifestNames());
-      checks.checkSelectedParts(selectedNames, selection.manifestNames());
+      checks.checkSelectedParts(selectedNames);
       selectedNames.removeAll(selection.dataNames());
       selectedNames.forEach(name -> metadataFiles.add(new Path(directory.getKey(), name)));
     }

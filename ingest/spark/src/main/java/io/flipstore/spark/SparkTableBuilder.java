@@ -4,6 +4,9 @@ import io.flipstore.format.DuplicateReport;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionCounts;
 import io.flipstore.input.InputException;
+import io.flipstore.input.InputExpectations;
+import io.flipstore.input.history.InputHistory;
+import io.flipstore.input.history.ListedFile;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.objectstore.BaseBuild;
@@ -40,6 +43,7 @@ public final class SparkTableBuilder {
   private @Nullable Long hashSeed;
   private @Nullable BuildId buildId;
   private String baseSelector = BaseBuild.LIVE;
+  private InputExpectations expectations = InputExpectations.DEFAULTS;
 
   /** Reads the {@code blob_store} section of a configuration file on the driver. */
   public SparkTableBuilder(String configurationFile) throws IOException {
@@ -81,6 +85,17 @@ public final class SparkTableBuilder {
   public SparkTableBuilder buildId(String id) {
     buildId = BuildId.parse(id);
     return this;
+  }
+
+  /** Fails the build unless the input has exactly {@code count} rows, including repeated ones. */
+  public SparkTableBuilder expectRows(long count) {
+    expectations = new InputExpectations(count, expectations.allowsPartialRewrite());
+    return this;
+  }
+
+  /** Applies only to {@link #buildFromPaths}, because the files of a DataFrame are not checked. */
+  void allowPartialRewrite() {
+    expectations = new InputExpectations(expectations.rowCount(), true);
   }
 
   /**
@@ -126,6 +141,11 @@ public final class SparkTableBuilder {
       throws IOException {
     BuildId id = Objects.requireNonNullElseGet(buildId, BuildId::createRandom);
     try (BlobStore store = connector.openStore()) {
+      List<ListedFile> files = input == null ? List.of() : input.describeFiles();
+      InputHistory history = new InputHistory(store, table);
+      if (!expectations.allowsPartialRewrite()) {
+        history.checkFiles(files);
+      }
       BuildRepository repository = new BuildRepository(store);
       BaseBuild base = BaseBuild.findBase(repository, table, id, baseSelector, hashSeed);
       BuildTarget target = new BuildTarget(connector, table, id.value(), base.getHashSeed());
@@ -134,6 +154,7 @@ public final class SparkTableBuilder {
           id,
           /* isIdRandom= */ buildId == null,
           () -> {
+            history.recordFiles(id, Instant.now(), files);
             Manifest manifest = uploadPartitions(records, selection, target, base);
             if (input != null) {
               input.checkUnchanged();
@@ -156,6 +177,7 @@ public final class SparkTableBuilder {
     Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     SparkRecords.Summary summary = rows.validateRows(target.hashSeed());
     RecordTotals expectedTotals = summary.totals();
+    expectations.checkRowCount(expectedTotals.getRecordCount());
     int count =
         Objects.requireNonNullElse(
             partitionCount, base.choosePartitionCount(expectedTotals.getRawBytes()));

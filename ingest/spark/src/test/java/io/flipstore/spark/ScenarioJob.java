@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.FilterFunction;
@@ -16,6 +17,10 @@ import org.apache.spark.sql.SparkSession;
 public final class ScenarioJob {
   static final int ROW_COUNT = 20_000;
   static final int PARTITION_COUNT = 7;
+
+  private interface Build {
+    String runBuild() throws IOException;
+  }
 
   private final Path configurationFile;
 
@@ -63,6 +68,21 @@ public final class ScenarioJob {
     buildTable("conflict", rows.selectExpr("id % 3", "text"));
     buildTable("null", rows.selectExpr("optional", "text"));
     buildTable("changing", rows.filter((FilterFunction<Row>) row -> new Random().nextBoolean()));
+    rebuildRewrittenFiles(session);
+  }
+
+  private void rebuildRewrittenFiles(SparkSession session) throws IOException {
+    Path export = Files.createDirectory(configurationFile.resolveSibling("export"));
+    Files.writeString(export.resolve("data_0.csv"), "key\na\n");
+    Files.writeString(export.resolve("data_1.csv"), "key\ndeleted\n");
+    SparkTableBuilder builder = new SparkTableBuilder(configurationFile.toString()).expectRows(2);
+    Build build =
+        () -> builder.buildFromPaths("rewritten", session, "csv", Map.of(), export.toString());
+    build.runBuild();
+    Files.writeString(export.resolve("data_0.csv"), "key\na\nb\n");
+    writeResult("rewritten", build);
+    builder.allowPartialRewrite();
+    writeResult("row_count", build);
   }
 
   private static boolean failFirstAttempt(Row row) {
@@ -96,16 +116,22 @@ public final class ScenarioJob {
   }
 
   private void buildTable(String table, Dataset<Row> rows) throws IOException {
+    writeResult(
+        table,
+        () ->
+            new SparkTableBuilder(configurationFile.toString())
+                .keyColumn(rows.columns()[0])
+                .partitionCount(PARTITION_COUNT)
+                .build(table, rows));
+  }
+
+  private void writeResult(String scenario, Build build) throws IOException {
     String result;
     try {
-      result =
-          new SparkTableBuilder(configurationFile.toString())
-              .keyColumn(rows.columns()[0])
-              .partitionCount(PARTITION_COUNT)
-              .build(table, rows);
+      result = build.runBuild();
     } catch (InputException e) {
       result = e.getMessage();
     }
-    Files.writeString(configurationFile.resolveSibling(table + ".result"), result);
+    Files.writeString(configurationFile.resolveSibling(scenario + ".result"), result);
   }
 }

@@ -3,7 +3,9 @@ package io.flipstore.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.history.InputHistory;
 import io.flipstore.input.row.LiveManifestLookup;
+import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +25,9 @@ final class SelectedRecords {
       throws IOException {
     SparkRecords records;
     try {
-      records =
-          new SparkInput(session, format, options, LiveManifestLookup.NONE, input)
-              .selectRecords(keyColumn, List.of())
-              .records();
+      SparkInput files = new SparkInput(session, format, options, LiveManifestLookup.NONE, input);
+      new InputHistory(new InMemoryBlobStore(), "table").checkFiles(files.describeFiles());
+      records = files.selectRecords(keyColumn, List.of()).records();
       records.validateRows(0);
     } catch (InputException e) {
       throw TextOptions.translateOptions(e);

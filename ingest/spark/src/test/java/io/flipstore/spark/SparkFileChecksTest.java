@@ -12,7 +12,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.time.LocalDate;
 import java.time.temporal.JulianFields;
 import java.util.Arrays;
@@ -273,20 +272,6 @@ class SparkFileChecksTest {
         "manifest", "{\"entries\":[{\"url\":\"s3://b/day=1/a\"},{\"url\":\"s3://b/day=1/b\"}]}");
 
     assertThatThrownBy(() -> readCsv("day=1")).hasMessageContaining("day=1/b, which is missing");
-  }
-
-  @Test
-  void globAcceptsOlderPartsOfLaterManifest() throws IOException {
-    writeFile("venue_0000_part_00", "key\na\n");
-    writeFile("venue_0001_part_00", "key\nb\n");
-    Files.setLastModifiedTime(directory.resolve("venue_0001_part_00"), FileTime.fromMillis(0));
-    assertThatThrownBy(() -> readCsv("venue_*")).hasMessageContaining("and all later parts");
-
-    writeFile(
-        "venue_manifest",
-        "{\"entries\":[{\"url\":\"s3://b/venue_0000_part_00\"},{\"url\":\"s3://b/venue_0001_part_00\"}]}");
-    assertThat(readCsv("venue_*")).containsExactlyInAnyOrder("a=", "b=");
-    assertThat(readCsv("venue_0*")).containsExactlyInAnyOrder("a=", "b=");
   }
 
   @Test

@@ -112,6 +112,7 @@ class StandaloneClusterTest {
                     "flat",
                     directory.resolve("input").toString(),
                     "--key=id",
+                    "--expect-rows=" + ScenarioJob.ROW_COUNT,
                     "--config=" + cluster.getConfigurationFile()),
                 flatColumns.stream().map(column -> "--value=" + column))
             .toArray(String[]::new);
@@ -119,6 +120,13 @@ class StandaloneClusterTest {
         Pattern.compile("\"build_id\":\"(\\w+)\"").matcher(cluster.submitJob("main", arguments));
     assertThat(result.find()).isTrue();
     assertSameAsLocalBuild(readManifest("flat", result.group(1)), flatColumns);
+  }
+
+  @Test
+  void refusesPartlyRewrittenDirectoryAndUnexpectedRowCount() throws IOException {
+    assertThat(readResult("rewritten"))
+        .contains("Unchanged: data_1.csv", "--allow-partial-rewrite");
+    assertThat(readResult("row_count")).contains("3 rows, but --expect-rows is 2");
   }
 
   @Test

@@ -69,12 +69,8 @@ public final class DirectoryChecks {
     return isVisible;
   }
 
-  /**
-   * Fails if the entries show a table format or a job that has not committed its output.
-   *
-   * @param dataPaths the result of {@link ExportMetadata#selectDataFiles} for the visible files
-   */
-  public void checkEntries(Set<String> dataPaths) throws IOException {
+  /** Fails if the entries show a table format or a job that has not committed its output. */
+  public void checkEntries() throws IOException {
     for (String directory : entriesByDirectory.keySet()) {
       TableFormat.checkNoMarker(
           input,
@@ -85,32 +81,17 @@ public final class DirectoryChecks {
       checkTransactions(directory, getEntries(directory).keySet());
       Map<String, Instant> files = new TreeMap<>(getEntries(directory));
       files.keySet().removeIf(name -> entriesByDirectory.containsKey(directory + name + "/"));
-      Optional<Instant> manifestTime =
-          files.entrySet().stream()
-              .filter(file ->
-                  file.getKey().endsWith(ExportMetadata.MANIFEST_SUFFIX)
-                      && !isHidden(file.getKey())
-                      && !dataPaths.contains(directory.substring(root.length()) + file.getKey()))
-              .map(Map.Entry::getValue)
-              .min(Instant::compareTo);
-      new PartNumberChecks(
-              input, directory, files, files.keySet(), findSuccessTime(directory), manifestTime)
+      new PartNumberChecks(input, directory, files, files.keySet(), findSuccessTime(directory))
           .checkParts();
     }
   }
 
   /**
-   * Fails if {@code selectedNames}, the files of the input directory that a glob matches, are stale
-   * or belong to an incomplete job. A part that exists but is not selected is not missing.
-   *
-   * @param manifestNames the manifests that list the selected files
+   * Fails if {@code selectedNames}, the files of the input directory that a glob matches, belong to
+   * an incomplete job. A part that exists but is not selected is not missing.
    */
-  public void checkSelectedParts(Set<String> selectedNames, Set<String> manifestNames)
-      throws InputException {
-    Optional<Instant> manifestTime =
-        manifestNames.stream().map(getEntries(root)::get).min(Instant::compareTo);
-    new PartNumberChecks(
-            input, root, getEntries(root), selectedNames, findSuccessTime(root), manifestTime)
+  public void checkSelectedParts(Set<String> selectedNames) throws InputException {
+    new PartNumberChecks(input, root, getEntries(root), selectedNames, findSuccessTime(root))
         .checkParts();
   }
 
@@ -122,8 +103,7 @@ public final class DirectoryChecks {
    */
   public void checkCommittedFiles(Set<String> selectedNames, Set<String> manifestNames)
       throws InputException {
-    if ((manifestNames.isEmpty()
-            && !PartNumberChecks.hasAllCountedParts(selectedNames, getEntries(root)))
+    if ((manifestNames.isEmpty() && !PartNumberChecks.hasAllCountedParts(selectedNames))
         || selectedNames.stream().anyMatch(TEMPORARY_NAME.asMatchPredicate())) {
       checkCommitted(root, selectedNames);
     }

@@ -3,12 +3,9 @@ package io.flipstore.input.directory;
 import io.flipstore.input.InputException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,7 +13,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Refuses the numbered files of one directory if they show a missing or a stale part. */
+/** Refuses the numbered files of one directory if they show a missing part or two exports. */
 final class PartNumberChecks {
   private static final Pattern NUMBERED_NAME = Pattern.compile("(\\D*)(\\d{1,18})(?!\\d)(.*)");
   // MapReduce and RDDs write a file for every task, even an empty one.
@@ -26,58 +23,40 @@ final class PartNumberChecks {
       Pattern.compile("part-\\d{5}-[-\\p{XDigit}]{36}[-.]c000(\\.\\w+)*");
   // Beam's names have the number of parts.
   private static final Pattern COUNTED_SUFFIX = Pattern.compile("-of-(\\d{5}|0\\d{2,7})(\\.\\w+)*");
+  private static final Pattern COUNTED_NUMBER =
+      Pattern.compile("(?<!\\d)\\d{1,18}(?=" + COUNTED_SUFFIX + "$)");
   // Beam may omit the empty parts of a window.
   private static final Pattern WINDOW_NAME = Pattern.compile("T\\d\\d:\\d\\d|-pane-\\d");
   private static final Pattern MAP_REDUCE_NAME = Pattern.compile("part-[mr]-.*");
-  // The part numbers of Snowflake, Redshift and BigQuery, whose prefix may have other digits.
-  private static final Pattern WAREHOUSE_NUMBERS =
-      Pattern.compile(
-          "((_(0|[1-9]\\d{0,8})){3}|\\d{4}_part_\\d{2,9}|(?<!\\d)0{6}\\d{6})(?=(\\.\\w+)*$)");
-  // The part number after a prefix with digits: ipv4_2.20270108.csv, ipv4_part2.csv, ipv4.2.csv.
-  private static final List<Pattern> LAST_NUMBERS =
-      List.of(
-          Pattern.compile("(?<=[-_])\\d{1,18}(?=(-of-\\d{5})?(\\.\\w+)*$)"),
-          Pattern.compile("(?<!\\d)\\d{1,18}(?=(-of-\\d{5})?(\\.\\p{Alpha}\\w*)*$)"));
   private static final Pattern PART_NUMBER_AND_COUNT =
       Pattern.compile("\\d{5}-of-(\\d{5})(?=(\\.\\w+)*$)");
-  private static final Pattern NUMBER = Pattern.compile("\\d+");
-  private static final Pattern JOB_ID =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern PARTITION_DIRECTORY = Pattern.compile("=[^/]*/$");
 
-  /** Shorter than the interval of a rebuild, and longer than the skew between a job's writers. */
-  private static final Duration MIN_STALE_AGE = Duration.ofHours(1);
+  /** How long after its marker a copy of an export may write its first part. */
+  private static final Duration MAX_COPY_DELAY = Duration.ofHours(1);
 
-  private record Part(String name, String prefix, String suffix, Instant time) {}
+  private record Part(String name, String suffix, Instant time) {}
 
   private final String input;
   private final String directory;
   private final Optional<Instant> successTime;
-  private final Optional<Instant> manifestTime;
   private final Set<String> selectedNames;
 
   /** The files whose names differ only in one number, by that number. */
   private final Map<String, NavigableMap<Long, Part>> seriesByTemplate = new TreeMap<>();
 
-  /** The modification times of all parts. */
-  private final NavigableSet<Instant> writeTimes = new TreeSet<>();
-
-  /** The {@link #writeTimes} that no other follows within {@link #MIN_STALE_AGE}. */
-  private final NavigableSet<Instant> idleStartTimes = new TreeSet<>();
+  private Instant firstWriteTime = Instant.MAX;
 
   /**
    * @param timesByName all files of {@code directory}
    * @param selectedNames the files that the build reads
-   * @param manifestTime the time of a manifest that lists exactly the files of {@code directory}
    */
   PartNumberChecks(
       String input,
       String directory,
       Map<String, Instant> timesByName,
       Set<String> selectedNames,
-      Optional<Instant> successTime,
-      Optional<Instant> manifestTime) {
-    this.manifestTime = manifestTime;
+      Optional<Instant> successTime) {
     this.input = input;
     this.directory = directory;
     this.selectedNames = selectedNames;
@@ -90,58 +69,28 @@ final class PartNumberChecks {
       if (match.matches()) {
         addPart(name, match.start(2), match.end(2), time);
       }
-      if (!JOB_ID.matcher(name).find() && !HADOOP_NAME.matcher(name).matches()) {
-        for (Pattern pattern : LAST_NUMBERS) {
-          Matcher lastNumber = pattern.matcher(name);
-          if (lastNumber.find()) {
-            addPart(name, lastNumber.start(), lastNumber.end(), time);
-          }
-        }
-      }
-      Matcher numbers = WAREHOUSE_NUMBERS.matcher(name);
-      if (numbers.find()) {
-        NUMBER
-            .matcher(name)
-            .region(numbers.start(), numbers.end())
-            .results()
-            .forEach(number -> addPart(name, number.start(), number.end(), time));
+      Matcher counted = COUNTED_NUMBER.matcher(name);
+      if (counted.find()) {
+        addPart(name, counted.start(), counted.end(), time);
       }
     });
-    for (Instant time : writeTimes) {
-      Instant nextTime = writeTimes.higher(time);
-      if (nextTime == null || isMuchOlder(time, nextTime)) {
-        idleStartTimes.add(time);
-      }
-    }
   }
 
   void checkParts() throws InputException {
     checkOnePartCount();
     boolean hasCommittedSeries = seriesByTemplate.values().stream().anyMatch(this::isCommitted);
     for (NavigableMap<Long, Part> series : seriesByTemplate.values()) {
-      List<Part> selectedParts =
-          series.values().stream().filter(part -> selectedNames.contains(part.name())).toList();
-      if (selectedParts.isEmpty()) {
+      if (series.values().stream().map(Part::name).noneMatch(selectedNames::contains)) {
         continue;
       }
       Part first = series.firstEntry().getValue();
       String firstName = first.name();
-      // Parts with one job id, or in a later manifest, belong to one export whatever their ages.
-      if (series.firstKey() == 0
-          && selectedNames.contains(firstName)
-          && !JOB_ID.matcher(firstName).find()
-          && !followsParts(manifestTime, selectedParts)
-          && !TimeSeriesNames.hasTimesOfDay(
-              firstName, first.prefix(), first.suffix(), series.navigableKeySet())) {
-        checkNotStale(selectedParts);
-        checkNotPartlyOverwritten(selectedParts);
-      }
       // A copy can write the marker shortly before its first part. That matters only if gaps are
       // ordinary, and the marker is then ignored if it belongs to another job in the directory.
       boolean isCopy =
           successTime.isPresent()
               && !hasCommittedSeries
-              && !isMuchOlder(successTime.get(), writeTimes.first())
+              && !successTime.get().plus(MAX_COPY_DELAY).isBefore(firstWriteTime)
               && SPARK_NAME.matcher(firstName).matches();
       boolean hasCount =
           COUNTED_SUFFIX.matcher(first.suffix()).matches()
@@ -156,13 +105,9 @@ final class PartNumberChecks {
     }
   }
 
-  /**
-   * Returns whether every name has a part count, its series has that many {@code names}, and their
-   * times fit one run. A rerun that fails while it renames its parts leaves a whole series too.
-   */
-  static boolean hasAllCountedParts(Set<String> names, Map<String, Instant> timesByName) {
+  /** Returns whether every name has a part count, and its series has that many {@code names}. */
+  static boolean hasAllCountedParts(Set<String> names) {
     Map<String, Integer> missingCountsByTemplate = new HashMap<>();
-    Map<String, NavigableSet<Instant>> timesByTemplate = new HashMap<>();
     for (String name : names) {
       Matcher match = PART_NUMBER_AND_COUNT.matcher(name);
       if (!match.find()) {
@@ -172,13 +117,8 @@ final class PartNumberChecks {
       int missingCount =
           missingCountsByTemplate.getOrDefault(template, Integer.parseInt(match.group(1)));
       missingCountsByTemplate.put(template, missingCount - 1);
-      timesByTemplate
-          .computeIfAbsent(template, unused -> new TreeSet<>())
-          .add(timesByName.getOrDefault(name, Instant.MIN));
     }
     return !names.isEmpty()
-        && timesByTemplate.values().stream()
-            .noneMatch(times -> isMuchOlder(times.first(), times.last()))
         && missingCountsByTemplate.values().stream().allMatch(count -> count == 0);
   }
 
@@ -210,19 +150,8 @@ final class PartNumberChecks {
     String suffix = name.substring(numberEnd);
     seriesByTemplate
         .computeIfAbsent(prefix + "/" + suffix, unused -> new TreeMap<>())
-        .put(
-            Long.parseLong(name, numberStart, numberEnd, 10), new Part(name, prefix, suffix, time));
-    writeTimes.add(time);
-  }
-
-  private static boolean isMuchOlder(Instant time, Instant referenceTime) {
-    return time.plus(MIN_STALE_AGE).isBefore(referenceTime);
-  }
-
-  private static boolean followsParts(Optional<Instant> time, List<Part> parts) {
-    // The listing of a local marker has only milliseconds.
-    return time.isPresent()
-        && parts.stream().allMatch(part -> part.time().toEpochMilli() <= time.get().toEpochMilli());
+        .put(Long.parseLong(name, numberStart, numberEnd, 10), new Part(name, suffix, time));
+    firstWriteTime = time.isBefore(firstWriteTime) ? time : firstWriteTime;
   }
 
   private boolean isCommitted(NavigableMap<Long, Part> series) {
@@ -259,55 +188,6 @@ final class PartNumberChecks {
                     : ", and no _SUCCESS file follows the data. Rerun the job or, if its output is complete, create or touch "
                         + directory
                         + DirectoryChecks.SUCCESS_MARKER));
-      }
-    }
-  }
-
-  /** A rerun that fails replaces some of the parts that the previous marker commits. */
-  private void checkNotPartlyOverwritten(List<Part> parts) throws InputException {
-    List<Part> uncommittedParts = parts.stream().filter(part -> !isCommitted(part)).toList();
-    // A copy writes the marker and the parts in any order, but without an idle hour.
-    if (successTime.isEmpty()
-        || !uncommittedParts.stream()
-            .allMatch(part -> isMuchOlder(successTime.get(), part.time()))) {
-      return;
-    }
-    boolean hasNewerPart = false;
-    for (Part part : parts) {
-      if (!isCommitted(part)) {
-        hasNewerPart = true;
-      } else if (hasNewerPart) {
-        throw new InputException(
-            input
-                + ": "
-                + directory
-                + part.name()
-                + " may be left from an earlier export: a part with a lower number is over an hour newer than it and than _SUCCESS. Rerun the job or, if its output is complete, touch "
-                + directory
-                + DirectoryChecks.SUCCESS_MARKER);
-      }
-    }
-  }
-
-  /** An export that overwrites one with more parts leaves the highest numbers in place. */
-  private void checkNotStale(List<Part> parts) throws InputException {
-    Instant[] newestFrom = new Instant[parts.size() + 1];
-    newestFrom[parts.size()] = Instant.MIN;
-    for (int index = parts.size() - 1; index >= 0; index--) {
-      newestFrom[index] = Collections.max(List.of(newestFrom[index + 1], parts.get(index).time()));
-    }
-    Instant oldestBefore = Instant.MAX;
-    for (int index = 1; index < parts.size(); index++) {
-      oldestBefore = Collections.min(List.of(oldestBefore, parts.get(index - 1).time()));
-      // While one writer of an export is slow, the others add parts to other series.
-      Instant idleStartTime = idleStartTimes.ceiling(newestFrom[index]);
-      if (idleStartTime != null && idleStartTime.isBefore(oldestBefore)) {
-        throw new InputException(
-            input
-                + ": "
-                + directory
-                + parts.get(index).name()
-                + " and all later parts are over an hour older than all earlier parts, so they may be left from an earlier export. Delete them or, if they belong to this export, touch them or name the files as inputs");
       }
     }
   }

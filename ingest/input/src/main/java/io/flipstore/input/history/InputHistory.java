@@ -2,6 +2,7 @@ package io.flipstore.input.history;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 
 import io.flipstore.input.InputException;
 import io.flipstore.input.history.InputListStore.InputList;
@@ -16,9 +17,11 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
@@ -31,13 +34,17 @@ import org.slf4j.LoggerFactory;
  * directory and leaves others. Each directory is compared with the newest finished build that read
  * at least two of its files, published or not. Files that were added or deleted since do not count,
  * and a subdirectory is compared by itself. A refused build has no manifest, so its retry is
- * refused too.
+ * refused too. For files that no build has read in their present state, {@link PartAgeCheck}
+ * decides.
  */
 public final class InputHistory {
   private static final Logger LOG = LoggerFactory.getLogger(InputHistory.class);
 
   /** Bounds the cost of a table that has many unpublished builds. */
   static final int MAX_BUILD_COUNT = 8;
+
+  static final String REMEDY =
+      "Write the export to an empty directory, or delete the files of the earlier one. If all files belong to the table, add --allow-partial-rewrite";
 
   private static final int MIN_COMPARED_FILE_COUNT = 2;
   private static final int MAX_PRINTED_NAME_COUNT = 10;
@@ -67,6 +74,7 @@ public final class InputHistory {
     }
     Map<String, ListedFile> filesByPath = new HashMap<>();
     files.forEach(file -> filesByPath.put(file.path(), file));
+    Set<ListedFile> recordedFiles = new HashSet<>();
     for (InputList earlier : findEarlierLists(filesByPath).values()) {
       Map<Boolean, List<ListedFile>> filesByIsUnchanged =
           earlier.files().stream()
@@ -76,6 +84,14 @@ public final class InputHistory {
       if (!unchangedFiles.isEmpty() && !rewrittenFiles.isEmpty()) {
         throw createError(earlier.buildId(), unchangedFiles, rewrittenFiles);
       }
+      recordedFiles.addAll(unchangedFiles);
+    }
+    for (List<ListedFile> newFiles :
+        files.stream()
+            .filter(file -> !recordedFiles.contains(file))
+            .collect(groupingBy(ListedFile::getDirectory, TreeMap::new, toList()))
+            .values()) {
+      PartAgeCheck.checkFiles(newFiles);
     }
   }
 
@@ -132,7 +148,8 @@ public final class InputHistory {
             + formatNames(unchangedFiles)
             + "\n  Rewritten: "
             + formatNames(rewrittenFiles)
-            + "\nWrite the export to an empty directory, or delete the files of the earlier one. If all files belong to the table, add --allow-partial-rewrite");
+            + "\n"
+            + REMEDY);
   }
 
   private static String formatNames(List<ListedFile> files) {

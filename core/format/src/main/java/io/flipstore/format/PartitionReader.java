@@ -7,7 +7,6 @@ import io.flipstore.protocol.KeyHasher;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +34,23 @@ public final class PartitionReader implements Closeable {
 
   /** Opens a local file; fails as {@link PartitionIndex#load} does. */
   public static PartitionReader open(Path path, BuildId buildId, int partition) throws IOException {
-    FileChannel channel = FileChannel.open(path);
+    FileHandle handle = FileHandle.open(path);
     try {
-      PositionalReader file =
-          (offset, destination) -> readFully(channel, path, offset, destination);
-      PartitionIndex index =
-          PartitionIndex.load(file, channel.size(), path.toString(), buildId, partition);
-      return new PartitionReader(file, index, channel);
+      PartitionReader reader = open(handle, buildId, partition);
+      return new PartitionReader(reader.file, reader.index, handle);
     } catch (IOException | RuntimeException e) {
-      channel.close();
+      handle.close();
       throw e;
     }
+  }
+
+  /** Reads through {@code handle}, which stays owned by the caller. */
+  public static PartitionReader open(FileHandle handle, BuildId buildId, int partition)
+      throws IOException {
+    PositionalReader file = (offset, destination) -> readFully(handle, offset, destination);
+    String name = handle.getPath().toString();
+    return new PartitionReader(
+        file, PartitionIndex.load(file, handle.getSizeBytes(), name, buildId, partition));
   }
 
   public PartitionIndex getIndex() {
@@ -120,14 +125,16 @@ public final class PartitionReader implements Closeable {
     return data.clear();
   }
 
-  private static void readFully(FileChannel channel, Path path, long offset, ByteBuffer destination)
+  private static void readFully(FileHandle handle, long offset, ByteBuffer destination)
       throws IOException {
-    long endOffset = offset + destination.remaining();
-    while (destination.hasRemaining()) {
-      if (channel.read(destination, endOffset - destination.remaining()) < 0) {
-        throw new CorruptFileException(
-            path.toString(), "size", "at least " + endOffset, channel.size());
-      }
+    byte[] bytes = new byte[destination.remaining()];
+    if (handle.openStream(offset).readNBytes(bytes, 0, bytes.length) < bytes.length) {
+      throw new CorruptFileException(
+          handle.getPath().toString(),
+          "size",
+          "at least " + (offset + bytes.length),
+          handle.getSizeBytes());
     }
+    destination.put(bytes);
   }
 }

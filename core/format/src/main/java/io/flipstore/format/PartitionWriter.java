@@ -48,6 +48,16 @@ public final class PartitionWriter implements Closeable {
     this(path, spec, duplicates, FileChannel::open);
   }
 
+  /** Writes an empty temporary {@code file}, which stays readable after {@link #close}. */
+  public PartitionWriter(FileHandle file, PartitionSpec spec, DuplicateReport duplicates) {
+    this(
+        file.getPath(),
+        spec,
+        duplicates,
+        (path, options) ->
+            path.equals(file.getPath()) ? file.getWriteChannel() : FileChannel.open(path, options));
+  }
+
   PartitionWriter(Path path, PartitionSpec spec, DuplicateReport duplicates, ChannelOpener opener) {
     this.path = path;
     this.spec = spec;

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.flipstore.protocol.Digests;
 import java.io.Closeable;
@@ -103,12 +104,10 @@ final class SectionWriter implements Closeable {
   /** Extents follow the last block, so they are buffered in a temporary file until then. */
   private ExtentWriter openExtents() throws IOException {
     if (extents == null) {
-      Path extentPath = path.resolveSibling(path.getFileName() + ".extents");
+      Path extentPath =
+          FileHandle.createTemporaryPath(requireNonNull(path.toAbsolutePath().getParent()));
       FileOutput extentOutput =
-          new FileOutput(
-              opener.openChannel(
-                  extentPath, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE),
-              data -> {});
+          new FileOutput(opener.openChannel(extentPath, READ, WRITE, DELETE_ON_CLOSE), data -> {});
       extents = new ExtentWriter(extentOutput, blocks, encoding.valueAlphabet());
     }
     return extents;

@@ -1,8 +1,7 @@
 package io.flipstore.objectstore;
 
-import static java.util.Objects.requireNonNull;
-
 import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.PartitionIndex;
 import io.flipstore.format.PatchEncoder;
 import io.flipstore.format.PatchReader;
@@ -11,11 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Optional;
+import java.nio.channels.Channels;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,42 +35,35 @@ public final class BasePartition {
   }
 
   /**
-   * Writes the patch that produces {@code targetFile}, and proves it by applying it. The base is
-   * downloaded once, into a temporary file beside {@code targetFile}.
+   * Writes the patch that produces {@code targetFile} to the empty temporary {@code patchFile}, and
+   * proves it by applying it. The base is downloaded once, into another temporary file.
    *
-   * @return a new file beside {@code targetFile}, which the caller deletes; or empty if a patch
-   *     would save little or cannot be made
+   * @return false if a patch would save little or cannot be made
    */
-  public Optional<Path> createPatch(Path targetFile, PartitionIndex targetIndex)
-      throws IOException {
+  public boolean tryWritePatch(
+      FileHandle targetFile, PartitionIndex targetIndex, FileHandle patchFile) throws IOException {
     if (targetIndex.getFileBytes() < MIN_FILE_BYTES) {
-      return Optional.empty();
+      return false;
     }
-    Path directory = requireNonNull(targetFile.toAbsolutePath().getParent());
-    Path baseCopy = Files.createTempFile(directory, "flipstore", ".base");
-    Path patchFile = Files.createTempFile(directory, "flipstore", ".patch");
-    try {
+    FileHandle baseCopy = FileHandle.createTemporary(patchFile.getDirectory());
+    try (baseCopy) {
       if (tryEncodePatch(targetFile, targetIndex, baseCopy, patchFile)) {
         provePatch(patchFile, PatchSpec.between(index, targetIndex), baseCopy, targetFile);
-        return Optional.of(patchFile);
+        return true;
       }
     } catch (IOException e) {
       LOG.warn("Partition {} gets no patch: {}", index.getSpec().partition(), e.getMessage());
-    } finally {
-      Files.delete(baseCopy);
     }
-    Files.delete(patchFile);
-    return Optional.empty();
+    return false;
   }
 
   private boolean tryEncodePatch(
-      Path targetFile, PartitionIndex targetIndex, Path baseCopy, Path patchFile)
+      FileHandle targetFile, PartitionIndex targetIndex, FileHandle baseCopy, FileHandle patchFile)
       throws IOException {
-    // The default options truncate a file, after which ext4 flushes it when it is closed.
     try (InputStream download = file.openStream();
-        OutputStream copy = Files.newOutputStream(baseCopy, StandardOpenOption.WRITE);
-        InputStream target = Files.newInputStream(targetFile);
-        OutputStream patch = Files.newOutputStream(patchFile, StandardOpenOption.WRITE)) {
+        OutputStream copy = Channels.newOutputStream(baseCopy.getWriteChannel());
+        InputStream target = targetFile.openStream(0);
+        OutputStream patch = Channels.newOutputStream(patchFile.getWriteChannel())) {
       return new PatchEncoder(
               index, new CopyingInputStream(download, copy), targetIndex, target, patch)
           .tryEncodePatch();
@@ -83,28 +71,27 @@ public final class BasePartition {
   }
 
   /** Compares bytes, which is stricter and several times faster than comparing SHA-256 digests. */
-  private static void provePatch(Path patchFile, PatchSpec spec, Path baseCopy, Path targetFile)
+  private static void provePatch(
+      FileHandle patchFile, PatchSpec spec, FileHandle baseCopy, FileHandle targetFile)
       throws IOException {
-    ByteBuffer baseBytes = ByteBuffer.allocate(BUFFER_BYTES);
+    byte[] baseBytes = new byte[BUFFER_BYTES];
     ByteBuffer targetBytes = ByteBuffer.allocate(BUFFER_BYTES);
     byte[] expectedBytes = new byte[BUFFER_BYTES];
-    try (InputStream patch = Files.newInputStream(patchFile);
-        InputStream expected = Files.newInputStream(targetFile);
-        FileChannel base = FileChannel.open(baseCopy)) {
+    try (InputStream patch = patchFile.openStream(0);
+        InputStream expected = targetFile.openStream(0);
+        InputStream base = baseCopy.openStream(0)) {
       PatchReader reader =
           new PatchReader(
               patch,
-              patchFile.toString(),
+              patchFile.getPath().toString(),
               spec,
-              () -> {
-                base.read(baseBytes.clear());
-                return baseBytes.flip();
-              });
+              () -> ByteBuffer.wrap(baseBytes, 0, base.readNBytes(baseBytes, 0, BUFFER_BYTES)));
       do {
         reader.readTarget(targetBytes.clear());
         int length = expected.readNBytes(expectedBytes, 0, BUFFER_BYTES);
         if (!targetBytes.flip().equals(ByteBuffer.wrap(expectedBytes, 0, length))) {
-          throw new CorruptFileException(patchFile.toString(), "it does not produce " + targetFile);
+          throw new CorruptFileException(
+              patchFile.getPath().toString(), "it does not produce " + targetFile.getPath());
         }
       } while (targetBytes.hasRemaining());
     }

@@ -1,5 +1,6 @@
 package io.flipstore.objectstore;
 
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,7 +85,7 @@ public interface BlobStore extends AutoCloseable {
   }
 
   /** Combines {@link #putIfAbsent} and {@code putFile}. */
-  boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException;
+  boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256) throws IOException;
 
   /** Starts a streaming upload of unknown size. */
   BlobUpload startUpload(String key) throws IOException;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
 import io.flipstore.format.Sha256;
@@ -13,8 +14,6 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.Limits;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,8 +81,8 @@ public final class BuildRepository {
    * Uploads a partition file or a patch unless the object exists, and returns whether the object
    * now has the digest {@code sha256}.
    */
-  public boolean createFile(String key, Path file, Sha256 sha256) throws IOException {
-    if (Files.size(file) > S3BlobStore.MAX_SINGLE_PUT_BYTES) {
+  public boolean createFile(String key, FileHandle file, Sha256 sha256) throws IOException {
+    if (file.getSizeBytes() > S3BlobStore.MAX_SINGLE_PUT_BYTES) {
       // After a restart, MinIO lists an incomplete multipart upload only for its exact key.
       store.putWithLongRetries(key + BucketLayout.UPLOAD_SUFFIX, new byte[0]);
     }

@@ -1,10 +1,10 @@
 package io.flipstore.objectstore;
 
 import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.S3Location.PutOption;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,28 +66,34 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public void putFile(String key, Path file, Sha256 sha256) throws IOException {
-    putVerifiedFile(key, file, sha256, Set.of(PutOption.LONG_RETRIES));
+    try (FileHandle handle = FileHandle.open(file)) {
+      putVerifiedFile(key, handle, sha256, Set.of(PutOption.LONG_RETRIES));
+    }
   }
 
-  private void putVerifiedFile(String key, Path file, Sha256 sha256, Set<PutOption> options)
+  private void putVerifiedFile(String key, FileHandle file, Sha256 sha256, Set<PutOption> options)
       throws IOException {
     S3Location location = bucket.locateObject(key);
-    if (Files.size(file) > MAX_SINGLE_PUT_BYTES) {
+    if (file.getSizeBytes() > MAX_SINGLE_PUT_BYTES) {
       try (S3Upload upload = new S3Upload(location, S3Upload.PART_BYTES, S3Upload.MAX_PART_COUNT)) {
-        Files.copy(file, upload);
+        file.openStream(0).transferTo(upload);
         upload.complete(options);
       }
       verifyContent(key, file, sha256); // No store computes the SHA-256 of a multipart upload.
-    } else if (!location.putObject(RequestBody.fromFile(file), sha256, options)) {
+    } else if (!location.putObject(
+        RequestBody.fromContentProvider(
+            () -> file.openStream(0), file.getSizeBytes(), "application/octet-stream"),
+        sha256,
+        options)) {
       verifyContent(key, file, sha256);
     }
   }
 
-  private void verifyContent(String key, Path file, Sha256 expected) throws IOException {
+  private void verifyContent(String key, FileHandle file, Sha256 expected) throws IOException {
     S3Location location = bucket.locateObject(key);
     Sha256 actual =
         location.readObject(
-            location.createOverrides(Files.size(file), /* hasLongRetries= */ true),
+            location.createOverrides(file.getSizeBytes(), /* hasLongRetries= */ true),
             Sha256::hashStream);
     if (!actual.equals(expected)) {
       throw new CorruptFileException(location.toString(), "SHA-256 checksum", expected, actual);
@@ -132,9 +138,9 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
-  public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
+  public boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256) throws IOException {
     // Some stores apply the condition only to a single PUT.
-    if (Files.size(file) > MAX_SINGLE_PUT_BYTES && head(key).isPresent()) {
+    if (file.getSizeBytes() > MAX_SINGLE_PUT_BYTES && head(key).isPresent()) {
       return false;
     }
 

@@ -1,5 +1,6 @@
 package io.flipstore.objectstore;
 
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -34,7 +35,7 @@ public class InMemoryBlobStore implements BlobStore {
 
   @Override
   public void putFile(String key, Path file, Sha256 sha256) throws IOException {
-    put(key, readVerifiedFile(file, sha256));
+    put(key, verifyContent(Files.readAllBytes(file), sha256));
   }
 
   @Override
@@ -43,8 +44,8 @@ public class InMemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
-    return putIfAbsent(key, readVerifiedFile(file, sha256));
+  public boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256) throws IOException {
+    return putIfAbsent(key, verifyContent(file.openStream(0).readAllBytes(), sha256));
   }
 
   @Override
@@ -156,8 +157,7 @@ public class InMemoryBlobStore implements BlobStore {
     return objects;
   }
 
-  private static byte[] readVerifiedFile(Path file, Sha256 sha256) throws IOException {
-    byte[] content = Files.readAllBytes(file);
+  private static byte[] verifyContent(byte[] content, Sha256 sha256) throws IOException {
     if (!Sha256.hashBytes(content).equals(sha256)) {
       throw new IOException("The upload does not have SHA-256 " + sha256);
     }

@@ -3,6 +3,7 @@ package io.flipstore.objectstore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import io.flipstore.protocol.BuildId;
 import java.io.IOException;
@@ -25,7 +26,8 @@ class IncompleteUploadTest {
   private final BlobStore store =
       new InMemoryBlobStore() {
         @Override
-        public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
+        public boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256)
+            throws IOException {
           uploadKeys.add(key);
           throw new IOException("The builder was killed");
         }
@@ -60,7 +62,9 @@ class IncompleteUploadTest {
     try (RandomAccessFile sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
       sparseFile.setLength(sizeBytes);
     }
-    assertThatThrownBy(() -> repository.createFile(KEY, file, Sha256.hashBytes(new byte[0])))
-        .hasMessage("The builder was killed");
+    try (FileHandle handle = FileHandle.open(file)) {
+      assertThatThrownBy(() -> repository.createFile(KEY, handle, Sha256.hashBytes(new byte[0])))
+          .hasMessage("The builder was killed");
+    }
   }
 }

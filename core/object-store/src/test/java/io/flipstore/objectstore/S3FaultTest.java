@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -186,8 +187,10 @@ class S3FaultTest {
 
     assertThatThrownBy(() -> store.putFile("key", file, sha256))
         .hasMessageContainingAll("s3://bucket/key", "SHA-256");
-    assertThatThrownBy(() -> store.putFileIfAbsent("key", file, sha256))
-        .hasMessageContainingAll("s3://bucket/key", "SHA-256");
+    try (FileHandle handle = FileHandle.open(file)) {
+      assertThatThrownBy(() -> store.putFileIfAbsent("key", handle, sha256))
+          .hasMessageContainingAll("s3://bucket/key", "SHA-256");
+    }
   }
 
   @Test

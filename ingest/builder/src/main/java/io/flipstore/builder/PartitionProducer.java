@@ -3,6 +3,7 @@ package io.flipstore.builder;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.format.DuplicateReport;
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.format.PartitionReader;
 import io.flipstore.format.PartitionSpec;
@@ -16,8 +17,6 @@ import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.protocol.KeyHasher;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -103,26 +102,27 @@ final class PartitionProducer {
     return new PartitionSpec(context.buildId(), context.hashSeed(), partition, partitions.length);
   }
 
-  private void verifyAndUpload(int partition, Path file, Optional<BasePartition> base)
+  private void verifyAndUpload(int partition, FileHandle file, Optional<BasePartition> base)
       throws IOException {
     PartitionInfo info = partitions[partition];
-    Optional<Path> patch = Optional.empty();
+    FileHandle patch = context.directory().createFile();
+    boolean hasPatch;
     try (PartitionReader reader = PartitionReader.open(file, context.buildId(), partition)) {
       samplesByPartition.getOrDefault(partition, new RecordSample()).verify(reader);
-      if (base.isPresent()) {
-        patch = base.get().createPatch(file, reader.getIndex());
-      }
+      hasPatch = base.isPresent() && base.get().tryWritePatch(file, reader.getIndex(), patch);
     }
     uploader.startUpload(
         BucketLayout.getPartitionKey(context.table(), context.buildId(), partition),
         file,
         requireNonNull(info.sha256()));
-    if (patch.isPresent()) {
-      partitions[partition] = info.withPatchBytes(Files.size(patch.get()));
+    if (hasPatch) {
+      partitions[partition] = info.withPatchBytes(patch.getSizeBytes());
       uploader.startUpload(
           BucketLayout.getPatchKey(context.table(), context.buildId(), partition),
-          patch.get(),
-          Sha256.hashFile(patch.get()));
+          patch,
+          Sha256.hashStream(patch.openStream(0)));
+    } else {
+      patch.close();
     }
   }
 
@@ -130,11 +130,11 @@ final class PartitionProducer {
   private final class PartitionSequence implements SpillRecord.Consumer, Closeable {
     private final DuplicateReport duplicates;
     private int partition;
-    private Path file;
+    private FileHandle file;
     private PartitionWriter writer;
     private Optional<BasePartition> base;
 
-    PartitionSequence(int firstPartition, DuplicateReport duplicates) {
+    PartitionSequence(int firstPartition, DuplicateReport duplicates) throws IOException {
       this.duplicates = duplicates;
       startPartition(firstPartition);
     }
@@ -165,7 +165,7 @@ final class PartitionProducer {
         hasConflicts = true;
       }
       if (hasConflicts) {
-        Files.delete(file);
+        file.close();
       } else {
         verifyAndUpload(partition, file, base);
       }
@@ -177,9 +177,9 @@ final class PartitionProducer {
       writer.close();
     }
 
-    private void startPartition(int newPartition) {
+    private void startPartition(int newPartition) throws IOException {
       partition = newPartition;
-      file = context.directory().allocatePath();
+      file = context.directory().createFile();
       writer = new PartitionWriter(file, getSpec(partition), duplicates);
       base = baseFiles.openPartition(store, partition);
       base.map(BasePartition::getIndex).ifPresent(writer::inheritAlphabets);

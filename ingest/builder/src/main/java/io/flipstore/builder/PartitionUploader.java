@@ -1,11 +1,10 @@
 package io.flipstore.builder;
 
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BuildRepository;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
@@ -16,7 +15,7 @@ final class PartitionUploader implements AutoCloseable {
   private final BlobStore store;
   private final int maxUploadCount;
   private final ExecutorService executor;
-  private final CompletionService<Path> completions;
+  private final CompletionService<FileHandle> completions;
   private int uploadCount;
 
   PartitionUploader(BlobStore store, int maxUploadCount) {
@@ -27,9 +26,9 @@ final class PartitionUploader implements AutoCloseable {
   }
 
   /**
-   * Uploads and then deletes {@code file}. Blocks at the limit, and may throw an earlier failure.
+   * Uploads and then closes {@code file}. Blocks at the limit, and may throw an earlier failure.
    */
-  synchronized void startUpload(String key, Path file, Sha256 sha256) throws IOException {
+  synchronized void startUpload(String key, FileHandle file, Sha256 sha256) throws IOException {
     awaitUploadCount(maxUploadCount - 1);
     uploadCount++;
     var _ =
@@ -37,7 +36,7 @@ final class PartitionUploader implements AutoCloseable {
           if (!new BuildRepository(store).createFile(key, file, sha256)) {
             throw new IOException(BuildRepository.describeForeignObject(key));
           }
-          Files.delete(file);
+          file.close();
           return file;
         });
   }

@@ -42,7 +42,7 @@ final class SpillBucket implements Closeable {
       return;
     }
     if (file == null) {
-      file = SpillFile.create(directory.allocatePath());
+      file = directory.createSpillFile();
     }
     file.appendBytes(chunk);
   }

@@ -1,11 +1,11 @@
 package io.flipstore.builder;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.flipstore.format.CorruptFileException;
+import io.flipstore.format.FileHandle;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,8 +32,9 @@ final class SpillFile implements Closeable {
     this.channel = channel;
   }
 
-  static SpillFile create(Path path) throws IOException {
-    return new SpillFile(path, FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+  static SpillFile create(Path directory) throws IOException {
+    Path path = FileHandle.createTemporaryPath(directory);
+    return new SpillFile(path, FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
   }
 
   void appendBytes(ByteBuffer source) throws IOException {

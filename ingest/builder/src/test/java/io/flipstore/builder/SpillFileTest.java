@@ -19,7 +19,7 @@ class SpillFileTest {
 
   @Test
   void hasNoDirectoryEntryWhileOpen() throws IOException {
-    try (SpillFile file = SpillFile.create(directory.resolve("spill"))) {
+    try (SpillFile file = SpillFile.create(directory)) {
       file.appendBytes(ByteBuffer.wrap(new byte[] {0, 1, 2, 3}, 1, 2));
 
       assertThat(directory).isEmptyDirectory();

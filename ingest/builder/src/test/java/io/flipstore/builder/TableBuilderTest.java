@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionFiles;
 import io.flipstore.format.PartitionSpec;
@@ -182,7 +183,8 @@ class TableBuilderTest {
     store =
         new InMemoryBlobStore() {
           @Override
-          public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
+          public boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256)
+              throws IOException {
             if (key.endsWith("00020.partition")) {
               throw new IOException("upload refused");
             }
@@ -199,7 +201,8 @@ class TableBuilderTest {
     store =
         new InMemoryBlobStore() {
           @Override
-          public boolean putFileIfAbsent(String key, Path file, Sha256 sha256) throws IOException {
+          public boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256)
+              throws IOException {
             boolean isCreated = super.putFileIfAbsent(key, file, sha256);
             assertThat(head(BucketLayout.getManifestKey(TABLE, new BuildId(5)))).isEmpty();
             assertThat(head(BucketLayout.getMarkerKey(TABLE, new BuildId(5)))).isPresent();

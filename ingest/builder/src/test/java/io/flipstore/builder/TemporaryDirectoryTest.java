@@ -1,81 +1,83 @@
 package io.flipstore.builder;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.flipstore.format.FileHandle;
+import io.flipstore.format.Sha256;
+import io.flipstore.objectstore.BlobStore;
+import io.flipstore.objectstore.BucketLayout;
+import io.flipstore.objectstore.InMemoryBlobStore;
+import io.flipstore.protocol.BuildId;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TemporaryDirectoryTest {
-  /** Prints the path of a temporary file, and keeps it until standard input closes. */
-  static final class OtherBuild {
-    private OtherBuild() {}
+  /** Builds a table twice, and blocks in the upload of the second build's patch. */
+  static final class BlockedBuild {
+    private BlockedBuild() {}
 
     public static void main(String[] arguments) throws IOException {
-      try (TemporaryDirectory directory = new TemporaryDirectory(Path.of(arguments[0]))) {
-        System.out.println(Files.createFile(directory.allocatePath()));
-        System.in.readAllBytes();
-      }
+      BuildId buildId = new BuildId(2);
+      BlobStore store =
+          new InMemoryBlobStore() {
+            @Override
+            public boolean putFileIfAbsent(String key, FileHandle file, Sha256 sha256)
+                throws IOException {
+              if (key.equals(BucketLayout.getPatchKey("table", buildId, 0))) {
+                System.out.println("blocked");
+                System.in.readAllBytes();
+              }
+              return super.putFileIfAbsent(key, file, sha256);
+            }
+          };
+      BuildSettings settings = BuildSettings.DEFAULTS.withTemporaryDirectory(Path.of(arguments[0]));
+      TableBuilder builder = new TableBuilder(store, settings, BuildProgress.NONE);
+      ListSource source = new ListSource(ListSource.generateRecords(10_000));
+      builder.build("table", source);
+      builder.build("table", source, buildId);
     }
   }
 
   @TempDir Path parent;
 
   @Test
-  void deletesFilesOfAnotherProcessOnlyAfterItIsKilled() throws Exception {
-    Process process = startOtherBuild();
+  void killedBuildLeavesNoFile() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                BlockedBuild.class.getName(),
+                parent.toString())
+            .start();
     try {
-      Path file = Path.of(process.inputReader().readLine());
-      new TemporaryDirectory(parent).close();
-      assertThat(file).exists();
+      assertThat(process.inputReader().lines().anyMatch("blocked"::equals)).isTrue();
     } finally {
       process.destroyForcibly().waitFor();
     }
-    assertThat(parent).isNotEmptyDirectory();
-
-    new TemporaryDirectory(parent).close();
     assertThat(parent).isEmptyDirectory();
   }
 
   @Test
-  @ExpectedToFail("The files stay until the next build with the same parent directory")
-  void killedBuildLeavesNoFile() throws Exception {
-    Process process = startOtherBuild();
-    Path file;
-    try {
-      file = Path.of(process.inputReader().readLine());
-    } finally {
-      process.destroyForcibly().waitFor();
+  void fileSurvivesInterruptedReadUntilDirectoryIsClosed() throws IOException {
+    FileHandle file;
+    try (TemporaryDirectory directory = new TemporaryDirectory(parent)) {
+      file = directory.createFile();
+      file.getWriteChannel().write(ByteBuffer.wrap(new byte[] {1, 2, 3}));
+      file.getWriteChannel().close();
+
+      Thread.currentThread().interrupt();
+      try {
+        assertThat(file.openStream(1).readAllBytes()).containsExactly(2, 3);
+      } finally {
+        Thread.interrupted();
+      }
+      assertThat(file.openStream(0).readAllBytes()).containsExactly(1, 2, 3);
     }
-    assertThat(file).doesNotExist();
-  }
-
-  @Test
-  void keepsConcurrentBuildAndUnrelatedFiles() throws IOException {
-    Path unrelated = Files.createDirectory(parent.resolve("flipstore-build-notes"));
-    Path target = Files.createDirectory(parent.resolve("target"));
-    Path linkedFile = Files.createFile(target.resolve("lock"));
-    Files.createSymbolicLink(parent.resolve("flipstore-build-1"), target);
-
-    try (TemporaryDirectory running = new TemporaryDirectory(parent)) {
-      Path file = Files.createFile(running.allocatePath());
-      new TemporaryDirectory(parent).close();
-      assertThat(file).exists();
-    }
-    assertThat(unrelated).exists();
-    assertThat(linkedFile).exists();
-  }
-
-  private Process startOtherBuild() throws IOException {
-    return new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
-            "-cp",
-            System.getProperty("java.class.path"),
-            OtherBuild.class.getName(),
-            parent.toString())
-        .start();
+    assertThatThrownBy(() -> file.openStream(0).read()).isInstanceOf(IOException.class);
   }
 }

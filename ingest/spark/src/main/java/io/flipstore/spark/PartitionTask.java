@@ -3,6 +3,7 @@ package io.flipstore.spark;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.format.DuplicateReport;
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.PartitionIndex;
 import io.flipstore.format.PartitionInfo;
 import io.flipstore.format.PartitionReader;
@@ -19,7 +20,6 @@ import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.KeyHasher;
 import java.io.IOException;
 import java.io.Serializable;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -46,16 +46,14 @@ record PartitionTask(BuildTarget target, int partitionCount, BaseFiles baseFiles
   @Override
   public Iterator<Result> call(Integer partition, Iterator<InternalRow> records)
       throws IOException {
-    Path file =
-        Files.createTempFile(Path.of(SparkFiles.getRootDirectory()), "flipstore", ".partition");
-    try (BlobStore store = target.connector().openStore()) {
+    try (FileHandle file = FileHandle.createTemporary(Path.of(SparkFiles.getRootDirectory()));
+        BlobStore store = target.connector().openStore()) {
       return List.of(producePartition(partition, records, file, store)).iterator();
-    } finally {
-      Files.deleteIfExists(file);
     }
   }
 
-  Result producePartition(int partition, Iterator<InternalRow> records, Path file, BlobStore store)
+  Result producePartition(
+      int partition, Iterator<InternalRow> records, FileHandle file, BlobStore store)
       throws IOException {
     BuildId buildId = new BuildId(target.buildId());
     KeyHasher hasher = new KeyHasher(target.hashSeed());
@@ -92,18 +90,14 @@ record PartitionTask(BuildTarget target, int partitionCount, BaseFiles baseFiles
     String objectKey = BucketLayout.getPartitionKey(target.table(), buildId, partition);
     BuildRepository repository = new BuildRepository(store);
     boolean isStored = repository.createFile(objectKey, file, requireNonNull(info.sha256()));
-    Optional<Path> patch =
-        isStored && base.isPresent() ? base.get().createPatch(file, index) : Optional.empty();
-    if (patch.isPresent()) {
-      try {
+    try (FileHandle patch = FileHandle.createTemporary(file.getDirectory())) {
+      if (isStored && base.isPresent() && base.get().tryWritePatch(file, index, patch)) {
         isStored =
             repository.createFile(
                 BucketLayout.getPatchKey(target.table(), buildId, partition),
-                patch.get(),
-                Sha256.hashFile(patch.get()));
-        info = info.withPatchBytes(Files.size(patch.get()));
-      } finally {
-        Files.delete(patch.get());
+                patch,
+                Sha256.hashStream(patch.openStream(0)));
+        info = info.withPatchBytes(patch.getSizeBytes());
       }
     }
     return new Result(info, totals, duplicates, !isStored);

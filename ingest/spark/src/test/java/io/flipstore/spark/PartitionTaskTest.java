@@ -3,6 +3,7 @@ package io.flipstore.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.format.FileHandle;
 import io.flipstore.objectstore.BaseFiles;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
@@ -33,7 +34,9 @@ class PartitionTaskTest {
   private PartitionTask.Result runAttempt(String value) throws IOException {
     InternalRow record =
         new GenericInternalRow(new Object[] {0, 0L, new byte[] {1}, value.getBytes(UTF_8)});
-    return new PartitionTask(new BuildTarget(null, "table", 1, 2), 1, BaseFiles.NONE)
-        .producePartition(0, List.of(record).iterator(), directory.resolve("file"), store);
+    try (FileHandle file = FileHandle.createTemporary(directory)) {
+      return new PartitionTask(new BuildTarget(null, "table", 1, 2), 1, BaseFiles.NONE)
+          .producePartition(0, List.of(record).iterator(), file, store);
+    }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BlobDownload;
 import io.flipstore.objectstore.BlobInfo;
@@ -127,8 +128,10 @@ class BlobStoreContractTest {
 
     assertThatThrownBy(() -> store.putFile("checked", file, otherSha256))
         .hasMessageContaining("400");
-    assertThatThrownBy(() -> store.putFileIfAbsent("checked", file, otherSha256))
-        .hasMessageContaining("400");
+    try (FileHandle handle = FileHandle.open(file)) {
+      assertThatThrownBy(() -> store.putFileIfAbsent("checked", handle, otherSha256))
+          .hasMessageContaining("400");
+    }
     assertThat(store.head("checked")).isEmpty();
 
     store.putFile("checked", file);

@@ -2,6 +2,7 @@ package io.flipstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.format.FileHandle;
 import io.flipstore.format.InputStatistics;
 import io.flipstore.format.Manifest;
 import io.flipstore.format.ManifestCodec;
@@ -13,7 +14,6 @@ import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.VersionPhase;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,17 +68,21 @@ class PatchDownloadTest extends ServerFixture {
     Path file = directory.resolve(full.buildId() + "-0");
     PartitionInfo info = full.partitions().getFirst();
     BuildRepository repository = new BuildRepository(blobStore);
-    try (PartitionReader reader = PartitionReader.open(file, full.buildId(), 0)) {
-      Path patch =
-          BaseBuild.findBase(
-                  repository, full.table(), full.buildId(), base.buildId().toString(), null)
-              .getFiles(1)
-              .openPartition(blobStore, 0)
-              .orElseThrow()
-              .createPatch(file, reader.getIndex())
-              .orElseThrow();
-      blobStore.putFile(BucketLayout.getPatchKey(full.table(), full.buildId(), 0), patch);
-      info = info.withPatchBytes(Files.size(patch));
+    try (FileHandle target = FileHandle.open(file);
+        FileHandle patch = FileHandle.createTemporary(directory);
+        PartitionReader reader = PartitionReader.open(target, full.buildId(), 0)) {
+      assertThat(
+              BaseBuild.findBase(
+                      repository, full.table(), full.buildId(), base.buildId().toString(), null)
+                  .getFiles(1)
+                  .openPartition(blobStore, 0)
+                  .orElseThrow()
+                  .tryWritePatch(target, reader.getIndex(), patch))
+          .isTrue();
+      blobStore.put(
+          BucketLayout.getPatchKey(full.table(), full.buildId(), 0),
+          patch.openStream(0).readAllBytes());
+      info = info.withPatchBytes(patch.getSizeBytes());
     }
     Manifest patched =
         new Manifest(

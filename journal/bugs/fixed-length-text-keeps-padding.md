@@ -8,9 +8,9 @@
 
 **Fix.** Trailing zero bytes are removed from a `FIXED_LEN_BYTE_ARRAY` column with a text annotation. The format does not allow that type, so other writers do not produce it.
 
-**Open.** A `bytes` column keeps its padding. fastparquet 2026.9.0 writes identical files for `b'x'` and `b'x\0\0'`, so no reader can restore both. Removing the zeros would change
-one in 256 digests, and refusing them would refuse every large table of digests. DuckDB keeps them too.
+**Bytes.** fastparquet 2026.9.0 writes identical files for `b'x'` and `b'x\0\0'`, so no reader can restore both. Removing the zeros would change one in 256 digests, and keeping them,
+as 0.4.0 and DuckDB do, hides every shorter key. A `bytes` value of fastparquet that ends in a zero byte now fails the build until `--zero-padding` decides. Spark's reader keeps the zeros.
 
 **Cost.** Such keys and values change once.
 
-**Test.** `ParquetDecoderTest.removesPaddingOfFixedLengthText` and `keepsTrailingZerosOfFixedLengthBytes`. `removesPaddingOfFixedLengthBytes` is expected to fail.
+**Test.** `ParquetDecoderTest.removesPaddingOfFixedLengthText`, `refusesAmbiguousPaddingOfFixedLengthBytes`, `keepsTrailingZerosOfFixedLengthBytes` and `removesPaddingOfFixedLengthBytes`.

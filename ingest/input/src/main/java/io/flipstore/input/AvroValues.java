@@ -3,11 +3,13 @@ package io.flipstore.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.input.row.Field;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.avro.Conversions;
+import org.apache.avro.LogicalType;
 import org.apache.avro.Schema;
 import org.apache.avro.data.TimeConversions;
 import org.apache.avro.generic.GenericData;
@@ -20,6 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes Avro's generic values and copies them to fields. */
 final class AvroValues {
+  /** Polars writes the decimal 0 as no bytes, which {@link java.math.BigInteger} refuses. */
+  private static final class EmptyDecimalConversion extends Conversions.DecimalConversion {
+    @Override
+    public BigDecimal fromBytes(ByteBuffer value, Schema schema, LogicalType type) {
+      return super.fromBytes(value.hasRemaining() ? value : ByteBuffer.allocate(1), schema, type);
+    }
+  }
+
   private final FileCalendar calendar;
 
   AvroValues(FileCalendar calendar) {
@@ -29,7 +39,7 @@ final class AvroValues {
   static GenericDatumReader<GenericRecord> createDatumReader() {
     GenericData model = new GenericData();
     List.of(
-            new Conversions.DecimalConversion(),
+            new EmptyDecimalConversion(),
             new Conversions.BigDecimalConversion(),
             new TimeConversions.DateConversion(),
             new TimeConversions.TimeMillisConversion(),

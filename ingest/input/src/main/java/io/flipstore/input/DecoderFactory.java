@@ -65,7 +65,11 @@ final class DecoderFactory implements AutoCloseable {
       case AVRO -> new AvroDecoder(content, localBuffers.getSplitBytes());
       case PARQUET ->
           new ParquetDecoder(
-              content, getParquetContext(), localBuffers.getSplitBytes(), temporaryDirectory);
+              content,
+              getParquetContext(),
+              localBuffers.getSplitBytes(),
+              temporaryDirectory,
+              settings.zeroPadding());
     };
   }
 

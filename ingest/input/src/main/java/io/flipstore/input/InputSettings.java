@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param valueColumns empty selects the column named "value", else all the others
  * @param format null selects the format of each file by its name
  * @param skippedLineCount the number of lines to ignore at the start of each text file
+ * @param zeroPadding null refuses a value that it would affect
  */
 public record InputSettings(
     @Nullable String keyColumn,
@@ -20,7 +21,8 @@ public record InputSettings(
     @Nullable InputFormat format,
     Charset encoding,
     int skippedLineCount,
-    CsvSettings csv) {
+    CsvSettings csv,
+    @Nullable ZeroPadding zeroPadding) {
   public static final InputSettings DEFAULTS =
       new InputSettings(null, List.of(), null, UTF_8, 0, CsvSettings.DEFAULTS);
 
@@ -30,5 +32,16 @@ public record InputSettings(
       throw new IllegalArgumentException(
           "--skip-lines must not be negative, but is " + skippedLineCount);
     }
+  }
+
+  /** Creates settings without {@code zeroPadding}, which only Parquet files need. */
+  public InputSettings(
+      @Nullable String keyColumn,
+      List<String> valueColumns,
+      @Nullable InputFormat format,
+      Charset encoding,
+      int skippedLineCount,
+      CsvSettings csv) {
+    this(keyColumn, valueColumns, format, encoding, skippedLineCount, csv, null);
   }
 }

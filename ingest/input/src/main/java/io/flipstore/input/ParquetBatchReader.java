@@ -33,8 +33,9 @@ final class ParquetBatchReader implements AutoCloseable {
   private final ParquetValues primitiveValues;
   private final Map<Integer, ColumnReader> readersByColumnIndex = new HashMap<>();
 
-  ParquetBatchReader(ColumnReaders readers, List<SchemaNode> schemas, FileCalendar calendar) {
-    primitiveValues = new ParquetValues(calendar);
+  ParquetBatchReader(
+      ColumnReaders readers, List<SchemaNode> schemas, ParquetValues primitiveValues) {
+    this.primitiveValues = primitiveValues;
     this.readers = readers;
     this.schemas = schemas;
     for (int index = 0; index < readers.getColumnCount(); index++) {

@@ -80,6 +80,7 @@ final class ParquetDecoder implements FileDecoder {
   private final Header header;
   private final int splitBytes;
   private final long heapBytes;
+  private final @Nullable ZeroPadding zeroPadding;
 
   private final AtomicLong readRowCount = new AtomicLong();
   private List<SchemaNode> selectedSchemas = List.of();
@@ -95,7 +96,11 @@ final class ParquetDecoder implements FileDecoder {
   private long batchRowCount;
 
   ParquetDecoder(
-      FileContent content, HardwoodContext context, int splitBytes, Path temporaryDirectory)
+      FileContent content,
+      HardwoodContext context,
+      int splitBytes,
+      Path temporaryDirectory,
+      @Nullable ZeroPadding zeroPadding)
       throws IOException {
     this.context = context;
     this.temporaryDirectory = temporaryDirectory;
@@ -109,6 +114,7 @@ final class ParquetDecoder implements FileDecoder {
 
     metadata = reader.getFileMetaData();
     checkCodecs(metadata);
+    this.zeroPadding = isFromFastparquet() ? zeroPadding : ZeroPadding.KEEP;
     heapBytes =
         DECODER_HEAP_BYTES
             + 2 * metadata.rowGroups().stream().mapToLong(RowGroup::totalByteSize).max().orElse(0);
@@ -237,7 +243,9 @@ final class ParquetDecoder implements FileDecoder {
     synchronized (ParquetDecoder.class) {
       System.setProperty(CoalescingPolicy.MAX_SPAN_BYTES_PROPERTY, Long.toString(rangeBytes));
       return new ParquetBatchReader(
-          builder.build(), selectedSchemas, FileCalendar.fromMetadata(this::findMetadata));
+          builder.build(),
+          selectedSchemas,
+          new ParquetValues(FileCalendar.fromMetadata(this::findMetadata), zeroPadding));
     }
   }
 
@@ -292,8 +300,11 @@ final class ParquetDecoder implements FileDecoder {
   /** fastparquet pads its pages, which Hardwood refuses. From other writers, that is damage. */
   private boolean needsCopy(String errorMessage) {
     return errorMessage.contains(WORKING_SET_PROPERTY)
-        || (errorMessage.contains("leftover bytes")
-            && String.valueOf(metadata.createdBy()).startsWith("fastparquet"));
+        || (errorMessage.contains("leftover bytes") && isFromFastparquet());
+  }
+
+  private boolean isFromFastparquet() {
+    return String.valueOf(metadata.createdBy()).startsWith("fastparquet");
   }
 
   private ParquetFileReader copyWithSmallPages() throws IOException {

@@ -6,6 +6,7 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import io.flipstore.input.row.Header;
 import java.math.BigInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads Parquet's primitive values. Strings, bytes and integers need no allocation per value. */
 final class ParquetValues {
   private final FileCalendar calendar;
+  private final @Nullable ZeroPadding zeroPadding;
 
-  ParquetValues(FileCalendar calendar) {
+  ParquetValues(FileCalendar calendar, @Nullable ZeroPadding zeroPadding) {
+    this.zeroPadding = zeroPadding;
     this.calendar = calendar;
   }
 
@@ -55,21 +58,44 @@ final class ParquetValues {
 
   /** fastparquet pads text with zero bytes to the column's length, and its reader removes them. */
   private static ParquetColumn capturePaddedText(BinaryValues values) {
+    return (index, target) ->
+        target.setText(values.buffer(index), values.start(index), getUnpaddedLength(values, index));
+  }
+
+  private ParquetColumn capturePaddedBytes(BinaryValues values, PrimitiveNode schema) {
     return (index, target) -> {
-      byte[] buffer = values.buffer(index);
-      int start = values.start(index);
-      int length = values.length(index);
-      while (length > 0 && buffer[start + length - 1] == 0) {
-        length--;
+      int length = getUnpaddedLength(values, index);
+      if (zeroPadding == null && length < values.length(index)) {
+        throw new IllegalArgumentException(
+            "a value of column "
+                + Header.quoteName(schema.name())
+                + " ends in a zero byte, which may be fastparquet's padding. Pass --zero-padding remove if the values have different lengths, or --zero-padding keep if all have "
+                + values.length(index)
+                + " bytes, as digests do");
       }
-      target.setText(buffer, start, length);
+      target.setBinary(values.buffer(index), values.start(index), length);
     };
+  }
+
+  private static int getUnpaddedLength(BinaryValues values, int index) {
+    byte[] buffer = values.buffer(index);
+    int start = values.start(index);
+    int length = values.length(index);
+    while (length > 0 && buffer[start + length - 1] == 0) {
+      length--;
+    }
+    return length;
   }
 
   private ParquetColumn captureBytes(BinaryValues values, PrimitiveNode schema) {
     if (isText(schema.logicalType())) {
       return (index, target) ->
           target.setText(values.buffer(index), values.start(index), values.length(index));
+    }
+    if (schema.logicalType() == null
+        && schema.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY
+        && zeroPadding != ZeroPadding.KEEP) {
+      return capturePaddedBytes(values, schema);
     }
     if (schema.logicalType() == null && schema.type() != PhysicalType.INT96) {
       return (index, target) ->

@@ -64,6 +64,21 @@ class AvroDecoderTest {
   }
 
   @Test
+  void readsDecimalWithoutBytesAsZero() throws Exception {
+    Path file = directory.resolve("zero.avro");
+    try (var writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      writer.create(SCHEMA, file.toFile());
+      writer.append(
+          new GenericRecordBuilder(SCHEMA)
+              .set("id", 1L)
+              .set("price", ByteBuffer.allocate(0))
+              .build());
+    }
+
+    assertThat(readPairs(file, selectColumns("id", "price"))).containsExactly("1=0.00");
+  }
+
+  @Test
   void refusesTruncatedFileAndDamagedSyncMarker() throws Exception {
     Path file = writeFile("null");
     byte[] bytes = Files.readAllBytes(file);

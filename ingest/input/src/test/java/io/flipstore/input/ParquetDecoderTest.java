@@ -4,6 +4,7 @@ import static io.flipstore.input.Inputs.assertRefused;
 import static io.flipstore.input.Inputs.readPairs;
 import static io.flipstore.input.Inputs.readRows;
 import static io.flipstore.input.Inputs.selectColumns;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hardwood.internal.thrift.FileMetaDataReader;
@@ -26,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Reads small files written with pyarrow and fastparquet. The Spark module's tests read files
@@ -58,15 +58,26 @@ class ParquetDecoderTest {
         .containsExactly("a=x\0", "bbb=y");
   }
 
+  /** fastparquet writes the same file for a shorter value and for one that ends in zero bytes. */
   @Test
-  void keepsTrailingZerosOfFixedLengthBytes() throws Exception {
-    assertThat(readPairs(PADDED_FILE, selectColumns("id", "bytes"))).contains("2=yy\0");
+  void refusesAmbiguousPaddingOfFixedLengthBytes() {
+    Inputs.assertRefused(
+        PADDED_FILE, selectColumns("id", "bytes"), "'bytes'", "--zero-padding remove");
   }
 
   @Test
-  @ExpectedToFail("fastparquet writes the same file for a value that ends in zero bytes")
+  void keepsTrailingZerosOfFixedLengthBytes() throws Exception {
+    assertThat(readPairs(PADDED_FILE, selectPaddedBytes(ZeroPadding.KEEP))).contains("2=yy\0");
+  }
+
+  @Test
   void removesPaddingOfFixedLengthBytes() throws Exception {
-    assertThat(readPairs(PADDED_FILE, selectColumns("id", "bytes"))).contains("1=x");
+    assertThat(readPairs(PADDED_FILE, selectPaddedBytes(ZeroPadding.REMOVE))).contains("1=x");
+  }
+
+  private static InputSettings selectPaddedBytes(ZeroPadding zeroPadding) {
+    return new InputSettings(
+        "id", List.of("bytes"), null, UTF_8, 0, CsvSettings.DEFAULTS, zeroPadding);
   }
 
   @Test

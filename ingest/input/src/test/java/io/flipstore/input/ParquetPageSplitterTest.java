@@ -194,7 +194,7 @@ class ParquetPageSplitterTest {
             new ParquetBatchReader(
                 reader.buildColumnReaders(ColumnProjection.all()).build(),
                 reader.getFileSchema().getRootNode().children(),
-                FileCalendar.fromMetadata(key -> null))) {
+                new ParquetValues(FileCalendar.fromMetadata(key -> null), ZeroPadding.KEEP))) {
       for (var batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           Field values = new Field();

@@ -7,6 +7,7 @@ import io.flipstore.input.FileSource;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
 import io.flipstore.input.RecordSource;
+import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.IOException;
@@ -92,6 +93,13 @@ public final class InputOptions {
       description = "Read \\N in CSV or TSV, and a name=NULL directory, as text.")
   private boolean areNullsDisabled;
 
+  @Option(
+      names = "--zero-padding",
+      paramLabel = "MODE",
+      description =
+          "keep or remove the trailing zero bytes in fastparquet's fixed-length binary columns. Default: refuse such a value.")
+  private @Nullable ZeroPadding zeroPadding;
+
   /** Lists {@code inputs} and reads the first header. The caller closes the source. */
   public RecordSource openSource(
       List<String> inputs, BlobStoreSettings storeSettings, LiveManifestLookup liveManifest)
@@ -112,7 +120,8 @@ public final class InputOptions {
               columnNames,
               escape,
               areNullsDisabled ? List.of() : nullTexts);
-      return new InputSettings(keyColumn, valueColumns, format, encoding, skippedLineCount, csv);
+      return new InputSettings(
+          keyColumn, valueColumns, format, encoding, skippedLineCount, csv, zeroPadding);
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

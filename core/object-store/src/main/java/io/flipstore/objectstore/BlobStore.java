@@ -138,6 +138,12 @@ public interface BlobStore extends AutoCloseable {
    */
   List<String> listDirectories(String keyPrefix) throws IOException;
 
+  /**
+   * Lists the objects and directories that start with {@code keyPrefix} and have no further slash.
+   * It reads the first {@code maxCount} of each endpoint, rounded up to whole requests.
+   */
+  BlobListing listFirstEntries(String keyPrefix, int maxCount) throws IOException;
+
   /** Deletes the object if it exists. */
   void delete(String key) throws IOException;
 

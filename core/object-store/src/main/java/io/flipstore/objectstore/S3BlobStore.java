@@ -30,6 +30,7 @@ import software.amazon.awssdk.services.s3.model.MultipartUpload;
 /** Implements {@link BlobStore} with the S3 API. */
 final class S3BlobStore implements BlobStore {
   static final long MAX_SINGLE_PUT_BYTES = 5_000_000_000L;
+  private static final int PAGE_ENTRY_COUNT = 1_000;
 
   private final S3Bucket bucket;
 
@@ -291,7 +292,11 @@ final class S3BlobStore implements BlobStore {
 
   private List<BlobInfo> listObjects(String keyPrefix, @Nullable String delimiter)
       throws IOException {
-    return listPages(keyPrefix, delimiter).stream()
+    return getObjects(listPages(keyPrefix, delimiter, Long.MAX_VALUE));
+  }
+
+  private List<BlobInfo> getObjects(List<ListObjectsV2Response> pages) {
+    return pages.stream()
         .flatMap(page -> page.contents().stream())
         .map(object ->
             new BlobInfo(
@@ -305,7 +310,7 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public List<String> listDirectories(String keyPrefix) throws IOException {
-    return listPages(keyPrefix, "/").stream()
+    return listPages(keyPrefix, "/", Long.MAX_VALUE).stream()
         .flatMap(page -> page.commonPrefixes().stream())
         .map(directory -> bucket.getRelativeKey(directory.prefix()))
         .map(directory -> directory.substring(keyPrefix.length(), directory.length() - 1))
@@ -314,8 +319,24 @@ final class S3BlobStore implements BlobStore {
         .toList();
   }
 
-  private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter)
-      throws IOException {
+  @Override
+  public BlobListing listFirstEntries(String keyPrefix, int maxCount) throws IOException {
+    long maxPageCount = (maxCount + PAGE_ENTRY_COUNT - 1L) / PAGE_ENTRY_COUNT;
+    List<ListObjectsV2Response> pages = listPages(keyPrefix, "/", maxPageCount);
+    long lastPageCount =
+        pages.stream().filter(page -> page.nextContinuationToken() == null).count();
+    return new BlobListing(
+        getObjects(pages),
+        pages.stream()
+            .flatMap(page -> page.commonPrefixes().stream())
+            .map(directory -> bucket.getRelativeKey(directory.prefix()))
+            .distinct()
+            .toList(),
+        lastPageCount < bucket.locatePrefix(keyPrefix).size());
+  }
+
+  private List<ListObjectsV2Response> listPages(
+      String keyPrefix, @Nullable String delimiter, long maxPageCount) throws IOException {
     return bucket.queryServers(
         keyPrefix,
         location -> {
@@ -327,7 +348,9 @@ final class S3BlobStore implements BlobStore {
                   .overrideConfiguration(location.createOverrides())
                   .build();
           return location.sendRequest(
-              "list", client -> client.listObjectsV2Paginator(request).stream().toList());
+              "list",
+              client ->
+                  client.listObjectsV2Paginator(request).stream().limit(maxPageCount).toList());
         });
   }
 

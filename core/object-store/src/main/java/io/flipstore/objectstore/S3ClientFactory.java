@@ -62,6 +62,8 @@ final class S3ClientFactory {
         S3Client.builder()
             .httpClientBuilder(defaults ->
                 setReceiveBuffer(httpClient.buildWithDefaults(defaults), receiveBufferBytes))
+            // An input can be in a bucket of another region.
+            .crossRegionAccessEnabled(true)
             .forcePathStyle(!settings.endpoints().isEmpty())
             // Uploads state their checksum in a header, because many S3 servers reject checksum
             // trailers.

@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -118,6 +121,24 @@ public class InMemoryBlobStore implements BlobStore {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  @Override
+  public BlobListing listFirstEntries(String keyPrefix, int maxCount) throws IOException {
+    List<BlobInfo> files = new ArrayList<>();
+    Set<String> directoryKeys = new TreeSet<>();
+    for (BlobInfo object : list(keyPrefix)) {
+      if (files.size() + directoryKeys.size() == maxCount) {
+        return new BlobListing(files, List.copyOf(directoryKeys), true);
+      }
+      int slashIndex = object.key().indexOf('/', keyPrefix.length());
+      if (slashIndex < 0) {
+        files.add(object);
+      } else {
+        directoryKeys.add(object.key().substring(0, slashIndex + 1));
+      }
+    }
+    return new BlobListing(files, List.copyOf(directoryKeys), false);
   }
 
   @Override

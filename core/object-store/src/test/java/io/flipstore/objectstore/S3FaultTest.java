@@ -316,6 +316,25 @@ class S3FaultTest {
   }
 
   @Test
+  void followsRedirectToTheRegionOfTheBucket() throws IOException {
+    List<String> signatures = new CopyOnWriteArrayList<>();
+    replies.add(exchange -> {
+      exchange.getResponseHeaders().set("x-amz-bucket-region", "eu-west-1");
+      exchange.sendResponseHeaders(301, -1);
+      exchange.close();
+    });
+    replies.add(exchange -> {
+      signatures.add(exchange.getRequestHeaders().getFirst("Authorization"));
+      startRange(exchange, 10).close();
+    });
+
+    try (BlobDownload download = store.openRange("key", 0, 10, LONG_TIMEOUT)) {
+      assertThat(download.readAllBytes()).hasSize(10);
+    }
+    assertThat(signatures).singleElement().asString().contains("/eu-west-1/s3/");
+  }
+
+  @Test
   void stalledHeadersAndStalledBodyTimeOut() throws IOException {
     addReply(200, "");
     store.delete("load-classes-before-timeouts-apply");

@@ -10,6 +10,7 @@ import io.flipstore.input.directory.PartPrefix;
 import io.flipstore.input.history.ListedFile;
 import io.flipstore.objectstore.BlobAccessDeniedException;
 import io.flipstore.objectstore.BlobInfo;
+import io.flipstore.objectstore.BlobListing;
 import io.flipstore.objectstore.BlobStore;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -33,6 +34,11 @@ import java.util.stream.Collectors;
 /** Expands files, directories and s3:// prefixes to the data files in them. */
 final class InputLister implements AutoCloseable {
   private static final Pattern S3_URL = Pattern.compile("s3a?://([^/]+)/?(.*)");
+
+  /** How many entries beside the parts of a prefix are listed. */
+  private static final int MAX_SIBLING_COUNT = 10_000;
+
+  private static final List<String> JOB_MARKER_PREFIXES = List.of("_", ".");
 
   /** Opens the root of a bucket. */
   @FunctionalInterface
@@ -130,7 +136,8 @@ final class InputLister implements AutoCloseable {
     if (isPartPrefix) {
       // The marker is beside the parts, but does not start with their prefix.
       store
-          .list(prefix + DirectoryChecks.SUCCESS_MARKER)
+          .listFirstEntries(prefix + DirectoryChecks.SUCCESS_MARKER, 1)
+          .files()
           .forEach(marker ->
               checks.addEntry(
                   marker.key().substring(key.lastIndexOf('/') + 1), marker.lastModified()));
@@ -147,7 +154,11 @@ final class InputLister implements AutoCloseable {
     retainDataFiles(input, files);
     checks.checkEntries();
     if (isPartPrefix && !files.isEmpty()) {
-      checkSiblings(input, bucket, key, files.keySet(), ancestorChecks);
+      Map<String, BlobInfo> selectedFiles = new TreeMap<>();
+      objects.forEach(
+          object -> selectedFiles.put(object.key().substring(key.lastIndexOf('/') + 1), object));
+      selectedFiles.keySet().retainAll(files.keySet());
+      checkSiblings(input, bucket, key, selectedFiles, ancestorChecks);
     } else if (!files.isEmpty()) {
       ancestorChecks.checkManifests(input, "/" + key, files.keySet(), files.keySet());
     }
@@ -161,23 +172,28 @@ final class InputLister implements AutoCloseable {
       String input,
       String bucket,
       String keyPrefix,
-      Set<String> selectedNames,
+      Map<String, BlobInfo> selectedFiles,
       AncestorChecks ancestorChecks)
       throws IOException {
     BlobStore store = getStore(bucket);
+    Set<String> selectedNames = selectedFiles.keySet();
     String directory = keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1);
-    List<BlobInfo> siblings;
+    BlobListing siblings;
     try {
-      siblings = store.listFiles(directory);
+      siblings =
+          new BucketNameLister(store)
+              .listObjects(
+                  directory, selectedFiles.size() + MAX_SIBLING_COUNT, JOB_MARKER_PREFIXES);
     } catch (BlobAccessDeniedException e) {
       return; // Permissions are often limited to the input itself.
     }
     DirectoryChecks checks = new DirectoryChecks("s3://" + bucket + "/" + directory);
-    ancestorChecks.listNames("/" + directory, /* includesFiles= */ false).stream()
+    siblings.directoryKeys().stream()
+        .map(key -> key.substring(directory.length(), key.length() - 1))
         .filter(DirectoryChecks::isHidden)
         .forEach(name -> checks.addEntry(name, Instant.MIN));
     Map<String, InputFile> files = new TreeMap<>();
-    for (BlobInfo object : siblings) {
+    for (BlobInfo object : siblings.files()) {
       String name = object.key().substring(directory.length());
       // Redshift appends this suffix to the prefix of its parts. Other manifests may be unreadable.
       boolean isForeignManifest =
@@ -190,6 +206,12 @@ final class InputLister implements AutoCloseable {
       if (checks.addEntry(name, object.lastModified()) && !isForeignManifest) {
         files.put(name, createRemoteFile(store, bucket, object));
       }
+    }
+    if (siblings.isTruncated()) {
+      // A manifest may list a file that the listing has not reached.
+      selectedFiles.forEach((name, object) -> checks.addEntry(name, object.lastModified()));
+      checks.checkCommittedFiles(selectedNames, /* manifestNames= */ Set.of());
+      return;
     }
     ExportMetadata.Selection selection =
         ExportMetadata.checkSelectedFiles(
@@ -219,10 +241,7 @@ final class InputLister implements AutoCloseable {
    */
   private static List<BlobInfo> listPartFiles(String input, BlobStore store, String keyPrefix)
       throws IOException {
-    List<BlobInfo> objects =
-        store.list(keyPrefix).stream()
-            .filter(object -> object.key().indexOf('/', keyPrefix.length()) < 0)
-            .toList();
+    List<BlobInfo> objects = store.listFiles(keyPrefix);
     PartPrefix.checkKeys(input, keyPrefix, objects.stream().map(BlobInfo::key).toList());
 
     return objects;

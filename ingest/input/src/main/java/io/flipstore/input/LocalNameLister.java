@@ -1,26 +1,40 @@
 package io.flipstore.input;
 
 import io.flipstore.input.directory.AncestorChecks;
+import io.flipstore.input.directory.DirectoryEntries;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Lists the local directories above an input. */
 final class LocalNameLister implements AncestorChecks.NameLister {
+  /** Reads every name, which is cheap on a local disk, but keeps a bounded number. */
   @Override
-  public List<String> listNames(String directory, boolean includesFiles) throws IOException {
-    try (Stream<Path> children = Files.list(Path.of(directory))) {
-      return children.map(child -> child.getFileName().toString()).toList();
+  public DirectoryEntries listEntries(String directory, List<String> namePrefixes)
+      throws IOException {
+    DirectoryEntries entries = DirectoryEntries.createEmpty();
+    Map<String, Integer> countsByPrefix = new HashMap<>();
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(Path.of(directory))) {
+      for (Path child : children) {
+        String name = child.getFileName().toString();
+        String prefix = namePrefixes.stream().filter(name::startsWith).findFirst().orElse("");
+        if (countsByPrefix.merge(prefix, 1, Integer::sum) <= DirectoryEntries.MAX_COUNT) {
+          entries.addName(name, !Files.isRegularFile(child));
+        }
+      }
     } catch (NotDirectoryException | NoSuchFileException e) {
-      return List.of();
+      return DirectoryEntries.createEmpty();
     }
+    return entries;
   }
 
   @Override
@@ -29,16 +43,6 @@ final class LocalNameLister implements AncestorChecks.NameLister {
       return Optional.of(Files.getLastModifiedTime(Path.of(absolutePath)).toInstant());
     } catch (NoSuchFileException e) {
       return Optional.empty();
-    }
-  }
-
-  @Override
-  public List<String> listFileNames(String directory) throws IOException {
-    try (Stream<Path> children = Files.list(Path.of(directory))) {
-      return children
-          .filter(Files::isRegularFile)
-          .map(child -> child.getFileName().toString())
-          .toList();
     }
   }
 

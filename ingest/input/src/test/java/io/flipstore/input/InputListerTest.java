@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.objectstore.BlobAccessDeniedException;
+import io.flipstore.objectstore.BlobInfo;
+import io.flipstore.objectstore.BlobListing;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +65,7 @@ class InputListerTest {
   })
   void refusesAnyPartOfTableFormat(String markerFile, String formatName) throws IOException {
     createFiles("table/data/day=1/a.parquet", "table/" + markerFile, "other/a.parquet");
+    createFiles("table/schema/schema-0");
     for (String input : List.of("", "table", "table/data/", "table/data/day=1/a.parquet")) {
       assertListingFails(input, formatName);
     }
@@ -76,6 +80,57 @@ class InputListerTest {
     createFiles("metadata/a.json", "snapshot/a.csv", "data/a.csv");
     assertFileCount("", 3);
     assertFileCount("data", 1);
+  }
+
+  @Test
+  void snapshotFileWithoutSchemaIsNoPaimonTable() throws IOException {
+    createFiles(
+        "snapshot/snapshot-000000000000", "snapshot/snapshot-20270108", "exports/users.csv");
+    assertFileCount("exports/users.csv", 1);
+    assertFileCount("snapshot", 2);
+  }
+
+  @Test
+  void listingIsBoundedAndFindsMarkersAmongManyUnrelatedObjects() throws IOException {
+    AtomicInteger listedCount = new AtomicInteger();
+    BlobStore objects = new InMemoryBlobStore();
+    store =
+        new InMemoryBlobStore() {
+          @Override
+          public List<BlobInfo> list(String keyPrefix) throws IOException {
+            listedCount.addAndGet(objects.list(keyPrefix).size());
+            return objects.list(keyPrefix);
+          }
+
+          @Override
+          public BlobListing listFirstEntries(String keyPrefix, int maxCount) throws IOException {
+            BlobListing listing = objects.listFirstEntries(keyPrefix, maxCount);
+            listedCount.addAndGet(listing.files().size() + listing.directoryKeys().size());
+            return listing;
+          }
+        };
+    for (int index = 0; index < 20_000; index++) {
+      for (String prefix : List.of("a/", "a/metadata/", "a/snapshot/", "a/schema/")) {
+        objects.put(prefix + index, new byte[1]);
+      }
+    }
+    objects.put("a/users_0.csv", new byte[1]);
+    objects.put("a/day=1/users.csv", new byte[1]);
+    List<String> inputs = List.of("s3://bucket/a/users_", "s3://bucket/a/day=1/");
+
+    for (String input : inputs) {
+      listedCount.set(0);
+      assertThat(new InputLister(List.of(input), bucket -> store).listFiles()).hasSize(1);
+      assertThat(listedCount).hasValueLessThan(15_000);
+    }
+    for (String marker : List.of("_temporary/0", "_delta_log/0", "metadata/v7.metadata.json")) {
+      objects.put("a/" + marker, new byte[1]);
+      for (String input : inputs) {
+        assertThatThrownBy(new InputLister(List.of(input), bucket -> store)::listFiles)
+            .hasMessageContaining("a/" + marker.substring(0, marker.indexOf('/')));
+      }
+      objects.delete("a/" + marker);
+    }
   }
 
   @Test
@@ -114,7 +169,7 @@ class InputListerTest {
     store =
         new InMemoryBlobStore() {
           @Override
-          public List<String> listDirectories(String keyPrefix) throws IOException {
+          public BlobListing listFirstEntries(String keyPrefix, int maxCount) throws IOException {
             throw new BlobAccessDeniedException("Access denied", new IllegalStateException());
           }
         };

@@ -301,11 +301,9 @@ final class SparkListing {
       throws IOException {
     for (Map.Entry<Path, Set<String>> ancestor : dataPathsByAncestor.entrySet()) {
       Path directory = ancestor.getKey();
-      if (ancestorChecks
-          .listNames(directory.toUri().getPath() + (directory.isRoot() ? "" : "/"), true)
-          .stream()
-          .anyMatch(name ->
-              name.endsWith(ExportMetadata.MANIFEST_SUFFIX) && !DirectoryChecks.isHidden(name))) {
+      if (!ancestorChecks
+          .listManifestNames(directory.toUri().getPath() + (directory.isRoot() ? "" : "/"))
+          .isEmpty()) {
         Map<String, FileStatus> files = new TreeMap<>();
         addEntries(fileSystem, directory, "", new DirectoryChecks(directory.toString()), files);
         ExportMetadata.checkSelectedFiles(

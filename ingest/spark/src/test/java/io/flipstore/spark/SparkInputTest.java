@@ -140,6 +140,7 @@ class SparkInputTest {
     writeFile("export/manifest", "{\"entries\":[{\"url\":\"s3://b/day=1/q[1].json\"}]}");
     assertThat(readJson(Map.of(), directory + "/export")).containsExactly("a=1");
     writeFile("snapshot/snapshot-1", "{}");
+    writeFile("schema/schema-0", "{}");
     assertThatThrownBy(() -> readJson(Map.of(), directory + "/export"))
         .hasMessageContaining("Paimon");
   }

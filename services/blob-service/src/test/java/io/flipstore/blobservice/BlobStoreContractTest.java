@@ -8,6 +8,7 @@ import io.flipstore.format.FileHandle;
 import io.flipstore.format.Sha256;
 import io.flipstore.objectstore.BlobDownload;
 import io.flipstore.objectstore.BlobInfo;
+import io.flipstore.objectstore.BlobListing;
 import io.flipstore.objectstore.BlobNotFoundException;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;
@@ -202,6 +203,10 @@ class BlobStoreContractTest {
         .hasSameSizeAs(keys)
         .startsWith("0000")
         .endsWith("2299");
+    BlobListing firstEntries = store.listFirstEntries("paging/", 1_000);
+    assertThat(firstEntries.directoryKeys()).hasSize(2_000).contains("paging/0000/");
+    assertThat(firstEntries.isTruncated()).isTrue();
+    assertThat(store.listFirstEntries("paging/", 2_000).isTruncated()).isFalse();
     for (String endpoint : settings.endpoints()) {
       try (BlobStore shard =
           BlobStore.open(TestBlobService.createSettings(settings.prefix(), List.of(endpoint)))) {

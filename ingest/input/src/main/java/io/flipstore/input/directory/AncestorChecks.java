@@ -14,28 +14,31 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Refuses an input that is a part of a directory that {@link DirectoryChecks} would refuse. */
 public final class AncestorChecks {
   private static final Pattern JOB_OUTPUT_NAME =
       Pattern.compile("part-.*|\\d+_\\d+.*|.+=.*|" + DirectoryChecks.TEMPORARY_NAME);
 
+  private static final List<String> MARKER_PREFIXES =
+      Stream.concat(TableFormat.getMarkerPrefixes(), DirectoryChecks.TEMPORARY_PREFIXES.stream())
+          .toList();
+
   /** Lists the directories of one file system. */
   public interface NameLister {
     /**
-     * Returns the names in {@code directory}, an absolute path that ends with a slash.
-     *
-     * @param includesFiles if false, the names of subdirectories are sufficient
+     * Returns the entries of {@code directory}, an absolute path that ends with a slash, at a
+     * bounded cost. Of a large directory, it returns only {@link DirectoryEntries#MAX_COUNT}
+     * entries, and as many for each of {@code namePrefixes}. A file system that cannot list by
+     * prefix takes them as whole names. A file or a missing directory has no entries.
      */
-    List<String> listNames(String directory, boolean includesFiles) throws IOException;
+    DirectoryEntries listEntries(String directory, List<String> namePrefixes) throws IOException;
 
     /**
      * Returns the modification time of the file at {@code absolutePath}, or empty if it is absent.
      */
     Optional<Instant> findModificationTime(String absolutePath) throws IOException;
-
-    /** Returns the names of the files directly in {@code directory}. */
-    List<String> listFileNames(String directory) throws IOException;
 
     InputStream openFile(String absolutePath) throws IOException;
   }
@@ -149,11 +152,9 @@ public final class AncestorChecks {
     }
     urlsByPath = new HashMap<>();
     try {
-      for (String name : lister.listFileNames(directory)) {
-        if (name.endsWith(ExportMetadata.MANIFEST_SUFFIX) && !DirectoryChecks.isHidden(name)) {
-          urlsByPath.put(
-              directory + name, ExportMetadata.readUrls(directory + name, lister::openFile));
-        }
+      for (String name : listManifestNames(directory)) {
+        urlsByPath.put(
+            directory + name, ExportMetadata.readUrls(directory + name, lister::openFile));
       }
     } catch (AccessDeniedException | BlobAccessDeniedException e) {
       // Permissions are often limited to the input itself.
@@ -165,9 +166,12 @@ public final class AncestorChecks {
   /** Fails if {@code directory} has a table format, and returns its uncommitted output. */
   private Optional<UncommittedOutput> inspectDirectory(String input, String directory)
       throws IOException {
-    List<String> names = listNames(directory, false);
+    Set<String> names = listEntries(directory, MARKER_PREFIXES).getAllNames();
     TableFormat.checkNoMarker(
-        input, urlPrefix + directory, names, name -> listNames(directory + name + "/", true));
+        input,
+        urlPrefix + directory,
+        names,
+        (name, namePrefixes) -> listEntries(directory + name + "/", namePrefixes).fileNames());
     Optional<String> temporaryName =
         names.stream().filter(DirectoryChecks.TEMPORARY_NAME.asMatchPredicate()).findFirst();
     return temporaryName.isEmpty()
@@ -178,13 +182,21 @@ public final class AncestorChecks {
                 lister.findModificationTime(directory + DirectoryChecks.SUCCESS_MARKER)));
   }
 
-  /** Returns the result of {@link NameLister#listNames}, or no names if access is denied. */
-  public List<String> listNames(String directory, boolean includesFiles) throws IOException {
+  /** Returns the files of {@code directory} whose names a warehouse gives to a manifest. */
+  public List<String> listManifestNames(String directory) throws IOException {
+    return listEntries(directory, List.of(ExportMetadata.MANIFEST_SUFFIX)).fileNames().stream()
+        .filter(name ->
+            name.endsWith(ExportMetadata.MANIFEST_SUFFIX) && !DirectoryChecks.isHidden(name))
+        .toList();
+  }
+
+  private DirectoryEntries listEntries(String directory, List<String> namePrefixes)
+      throws IOException {
     try {
-      return lister.listNames(directory, includesFiles);
+      return lister.listEntries(directory, namePrefixes);
     } catch (AccessDeniedException | BlobAccessDeniedException e) {
       // Permissions are often limited to the input itself.
-      return List.of();
+      return DirectoryEntries.createEmpty();
     }
   }
 }

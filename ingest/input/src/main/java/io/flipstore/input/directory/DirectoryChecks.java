@@ -25,6 +25,17 @@ public final class DirectoryChecks {
       Pattern.compile(
           "_temporary|__magic.*|.*\\._COPYING_|\\.spark-staging.*|\\.hive-staging.*|_(task_)?tmp\\..*"
               + "|\\.temp-beam.*|beam-temp-.*|\\..*\\.inprogress.*");
+  // How those names start, apart from the files that are being copied or written.
+  static final List<String> TEMPORARY_PREFIXES =
+      List.of(
+          "_temporary",
+          "__magic",
+          ".spark-staging",
+          ".hive-staging",
+          "_tmp.",
+          "_task_tmp.",
+          ".temp-beam",
+          "beam-temp-");
   private static final Pattern TRANSACTION_FILE = Pattern.compile("part-\\d+-tid-(\\d+)-.*");
   private static final String STARTED_PREFIX = "_started_";
   private static final String COMMITTED_PREFIX = "_committed_";
@@ -76,11 +87,10 @@ public final class DirectoryChecks {
           input,
           directory,
           getEntries(directory).keySet(),
-          name -> getEntries(directory + name + "/").keySet());
+          (name, namePrefixes) -> getFiles(directory + name + "/").keySet());
       checkCommitted(directory, getEntries(directory).keySet());
       checkTransactions(directory, getEntries(directory).keySet());
-      Map<String, Instant> files = new TreeMap<>(getEntries(directory));
-      files.keySet().removeIf(name -> entriesByDirectory.containsKey(directory + name + "/"));
+      Map<String, Instant> files = getFiles(directory);
       new PartNumberChecks(input, directory, files, files.keySet(), findSuccessTime(directory))
           .checkParts();
     }
@@ -135,6 +145,12 @@ public final class DirectoryChecks {
 
   private Map<String, Instant> getEntries(String directory) {
     return entriesByDirectory.getOrDefault(directory, Map.of());
+  }
+
+  private Map<String, Instant> getFiles(String directory) {
+    Map<String, Instant> files = new TreeMap<>(getEntries(directory));
+    files.keySet().removeIf(name -> entriesByDirectory.containsKey(directory + name + "/"));
+    return files;
   }
 
   private void checkCommitted(String directory, Set<String> selectedNames) throws InputException {

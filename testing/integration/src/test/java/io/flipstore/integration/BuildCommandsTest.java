@@ -112,6 +112,21 @@ class BuildCommandsTest {
   }
 
   @Test
+  void failedPushPrintsJsonAndStatusNamesTheBuild() throws Exception {
+    CLUSTER.runCommand("push", "missing", input).assertSuccess();
+
+    JsonNode report =
+        CLUSTER
+            .runCommand("push", "missing", directory.resolve("missing.csv"), "--json")
+            .assertExitCode(1)
+            .parseJson();
+
+    assertThat(report.required("outcome").asText()).isEqualTo("rejected");
+    assertThat(report.required("reason").asText()).contains("missing.csv: no such file");
+    assertThat(CLUSTER.runCommand("status").stdout()).contains("the build of a push failed");
+  }
+
+  @Test
   void readsPartitionedPrefixUnlessTableLogIsAboveIt() throws Exception {
     BlobStoreSettings settings =
         CLUSTER

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifVersion the version that must be the dataset's newest, or 0 for none. Required unless
  *     the request names every live table of the dataset
  * @param isUrgent whether servers download at full speed, which adds latency to lookups
+ * @param hasBuildFailed whether the request only reports a push whose build failed
  */
 public record PublishRequest(
     String table,
@@ -23,10 +24,23 @@ public record PublishRequest(
     String idempotencyKey,
     @Nullable Long dataTimeMillis,
     @Nullable Long ifVersion,
-    boolean isUrgent) {
+    boolean isUrgent,
+    boolean hasBuildFailed) {
   public PublishRequest {
     IdempotencyKey.checkKey(table, idempotencyKey);
     Objects.requireNonNull(buildId, "build_id is required");
+  }
+
+  /** Creates a request for a finished build. */
+  public PublishRequest(
+      String table,
+      BuildId buildId,
+      boolean isForced,
+      String idempotencyKey,
+      @Nullable Long dataTimeMillis,
+      @Nullable Long ifVersion,
+      boolean isUrgent) {
+    this(table, buildId, isForced, idempotencyKey, dataTimeMillis, ifVersion, isUrgent, false);
   }
 
   /** Creates a request without {@code ifVersion} that is not urgent. */
@@ -42,6 +56,22 @@ public record PublishRequest(
   /** Creates an unforced request with a random idempotency key and no data time. */
   public static PublishRequest create(String table, BuildId buildId) {
     return new PublishRequest(table, buildId, false, IdempotencyKey.createRandom(), null);
+  }
+
+  /**
+   * Reports a failed build. A leader of release 0.4.0 ignores {@code hasBuildFailed}, and the
+   * failed build's id may have a manifest, so the request has an id without a build.
+   */
+  public static PublishRequest createFailureReport(String table) {
+    return new PublishRequest(
+        table,
+        BuildId.createRandom(),
+        false,
+        IdempotencyKey.createRandom(),
+        null,
+        null,
+        false,
+        true);
   }
 
   public DatasetPublishRequest toDatasetRequest() {

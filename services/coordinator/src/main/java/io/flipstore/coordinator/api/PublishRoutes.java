@@ -64,10 +64,15 @@ final class PublishRoutes {
 
   private PublishResult publishBuild(Exchange exchange) throws Exception {
     PublishRequest request = exchange.readJson(PublishRequest.class);
-    return publishBuilds(
-        exchange,
-        Change.createForTable("publish", request.table(), request, Right.PUBLISH),
-        request.toDatasetRequest());
+    Change change = Change.createForTable("publish", request.table(), request, Right.PUBLISH);
+    if (request.hasBuildFailed()) {
+      return audit.applyChange(
+          exchange,
+          change,
+          () -> leader.requireTerm().publishes().rejectFailedBuild(request.toDatasetRequest()),
+          this::shouldAudit);
+    }
+    return publishBuilds(exchange, change, request.toDatasetRequest());
   }
 
   private PublishResult publishDataset(Exchange exchange) throws Exception {

@@ -77,6 +77,15 @@ public final class PublishService {
     return result;
   }
 
+  /**
+   * Records a push whose build failed. Its error stays with the builder, since it can quote rows.
+   */
+  public PublishResult rejectFailedBuild(DatasetPublishRequest request) {
+    String reason = "the build of a push failed; the output of that command has the error";
+    loop.runCommand(reconciler -> reconciler.recordRejection(request, reason));
+    return request.createResult(PublishResult.State.REJECTED, reason);
+  }
+
   private PublishResult decidePublish(DatasetPublishRequest request) {
     CheckKey key = new CheckKey(request.builds(), request.idempotencyKey(), true);
     return findDecision(request.builds().keySet(), request.idempotencyKey())

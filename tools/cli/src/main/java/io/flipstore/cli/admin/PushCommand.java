@@ -55,10 +55,17 @@ final class PushCommand extends AdminCommand {
       throw e;
     } catch (IOException | RuntimeException e) {
       try {
-        // The leader refuses an id without a build. The failed build's id may have a manifest.
-        requestPublish(client, PublishRequest.create(build.getTable(), BuildId.createRandom()));
+        requestPublish(client, PublishRequest.createFailureReport(build.getTable()));
       } catch (AdminException reportFailure) {
         e.addSuppressed(reportFailure);
+      }
+      if (output.isJson()) {
+        String reason = Errors.describe(e);
+        output.printResult(
+            SwapReport.fromResult(
+                PublishResult.create(
+                    build.getTable(), buildId, PublishResult.State.REJECTED, reason)),
+            () -> reason);
       }
       throw e;
     }

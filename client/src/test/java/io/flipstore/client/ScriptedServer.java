@@ -2,6 +2,9 @@ package io.flipstore.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.flipstore.protocol.routing.ViewPosition;
+import io.flipstore.protocol.routing.ViewLog;
+import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -113,6 +116,11 @@ final class ScriptedServer {
   volatile boolean acceptsReports;
   volatile boolean isPushEnabled = true;
 
+  volatile ReadableTables readableTables = ReadableTables.ALL;
+
+  /** Whether the server ignores a request for a view, as release 0.4.0 does. */
+  volatile boolean sendsFullRouting;
+
   /** Whether the server discards its input and sends nothing. */
   volatile boolean isUnresponsive;
 
@@ -120,6 +128,7 @@ final class ScriptedServer {
   volatile boolean isRefusing;
 
   private volatile RoutingLog routingLog = new RoutingLog();
+  private volatile ViewLog viewLog = new ViewLog();
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
   private final EventLoopGroup eventLoop;
   private final Channel listener;
@@ -170,7 +179,10 @@ final class ScriptedServer {
   }
 
   void restartWithRouting(Routing routing) {
-    routingLog = new RoutingLog();
+    eventLoop.execute(() -> {
+      routingLog = new RoutingLog();
+      viewLog = new ViewLog();
+    });
     publishRouting(routing);
     closeConnections();
   }
@@ -197,6 +209,7 @@ final class ScriptedServer {
     volatile String token = "";
     volatile boolean isSubscribed;
     long revision;
+    ViewPosition view;
     boolean isForLargeValues;
     boolean hasInput;
 
@@ -258,7 +271,9 @@ final class ScriptedServer {
         case UNSUBSCRIBE -> isSubscribed = false;
         case SUBSCRIBE -> {
           isSubscribed = true;
-          revision = Subscription.readPayload(Frames.slicePayload(frame, 0)).revision();
+          Subscription subscription = Subscription.readPayload(Frames.slicePayload(frame, 0));
+          revision = subscription.revision();
+          view = subscription.view();
           pushRouting();
         }
         case TIMED_LOOKUP -> {
@@ -273,11 +288,21 @@ final class ScriptedServer {
 
     void pushRouting() {
       if (isSubscribed && !isUnresponsive) {
-        List<byte[]> updates = routingLog.getUpdatesSince(revision);
+        List<byte[]> updates = sendsFullRouting ? routingLog.getUpdatesSince(revision) : advanceView();
         long current = routingLog.getRouting().revision();
         revision = Math.max(revision, current);
         sendFrame(new RoutingPush(current, routingAgeMillis, updates)::writeFrame);
       }
+    }
+
+    List<byte[]> advanceView() {
+      ReadableTables readable = readableTables;
+      viewLog.followLog(routingLog);
+      List<byte[]> updates = viewLog.getUpdatesSince(view, readable);
+      if (!updates.isEmpty()) {
+        view = new ViewPosition(viewLog.getRevision(), readable.computeDigest());
+      }
+      return updates;
     }
 
     void sendFrame(Consumer<ByteBuf> writer) {

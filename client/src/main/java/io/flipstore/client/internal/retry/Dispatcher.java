@@ -224,8 +224,7 @@ public final class Dispatcher implements Router {
             && error.code() == ErrorCode.UNKNOWN_VERSION
             && attempt.endpoint.recordRoutingLag(error.routingRevision(), nowNanos);
     if (error.code() == ErrorCode.PERMISSION_DENIED && !lookup.isDone) {
-      String message = "The token has no read right on table '" + lookup.request.table + "'";
-      failRequest(lookup.request, new AccessDeniedException(message));
+      failRequest(lookup.request, Failures.createAccessDenied(lookup.request.table));
     }
     retries.endAttempt(attempt, Attempt.Outcome.ERROR, nowNanos);
   }
@@ -308,7 +307,7 @@ public final class Dispatcher implements Router {
     request.cancelLookups();
     TableView table = routing.findTable(request.table);
     if (table == null) {
-      failRequest(request, Failures.createUnknownTable(request.table));
+      failRequest(request, routing.isReadable(request.table) ? Failures.createUnknownTable(request.table) : Failures.createAccessDenied(request.table));
       return;
     }
     VersionRouting version = table.selectVersion(request.minVersion);

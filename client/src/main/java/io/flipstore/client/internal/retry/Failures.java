@@ -27,6 +27,10 @@ public final class Failures {
     return new UnknownTableException("Table '" + table + "' does not exist");
   }
 
+  static FlipstoreException createAccessDenied(String table) {
+    return new AccessDeniedException("The token has no read right on table '" + table + "'");
+  }
+
   static FlipstoreException createTimeout(String table, Duration timeout) {
     return new LookupTimeoutException(
         "Lookup in table '" + table + "' exceeded the timeout of " + timeout.toMillis() + " ms");

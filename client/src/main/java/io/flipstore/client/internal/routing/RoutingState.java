@@ -1,5 +1,7 @@
 package io.flipstore.client.internal.routing;
 
+import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.routing.RoutingFollower;
 import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class RoutingState {
   public final FloorMode floorMode;
   public final RoutingLog routingLog = new RoutingLog(0);
+  final RoutingFollower follower = new RoutingFollower(routingLog);
 
   /**
    * Describes current routing whose revision is below the client's, as after a re-creation of the
@@ -24,6 +27,9 @@ public final class RoutingState {
    * Saves decoding the routing for each lookup. A table never leaves a dataset that it has joined.
    */
   private final ConcurrentMap<String, String> joinedDatasets = new ConcurrentHashMap<>();
+
+  /** The last recovery of a sidecar's floors, which each table gets once it is visible. */
+  private @Nullable FloorRecovery floorRecovery;
 
   public RoutingState(FloorMode floorMode) {
     this.floorMode = floorMode;
@@ -41,7 +47,17 @@ public final class RoutingState {
     if (previous != null && !previous.equals(rule)) {
       previous.mergeInto(rule);
     }
+    if (floorRecovery != null) {
+      floorRecovery.recoverFloorOnce(table, rule);
+    }
     return rule;
+  }
+
+  /** Raises the floors to the versions that an earlier process may have delivered. */
+  synchronized void recoverFloors(boolean isConfirmed, boolean hasPartlyExpiredSource) {
+    Routing routing = routingLog.getRouting();
+    floorRecovery = new FloorRecovery(routing, isConfirmed, hasPartlyExpiredSource);
+    routing.tables().values().forEach(this::resolveVersionRule);
   }
 
   public String getDataset(String table) {

@@ -190,7 +190,9 @@ public final class RoutingSubscription {
       return;
     }
     List<RoutingPush.Fragment> fragments = source == null ? List.of() : source.fragments;
-    if (fragments.isEmpty() && push.updates().isEmpty() && decodingPushCount == 0) {
+    if (fragments.isEmpty()
+        && decodingPushCount == 0
+        && push.updates().stream().allMatch(state.follower::isRedundant)) {
       recordPush(source, push, nowNanos);
       return;
     }
@@ -201,8 +203,8 @@ public final class RoutingSubscription {
     Connection connection = endpoint.getConnection();
     CompletableFuture.runAsync(
             () -> {
-              FragmentAssembler.joinFragments(fragments).forEach(routingLog::applyUpdate);
-              push.updates().forEach(routingLog::applyUpdate);
+              FragmentAssembler.joinFragments(fragments).forEach(state.follower::applyUpdate);
+              push.updates().forEach(state.follower::applyUpdate);
             },
             SharedThreads.ROUTING_EXECUTOR)
         .whenCompleteAsync(
@@ -225,7 +227,8 @@ public final class RoutingSubscription {
     }
     source.isAhead = push.revision() > routingLog.getRouting().revision();
     // A push that crossed the request for the download must not restart it.
-    if (source == downloadSource && (!source.isAhead || !push.updates().isEmpty())) {
+    if (source == downloadSource
+        && (!source.isAhead || (!push.updates().isEmpty() && routingLog.getRouting().revision() != 0))) {
       downloadSource = null;
       sources.stream()
           .filter(other -> other.isAhead && other != source)
@@ -320,6 +323,11 @@ public final class RoutingSubscription {
           Comparator.comparingLong(source -> source.lastFreshNanos - nowNanos);
       removeSource(Collections.min(sources, byFreshness).endpoint);
     }
+    // A source that has offered an update sends nothing further while it answers lookups.
+    sources.stream()
+        .filter(source -> source.isAhead && source != downloadSource)
+        .findFirst()
+        .ifPresent(source -> startDownload(source, nowNanos));
     // After a timeout the whole zone may be cut off from the coordinators, so look in all zones.
     addSources(SOURCE_COUNT, !hasTimedOut, nowNanos);
   }
@@ -372,7 +380,7 @@ public final class RoutingSubscription {
         .acquireConnection(nowNanos)
         .writeSubscribe(
             new Subscription(
-                routingLog.getRouting().revision(), mode, /* acceptsRepliesAsKeepAlives= */ true),
+                state.follower.getFullRevision(), mode, /* acceptsRepliesAsKeepAlives= */ true, state.follower.getViewPosition()),
             nowNanos);
   }
 

@@ -27,9 +27,10 @@ public final class RoutingView {
    * Adopts the client's newest routing, which any of its event loops may have received, and returns
    * whether it has changed.
    */
+  @SuppressWarnings("ReferenceEquality") // A change of the token's rights keeps the revision.
   public boolean tryRefresh(long nowNanos) {
     Routing newest = state.routingLog.getRouting();
-    if (newest.revision() == routing.revision()) {
+    if (newest == routing) {
       return false;
     }
     if (!newest.servers().equals(routing.servers())
@@ -37,8 +38,13 @@ public final class RoutingView {
       pool.applyRouting(newest, nowNanos);
     }
     routing = newest;
-    tables.clear();
+    tables.values().removeIf(table -> !table.routing.equals(newest.tables().get(table.routing.name())));
     return true;
+  }
+
+  /** Returns whether the routing would have the table {@code name} if it existed. */
+  public boolean isReadable(String name) {
+    return routing.getReadableTables().test(name);
   }
 
   public @Nullable TableView findTable(String name) {

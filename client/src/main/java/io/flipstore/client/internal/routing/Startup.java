@@ -119,13 +119,7 @@ public final class Startup {
   }
 
   private void recoverFloors() {
-    for (TableRouting table : state.routingLog.getRouting().tables().values()) {
-      VersionRule rule = state.resolveVersionRule(table);
-      boolean isConfirmed = subscription.hasRoutingConfirmedSinceStart();
-      rule.recoverFloor(table, isConfirmed);
-      if (!isConfirmed && subscription.hasPartlyExpiredSource()) {
-        rule.markDownloadsUncertain(table);
-      }
-    }
+    state.recoverFloors(
+        subscription.hasRoutingConfirmedSinceStart(), subscription.hasPartlyExpiredSource());
   }
 }

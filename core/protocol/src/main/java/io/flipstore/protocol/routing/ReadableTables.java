@@ -1,5 +1,10 @@
 package io.flipstore.protocol.routing;
 
+import io.flipstore.protocol.wire.Fields;
+import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import java.util.stream.Collectors;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -19,6 +24,25 @@ public record ReadableTables(List<String> names) implements Predicate<String> {
 
   public static ReadableTables of(String... names) {
     return new ReadableTables(List.of(names));
+  }
+
+  /** Returns a hash that does not depend on the order of the names. */
+  public long computeDigest() {
+    return Hashing.xxh3_64()
+        .hashCharsToLong(names.stream().sorted().collect(Collectors.joining(" ")));
+  }
+
+  static void writeTables(ByteBuf out, ReadableTables tables) {
+    Fields.writeVarint(out, tables.names.size());
+    tables.names.forEach(name -> Fields.writeString(out, name));
+  }
+
+  static ReadableTables readTables(ByteBuf in) {
+    List<String> names = new ArrayList<>();
+    for (int remaining = Fields.readCount(in); remaining > 0; remaining--) {
+      names.add(Fields.readString(in));
+    }
+    return new ReadableTables(names);
   }
 
   @Override

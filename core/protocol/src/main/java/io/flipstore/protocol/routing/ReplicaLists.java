@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaLists extends AbstractList<List<Replica>> implements RandomAccess {
   public static final ReplicaLists EMPTY = new ReplicaLists(new byte[0], new int[1]);
 
+  /** In the first byte of a replica. */
+  private static final byte READY_BIT = 1;
+
   private final byte[] entries;
 
   /** The start of each partition's entry, followed by the end of the last. */
@@ -64,8 +67,7 @@ public final class ReplicaLists extends AbstractList<List<Replica>> implements R
   /** Decodes the replicas of one partition. */
   @Override
   public List<Replica> get(int partition) {
-    VarintBuffer in = new VarintBuffer(entries, offsets[partition], offsets[partition + 1]);
-    in.readVarint();
+    VarintBuffer in = wrapEntry(partition);
     Replica[] replicas = new Replica[in.readVarint()];
     for (int index = 0; index < replicas.length; index++) {
       int code = in.readVarint();
@@ -94,6 +96,79 @@ public final class ReplicaLists extends AbstractList<List<Replica>> implements R
     return partitions;
   }
 
+  /** Returns the same assignment with every replica ready. */
+  ReplicaLists withAllReady() {
+    byte[] ready = entries.clone();
+    VarintBuffer in = new VarintBuffer(entries, 0, entries.length);
+    for (int index = 0; index < size(); index++) {
+      in.readVarint();
+      for (int remaining = in.readVarint(); remaining > 0; remaining--) {
+        ready[in.getPosition()] |= READY_BIT;
+        in.readVarint();
+      }
+    }
+    return new ReplicaLists(ready, offsets);
+  }
+
+  /** Takes the entries of {@code other}, of the same size, in which the servers differ. */
+  ReplicaLists withServersOf(ReplicaLists other) {
+    BitSet partitions = new BitSet();
+    streamChangedPartitions(other)
+        .filter(partition -> !hasSameServers(other, partition))
+        .forEach(partitions::set);
+    return partitions.isEmpty() ? this : withReplicas(partitions, other::get);
+  }
+
+  private boolean hasSameServers(ReplicaLists other, int partition) {
+    VarintBuffer in = wrapEntry(partition);
+    VarintBuffer otherIn = other.wrapEntry(partition);
+    int count = in.readVarint();
+    boolean isSame = count == otherIn.readVarint();
+    for (int index = 0; index < count && isSame; index++) {
+      isSame = in.readVarint() / 2 == otherIn.readVarint() / 2;
+    }
+    return isSame;
+  }
+
+  /** Returns a buffer that is positioned at the replica count of {@code partition}. */
+  private VarintBuffer wrapEntry(int partition) {
+    VarintBuffer in = new VarintBuffer(entries, offsets[partition], offsets[partition + 1]);
+    in.readVarint();
+    return in;
+  }
+
+  /**
+   * Writes the offsets of the replicas whose readiness differs from {@code base}, which has the
+   * same servers. Each is given as the distance from the previous one.
+   */
+  void writeReadinessToggles(ByteBuf out, ReplicaLists base) {
+    VarintBuffer distances = new VarintBuffer(new byte[256], 0, 0);
+    int count = 0;
+    for (int offset = 0, previous = 0; offset < entries.length; offset++) {
+      if (entries[offset] != base.entries[offset]) {
+        distances.writeVarint(offset - previous);
+        previous = offset;
+        count++;
+      }
+    }
+    Fields.writeVarint(out, count);
+    out.writeBytes(distances.toBytes());
+  }
+
+  /** Reverses {@link #writeReadinessToggles}, with this object as the base. */
+  ReplicaLists readReadinessToggles(ByteBuf source) {
+    int count = Fields.readCount(source);
+    byte[] toggled = count == 0 ? entries : entries.clone();
+    VarintBuffer in = wrapReadableBytes(source);
+    int start = in.getPosition();
+    for (int index = 0, offset = 0; index < count; index++) {
+      offset += in.readVarint();
+      toggled[offset] ^= READY_BIT;
+    }
+    source.skipBytes(in.getPosition() - start);
+    return new ReplicaLists(toggled, offsets);
+  }
+
   byte[] getEntries() {
     return entries;
   }
@@ -105,19 +180,7 @@ public final class ReplicaLists extends AbstractList<List<Replica>> implements R
       out.writeBytes(entries);
       return;
     }
-    int[] changed =
-        equals(base)
-            ? new int[0]
-            : IntStream.range(0, size())
-                .filter(index ->
-                    !Arrays.equals(
-                        entries,
-                        offsets[index],
-                        offsets[index + 1],
-                        base.entries,
-                        base.offsets[index],
-                        base.offsets[index + 1]))
-                .toArray();
+    int[] changed = streamChangedPartitions(base).toArray();
     Fields.writeVarint(out, changed.length);
     for (int index : changed) {
       out.writeBytes(entries, offsets[index], offsets[index + 1] - offsets[index]);
@@ -132,8 +195,8 @@ public final class ReplicaLists extends AbstractList<List<Replica>> implements R
     if (changedCount == 0) {
       return this;
     }
-    int start = source.arrayOffset() + source.readerIndex();
-    VarintBuffer in = new VarintBuffer(source.array(), start, start + source.readableBytes());
+    VarintBuffer in = wrapReadableBytes(source);
+    int start = in.getPosition();
     Merger merger = new Merger(this);
     for (int index = 0; index < changedCount; index++) {
       VarintBuffer out = merger.startEntry(in.readVarint());
@@ -143,6 +206,23 @@ public final class ReplicaLists extends AbstractList<List<Replica>> implements R
     }
     source.skipBytes(in.getPosition() - start);
     return merger.finishMerge();
+  }
+
+  IntStream streamChangedPartitions(ReplicaLists base) {
+    return IntStream.range(0, equals(base) ? 0 : size())
+        .filter(index ->
+            !Arrays.equals(
+                entries,
+                offsets[index],
+                offsets[index + 1],
+                base.entries,
+                base.offsets[index],
+                base.offsets[index + 1]));
+  }
+
+  private static VarintBuffer wrapReadableBytes(ByteBuf source) {
+    int start = source.arrayOffset() + source.readerIndex();
+    return new VarintBuffer(source.array(), start, start + source.readableBytes());
   }
 
   @Override

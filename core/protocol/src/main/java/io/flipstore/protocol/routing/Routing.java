@@ -31,6 +31,11 @@ public record Routing(
   public static final TaggedField<Long> UNCHECKED_AFTER_REVISION =
       new TaggedField<>(1, 0L, ByteBuf::writeLong, ByteBuf::readLong);
 
+  /** The source of {@link #getReadableTables()}. Only a client sets it, in its own view. */
+  static final TaggedField<ReadableTables> READABLE_TABLES =
+      new TaggedField<>(
+          24, ReadableTables.ALL, ReadableTables::writeTables, ReadableTables::readTables);
+
   /** The state of a process that has received no routing. */
   public static final Routing EMPTY = new Routing("", 0, Map.of(), Map.of(), Map.of());
 
@@ -70,6 +75,19 @@ public record Routing(
 
   public Routing withRevision(long newRevision) {
     return new Routing(clusterId, newRevision, servers, transferGroups, tables, fields);
+  }
+
+  Routing withTables(Map<String, TableRouting> newTables) {
+    return new Routing(clusterId, revision, servers, transferGroups, newTables, fields);
+  }
+
+  Routing withServers(Map<Integer, ServerInfo> newServers) {
+    return new Routing(clusterId, revision, newServers, transferGroups, tables, fields);
+  }
+
+  /** Returns the names that {@link #tables} covers. Any other table may exist or not. */
+  public ReadableTables getReadableTables() {
+    return fields.getValue(READABLE_TABLES);
   }
 
   /** Returns whether it is the turn of {@code server}'s replica group to transfer. */

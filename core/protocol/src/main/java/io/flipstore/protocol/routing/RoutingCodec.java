@@ -103,7 +103,7 @@ final class RoutingCodec {
     return TrailerCodec.readTrailer(in, routing);
   }
 
-  private static <K, V> void writeChanges(
+  static <K, V> void writeChanges(
       ByteBuf out,
       Map<K, V> base,
       Map<K, V> next,
@@ -128,7 +128,7 @@ final class RoutingCodec {
     }
   }
 
-  private static <K, V> Map<K, V> readChanges(
+  static <K, V> Map<K, V> readChanges(
       ByteBuf in, Map<K, V> base, Function<ByteBuf, K> keyReader, Function<K, V> valueReader) {
     List<K> removed = new ArrayList<>();
     for (int remaining = readCount(in); remaining > 0; remaining--) {
@@ -148,7 +148,7 @@ final class RoutingCodec {
     return result;
   }
 
-  private static void writeServer(ByteBuf out, ServerInfo server) {
+  static void writeServer(ByteBuf out, ServerInfo server) {
     writeString(out, server.id());
     writeString(out, server.zone());
     writeVarint(out, server.group());
@@ -157,7 +157,7 @@ final class RoutingCodec {
     writeEnum(out, server.state());
   }
 
-  private static ServerInfo readServer(ByteBuf in, int number) {
+  static ServerInfo readServer(ByteBuf in, int number) {
     return new ServerInfo(
         number,
         readString(in),

@@ -56,7 +56,7 @@ public final class RoutingLog {
     return routing;
   }
 
-  /** Sets what {@link #applyUpdate} calls with a new routing, before that becomes current. */
+  /** Sets what is called with a received routing, before that becomes current. */
   public void setUpdatePreparer(Consumer<Routing> preparer) {
     updatePreparer = preparer;
   }
@@ -107,20 +107,56 @@ public final class RoutingLog {
       if (baseRevision < 0) {
         next = RoutingDigests.restoreOmittedParts(next, routing);
       }
-      if (routing.revision() != 0 && !next.clusterId().equals(routing.clusterId())) {
-        throw new ProtocolException(
-            "Routing is from cluster '"
-                + next.clusterId()
-                + "', expected '"
-                + routing.clusterId()
-                + "'");
-      }
+      checkClusterId(next);
       updatePreparer.accept(next);
       appendUpdates(next, List.of(update));
       return Outcome.APPLIED;
     } catch (IndexOutOfBoundsException e) {
-      throw new ProtocolException("Routing update of " + update.length + " bytes is malformed", e);
+      throw createMalformedUpdateFailure(update, e);
     }
+  }
+
+  /**
+   * Makes {@code next} current in a log without history, unless it is older. It may have the
+   * current revision, with other tables.
+   *
+   * @throws ProtocolException if it belongs to another cluster
+   */
+  synchronized void adoptRouting(Routing next) {
+    checkClusterId(next);
+    if (next.revision() >= routing.revision()) {
+      Routing adopted =
+          next.servers().equals(routing.servers()) ? next.withServers(routing.servers()) : next;
+      updatePreparer.accept(adopted);
+      appendUpdates(adopted, List.of());
+    }
+  }
+
+  /**
+   * Passes each revision after {@code base} to {@code visitor}, or only the newest if the history
+   * does not reach back to {@code base}.
+   */
+  void visitRevisionsAfter(Routing base, Consumer<Routing> visitor) {
+    Routing newest;
+    List<byte[]> deltas;
+    synchronized (this) {
+      newest = routing;
+      deltas = findDeltasSince(base.revision());
+    }
+    Routing previous = base;
+    for (int index = 0; index < deltas.size() - 1; index++) {
+      ByteBuf in = Unpooled.wrappedBuffer(deltas.get(index));
+      previous = RoutingCodec.readBody(in, previous, RoutingCodec.readHeader(in).revision());
+      visitor.accept(previous);
+    }
+    if (newest.revision() > base.revision()) {
+      visitor.accept(newest);
+    }
+  }
+
+  static ProtocolException createMalformedUpdateFailure(byte[] update, Throwable cause) {
+    return new ProtocolException(
+        "Routing update of " + update.length + " bytes is malformed", cause);
   }
 
   /**
@@ -140,13 +176,9 @@ public final class RoutingLog {
     if (revision >= routing.revision()) {
       return List.of();
     }
-    ArrayDeque<byte[]> updates = new ArrayDeque<>();
-    for (var iterator = history.descendingIterator(); revision != 0 && iterator.hasNext(); ) {
-      byte[] update = iterator.next();
-      updates.addFirst(update);
-      if (RoutingCodec.readHeader(update).baseRevision() == revision) {
-        return List.copyOf(updates);
-      }
+    List<byte[]> deltas = findDeltasSince(revision);
+    if (!deltas.isEmpty()) {
+      return deltas;
     }
     if (snapshotsByBase.size() > MAX_CACHED_SNAPSHOTS) {
       snapshotsByBase.clear();
@@ -161,6 +193,28 @@ public final class RoutingLog {
   /** Returns the content hashes of the current routing's large parts. */
   public synchronized List<Long> getDigests() {
     return updateDigests().toList();
+  }
+
+  /** Returns an empty list if the history has no delta from {@code revision}. */
+  private List<byte[]> findDeltasSince(long revision) {
+    ArrayDeque<byte[]> updates = new ArrayDeque<>();
+    for (var iterator = history.descendingIterator();
+        revision != 0 && revision < routing.revision() && iterator.hasNext(); ) {
+      byte[] update = iterator.next();
+      updates.addFirst(update);
+      if (RoutingCodec.readHeader(update).baseRevision() == revision) {
+        return List.copyOf(updates);
+      }
+    }
+    return List.of();
+  }
+
+  private void checkClusterId(Routing next) {
+    if (routing.revision() != 0 && !next.clusterId().equals(routing.clusterId())) {
+      throw new ProtocolException(
+          "Routing is from cluster '%s', expected '%s'"
+              .formatted(next.clusterId(), routing.clusterId()));
+    }
   }
 
   private RoutingDigests updateDigests() {

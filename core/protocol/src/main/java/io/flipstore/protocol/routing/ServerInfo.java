@@ -42,6 +42,10 @@ public record ServerInfo(
     this(number, id, zone, group, lookupAddress, httpAddress, state, TaggedFields.EMPTY);
   }
 
+  ServerInfo withState(ServerState newState) {
+    return new ServerInfo(number, id, zone, group, lookupAddress, httpAddress, newState, fields);
+  }
+
   public ServerInfo withFields(TaggedFields newFields) {
     return new ServerInfo(number, id, zone, group, lookupAddress, httpAddress, state, newFields);
   }

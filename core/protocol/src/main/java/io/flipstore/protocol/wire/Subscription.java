@@ -1,20 +1,21 @@
 package io.flipstore.protocol.wire;
 
+import org.jspecify.annotations.Nullable;
+import io.flipstore.protocol.routing.ViewPosition;
 import io.netty.buffer.ByteBuf;
 
 /**
  * The payload of {@link FrameType#SUBSCRIBE}.
  *
- * @param revision the routing revision that the client holds, or 0 for none
+ * @param revision the revision of the full routing that the client holds, or 0 for none
  * @param acceptsRepliesAsKeepAlives whether any reply tells the client that its routing is still
  *     fresh. The field is optional
+ * @param view the view that the client holds, which it wants in place of the full routing. Clients
+ *     of release 0.4.0 omit it, and servers of that release ignore it
  */
 public record Subscription(
-    long revision, LargeUpdateMode mode, boolean acceptsRepliesAsKeepAlives) {
-  /**
-   * How updates above {@link RoutingPush#MAX_FRAGMENT_BYTES} are sent. Ordinals are part of the
-   * wire format.
-   */
+    long revision, LargeUpdateMode mode, boolean acceptsRepliesAsKeepAlives, @Nullable ViewPosition view) {
+  /** How large updates are sent. Ordinals are part of the wire format. */
   public enum LargeUpdateMode {
     /** Refused. It keeps the ordinal of the only mode of protocol version 1. */
     RESERVED,
@@ -33,7 +34,7 @@ public record Subscription(
   }
 
   public Subscription(long revision, LargeUpdateMode mode) {
-    this(revision, mode, false);
+    this(revision, mode, false, null);
   }
 
   public void writeFrame(ByteBuf out) {
@@ -44,6 +45,9 @@ public record Subscription(
         () -> {
           Fields.writeEnum(out.writeLong(revision), mode);
           out.writeBoolean(acceptsRepliesAsKeepAlives);
+          if (view != null) {
+            out.writeLong(view.revision()).writeLong(view.tablesDigest());
+          }
         });
   }
 
@@ -52,6 +56,12 @@ public record Subscription(
     return new Subscription(
         payload.readLong(),
         Fields.readEnum(payload, LargeUpdateMode.values()),
-        payload.isReadable() && payload.readBoolean());
+        payload.isReadable() && payload.readBoolean(),
+        payload.isReadable() ? readViewPosition(payload) : null);
+  }
+
+  private static ViewPosition readViewPosition(ByteBuf payload) {
+    Fields.requireBytes(payload, 2 * Long.BYTES);
+    return new ViewPosition(payload.readLong(), payload.readLong());
   }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class RoutingLogTest {
   private final Random random = new Random(1);
+  private final RandomRoutings routings = new RandomRoutings(random);
 
   @Test
   void followersReachTheLeadersRoutingThroughDeltasAndSnapshots() {
@@ -23,7 +24,7 @@ class RoutingLogTest {
     RoutingLog server = new RoutingLog(4000);
     RoutingLog client = new RoutingLog(0);
     for (long revision = 1; revision <= 2000; revision++) {
-      leader.publish(createRouting(revision));
+      leader.publish(routings.createRouting(revision));
       if (random.nextInt(3) == 0) {
         synchronizeLog(leader, server);
       }
@@ -36,7 +37,7 @@ class RoutingLogTest {
   @Test
   void deltaHoldsOnlyWhatChanged() {
     RoutingLog leader = new RoutingLog();
-    leader.publish(createRouting(1));
+    leader.publish(routings.createRouting(1));
     leader.publish(leader.getRouting().withRevision(2));
     assertThat(leader.getUpdatesSince(1).get(0)).hasSizeLessThan(40);
     assertThat(leader.getUpdatesSince(0).get(0)).hasSizeGreaterThan(200);
@@ -47,11 +48,11 @@ class RoutingLogTest {
   void ignoresOlderUpdatesAndDeltasFromAnotherRevision() {
     RoutingLog leader = new RoutingLog();
     RoutingLog follower = new RoutingLog();
-    leader.publish(createRouting(1));
+    leader.publish(routings.createRouting(1));
     synchronizeLog(leader, follower);
     assertThat(follower.applyUpdate(leader.getUpdatesSince(0).get(0))).isEqualTo(Outcome.STALE);
-    leader.publish(createRouting(2));
-    leader.publish(createRouting(3));
+    leader.publish(routings.createRouting(2));
+    leader.publish(routings.createRouting(3));
     assertThat(follower.applyUpdate(leader.getUpdatesSince(2).get(0)))
         .isEqualTo(Outcome.BASE_MISMATCH);
     assertThat(follower.getRouting().revision()).isEqualTo(1);
@@ -63,7 +64,7 @@ class RoutingLogTest {
     List<RoutingLog> servers = List.of(new RoutingLog(), new RoutingLog());
     RoutingLog client = new RoutingLog(0);
     for (int revision = 1; revision <= 100; revision++) {
-      leader.publish(createRouting(revision));
+      leader.publish(routings.createRouting(revision));
       RoutingLog server = servers.get(revision % 2);
       server.publish(leader.getRouting(), leader.getUpdatesSince(server.getRouting().revision()));
 
@@ -79,7 +80,7 @@ class RoutingLogTest {
   void deltaKeepsTheIdentityOfUnchangedServers() {
     RoutingLog leader = new RoutingLog();
     RoutingLog follower = new RoutingLog();
-    leader.publish(createRouting(1));
+    leader.publish(routings.createRouting(1));
     synchronizeLog(leader, follower);
     Map<Integer, ServerInfo> servers = follower.getRouting().servers();
 
@@ -92,10 +93,10 @@ class RoutingLogTest {
   @Test
   void newLeaderSendsOnlyThePartsThatDiffer() {
     RoutingLog server = new RoutingLog(0);
-    server.publish(createRouting(1));
+    server.publish(routings.createRouting(1));
     for (int epoch = 1; epoch <= 200; epoch++) {
       Routing previous = server.getRouting();
-      Routing changed = createRouting(Routing.createRevision(epoch, 1));
+      Routing changed = routings.createRouting(Routing.createRevision(epoch, 1));
       Map<String, TableRouting> tables = new HashMap<>(changed.tables());
       tables.put("t1", previous.tables().get("t1"));
       Map<Integer, ServerInfo> servers = epoch % 2 == 0 ? previous.servers() : changed.servers();
@@ -117,7 +118,7 @@ class RoutingLogTest {
   @Test
   void refusesRoutingOfAnotherCluster() {
     RoutingLog follower = new RoutingLog();
-    follower.publish(createRouting(1));
+    follower.publish(routings.createRouting(1));
     RoutingLog other = new RoutingLog();
     other.publish(new Routing("other", 2, Map.of(), Map.of(), Map.of()));
     assertThatThrownBy(() -> follower.applyUpdate(other.getUpdatesSince(0).get(0)))
@@ -130,10 +131,10 @@ class RoutingLogTest {
     for (int i = 0; i < 20_000; i++) {
       RoutingLog leader = new RoutingLog();
       RoutingLog follower = new RoutingLog();
-      leader.publish(createRouting(1));
+      leader.publish(routings.createRouting(1));
       Routing before = leader.getRouting();
       follower.publish(before);
-      leader.publish(createRouting(2));
+      leader.publish(routings.createRouting(2));
       byte[] valid = leader.getUpdatesSince(1).get(0);
       byte[] update =
           Arrays.copyOf(valid, i % 4 == 0 ? 1 + random.nextInt(valid.length) : valid.length);
@@ -155,55 +156,4 @@ class RoutingLogTest {
     assertThat(follower.getRouting()).isEqualTo(source.getRouting());
   }
 
-  private Routing createRouting(long revision) {
-    Map<Integer, ServerInfo> servers = new HashMap<>();
-    for (int number = random.nextInt(2); number < 6; number++) {
-      servers.put(
-          number,
-          new ServerInfo(
-              number,
-              "server-" + number,
-              "a",
-              number % 2,
-              "host:1",
-              "host:2",
-              List.of(ServerState.values()).get(random.nextInt(3)),
-              createFields()));
-    }
-    Map<String, TableRouting> tables = new HashMap<>();
-    for (int table = random.nextInt(2); table < 3; table++) {
-      List<VersionRouting> versions = new ArrayList<>();
-      for (int version = 1 + random.nextInt(2); version <= 3; version++) {
-        List<List<Replica>> partitions = new ArrayList<>();
-        for (int partition = 0; partition < 2 * version; partition++) {
-          partitions.add(
-              random.nextInt(5) == 0
-                  ? List.of()
-                  : List.of(new Replica(partition, random.nextBoolean()), new Replica(9999, true)));
-        }
-        versions.add(
-            new VersionRouting(
-                version,
-                new BuildId(-version),
-                version,
-                List.of(VersionPhase.values()).get(random.nextInt(3)),
-                ReplicaLists.copyOf(partitions),
-                createFields()));
-      }
-      tables.put(
-          "t" + table,
-          new TableRouting(
-              "t" + table, Map.of("a", 2L + random.nextInt(2)), versions, createFields()));
-    }
-    return new Routing(
-        "cluster",
-        revision,
-        servers,
-        random.nextBoolean() ? Map.of() : Map.of("a", random.nextInt(2)),
-        tables);
-  }
-
-  private TaggedFields createFields() {
-    return TaggedFields.EMPTY.withValue(TaggedField.ofVarint(1000), random.nextInt(3));
-  }
 }

@@ -431,7 +431,7 @@ class LookupServerTest {
     server.confirmRouting(RoutingValidity.createWithExpiry(BootClock.readNanos(), Long.MAX_VALUE));
     connection.sendFrames(
         new Subscription(
-                3, Subscription.LargeUpdateMode.OMIT, /* acceptsRepliesAsKeepAlives= */ true)
+                3, Subscription.LargeUpdateMode.OMIT, /* acceptsRepliesAsKeepAlives= */ true, null)
             ::writeFrame);
     assertThat(receiveRouting().revision()).isEqualTo(3);
     ByteBuf frame;

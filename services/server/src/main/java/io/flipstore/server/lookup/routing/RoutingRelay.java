@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.routing;
 
+import io.flipstore.protocol.routing.ViewLog;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.wire.RoutingPush;
@@ -32,6 +33,10 @@ public final class RoutingRelay {
           new LinkedBlockingQueue<>(),
           new DefaultThreadFactory("routing-relay", true));
   private final RoutingLog log;
+
+  /** Confined to {@link #encoder}. */
+  private final ViewLog viewLog = new ViewLog();
+
   private final Set<RoutingSubscriber> subscribers = ConcurrentHashMap.newKeySet();
   private volatile RoutingValidity validity = RoutingValidity.UNCONFIRMED;
 
@@ -57,10 +62,17 @@ public final class RoutingRelay {
 
   public void confirmRouting(RoutingValidity newValidity) {
     validity = newValidity;
-    long revision = getRevision();
+    encoder.execute(this::scheduleUpdates);
+  }
+
+  /** A revision that leaves a client's view as it is waits for the next keep-alive. */
+  private void scheduleUpdates() {
+    viewLog.followLog(log);
     long delayNanos = 0;
     for (RoutingSubscriber subscriber : subscribers) {
-      if (subscriber.getPushedRevision() < revision) {
+      SubscriberState client = subscriber.getState();
+      if (client.position().revision() < viewLog.getRevision()
+          && (!client.wantsView() || viewLog.hasChangesSince(client.position(), client.readable()))) {
         subscriber.scheduleUpdate(delayNanos % MAX_PUSH_DELAY_NANOS);
         delayNanos += PUSH_INTERVAL_NANOS;
       }
@@ -68,19 +80,27 @@ public final class RoutingRelay {
   }
 
   /** Encoding a snapshot takes milliseconds, and so may the wait for the log's lock. */
-  CompletableFuture<RoutingPush> createPushAsync(long clientRevision) {
-    return CompletableFuture.supplyAsync(() -> createPush(clientRevision), encoder);
+  CompletableFuture<RoutingPush> createPushAsync(SubscriberState client) {
+    return CompletableFuture.supplyAsync(() -> createPush(client), encoder);
   }
 
   int getAgeMillis() {
     return validity.getAgeMillis(BootClock.readNanos());
   }
 
-  private RoutingPush createPush(long clientRevision) {
+  private RoutingPush createPush(SubscriberState client) {
     // The age is read first, so that it never describes a later revision than the one sent.
     int ageMillis = getAgeMillis();
+    if (client.wantsView()) {
+      viewLog.followLog(log);
+      return new RoutingPush(
+          viewLog.getRevision(),
+          ageMillis,
+          viewLog.getUpdatesSince(client.position(), client.readable()));
+    }
     synchronized (log) {
-      return new RoutingPush(getRevision(), ageMillis, log.getUpdatesSince(clientRevision));
+      return new RoutingPush(
+          getRevision(), ageMillis, log.getUpdatesSince(client.position().revision()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.flipstore.server.lookup.routing;
 
+import io.flipstore.protocol.routing.ViewPosition;
 import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
@@ -24,13 +25,20 @@ public final class RoutingSubscriber {
   private static final long BACKLOG_RETRY_MICROS = 1000;
   private static final long KEEP_ALIVE_MILLIS = 1000;
 
+  /**
+   * A larger update of a view is only offered, so that the client fetches it from one source. A
+   * smaller one fits in the packet that would carry the offer.
+   */
+  private static final int MAX_UNREQUESTED_VIEW_BYTES = 1200;
+
   private final Channel channel;
   private final EventLoop eventLoop;
   private final ReplyWriter replies;
   private final RoutingRelay relay;
   private final Supplier<@Nullable ReadableTables> authorizer;
   private LargeUpdateMode mode = LargeUpdateMode.OMIT;
-  private volatile long pushedRevision;
+  private volatile SubscriberState state =
+      new SubscriberState(true, ViewPosition.NONE, ReadableTables.of());
   private boolean acceptsRepliesAsKeepAlives;
   private boolean wasLastPushFresh;
   private long checkedWriteCount;
@@ -63,7 +71,12 @@ public final class RoutingSubscriber {
   public void start(Subscription subscription) {
     mode = subscription.mode();
     acceptsRepliesAsKeepAlives = subscription.acceptsRepliesAsKeepAlives();
-    pushedRevision = subscription.revision();
+    ViewPosition view = subscription.view();
+    state =
+        new SubscriberState(
+            view != null,
+            view != null ? view : new ViewPosition(subscription.revision(), 0),
+            state.readable());
     wasLastPushFresh = false;
     isPushObsolete = true;
     isCancelled = false;
@@ -89,7 +102,7 @@ public final class RoutingSubscriber {
   void scheduleUpdate(long delayNanos) {
     eventLoop.schedule(
         () -> {
-          if (pushedRevision < relay.getRevision()) {
+          if (state.position().revision() < relay.getRevision()) {
             startPush();
           }
         },
@@ -97,9 +110,9 @@ public final class RoutingSubscriber {
         TimeUnit.NANOSECONDS);
   }
 
-  /** Returns the newest revision that this client has or was sent. Thread-safe. */
-  long getPushedRevision() {
-    return pushedRevision;
+  /** Thread-safe. */
+  SubscriberState getState() {
+    return state;
   }
 
   /** The keep-alives of thousands of sparse clients would be a large part of their traffic. */
@@ -113,7 +126,8 @@ public final class RoutingSubscriber {
     checkedWriteCount = replies.getWriteCount();
     boolean isUpToDate =
         wasLastPushFresh
-            && pushedRevision == relay.getRevision()
+            && state.position().revision() == relay.getRevision()
+            && state.readable().equals(authorizer.get())
             && relay.getAgeMillis() <= RoutingPush.MAX_FRESH_AGE_MILLIS;
     if (!(acceptsRepliesAsKeepAlives && hasSentReplies && isUpToDate)) {
       startPush();
@@ -123,12 +137,15 @@ public final class RoutingSubscriber {
   // A client whose replies have backed up catches up at the first keep-alive after they drain.
   private void startPush() {
     isPushDue = isPushing;
-    if (!isPushing && !isCancelled && channel.isWritable() && authorizer.get() != null) {
+    ReadableTables readable =
+        !isPushing && !isCancelled && channel.isWritable() ? authorizer.get() : null;
+    if (readable != null) {
+      state = state.withReadableTables(readable);
       isPushing = true;
       isPushObsolete = false;
       long startNanos = BootClock.readNanos();
       relay
-          .createPushAsync(pushedRevision)
+          .createPushAsync(state)
           .thenAcceptAsync(push -> sendPush(push, startNanos), eventLoop);
     }
   }
@@ -138,15 +155,19 @@ public final class RoutingSubscriber {
       endPush();
       return;
     }
-    boolean isLarge =
-        push.updates().stream().mapToLong(update -> update.length).sum()
-            > RoutingPush.MAX_FRAGMENT_BYTES;
-    boolean isOmitted = isLarge && mode == LargeUpdateMode.OMIT;
+    long sizeBytes = push.updates().stream().mapToLong(update -> update.length).sum();
+    // Only a higher revision makes a client ask for what was omitted.
+    boolean isOmitted =
+        mode == LargeUpdateMode.OMIT
+            && push.revision() > state.position().revision()
+            && sizeBytes
+                > (state.wantsView() ? MAX_UNREQUESTED_VIEW_BYTES : RoutingPush.MAX_FRAGMENT_BYTES);
     mode = LargeUpdateMode.OMIT;
-    if (!isOmitted && !push.updates().isEmpty()) {
-      pushedRevision = push.revision();
+    // A client that has not fetched an offered view ignores the next delta, and then asks for both.
+    if (!push.updates().isEmpty() && (!isOmitted || state.wantsView())) {
+      state = state.withRevision(push.revision());
     }
-    if (isLarge && !isOmitted) {
+    if (sizeBytes > RoutingPush.MAX_FRAGMENT_BYTES && !isOmitted) {
       sendFragment(push, 0, 0, startNanos);
     } else {
       finishPush(push, isOmitted ? List.of() : push.updates(), startNanos);

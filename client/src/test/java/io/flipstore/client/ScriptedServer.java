@@ -2,11 +2,11 @@ package io.flipstore.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.flipstore.protocol.routing.ViewPosition;
-import io.flipstore.protocol.routing.ViewLog;
 import io.flipstore.protocol.routing.ReadableTables;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.ViewLog;
+import io.flipstore.protocol.routing.ViewPosition;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
@@ -288,7 +288,8 @@ final class ScriptedServer {
 
     void pushRouting() {
       if (isSubscribed && !isUnresponsive) {
-        List<byte[]> updates = sendsFullRouting ? routingLog.getUpdatesSince(revision) : advanceView();
+        List<byte[]> updates =
+            sendsFullRouting ? routingLog.getUpdatesSince(revision) : advanceView();
         long current = routingLog.getRouting().revision();
         revision = Math.max(revision, current);
         sendFrame(new RoutingPush(current, routingAgeMillis, updates)::writeFrame);

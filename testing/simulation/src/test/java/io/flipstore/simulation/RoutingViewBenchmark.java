@@ -109,7 +109,8 @@ final class RoutingViewBenchmark {
         .forEach((client, readable) ->
             addPush(
                 client,
-                viewLog.getUpdatesSince(new ViewPosition(base, readable.computeDigest()), readable)));
+                viewLog.getUpdatesSince(
+                    new ViewPosition(base, readable.computeDigest()), readable)));
     serverNanos += readCpuNanos() - startNanos;
   }
 

@@ -1,6 +1,5 @@
 package io.flipstore.client.internal.retry;
 
-import io.flipstore.client.AccessDeniedException;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.VersionRule;
@@ -307,7 +306,11 @@ public final class Dispatcher implements Router {
     request.cancelLookups();
     TableView table = routing.findTable(request.table);
     if (table == null) {
-      failRequest(request, routing.isReadable(request.table) ? Failures.createUnknownTable(request.table) : Failures.createAccessDenied(request.table));
+      failRequest(
+          request,
+          routing.isReadable(request.table)
+              ? Failures.createUnknownTable(request.table)
+              : Failures.createAccessDenied(request.table));
       return;
     }
     VersionRouting version = table.selectVersion(request.minVersion);

@@ -1,8 +1,8 @@
 package io.flipstore.client.internal.routing;
 
+import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingFollower;
-import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.protocol.routing.RoutingLog;
 import io.flipstore.protocol.routing.TableRouting;
 import java.util.concurrent.ConcurrentHashMap;

@@ -228,7 +228,8 @@ public final class RoutingSubscription {
     source.isAhead = push.revision() > routingLog.getRouting().revision();
     // A push that crossed the request for the download must not restart it.
     if (source == downloadSource
-        && (!source.isAhead || (!push.updates().isEmpty() && routingLog.getRouting().revision() != 0))) {
+        && (!source.isAhead
+            || (!push.updates().isEmpty() && routingLog.getRouting().revision() != 0))) {
       downloadSource = null;
       sources.stream()
           .filter(other -> other.isAhead && other != source)
@@ -380,7 +381,10 @@ public final class RoutingSubscription {
         .acquireConnection(nowNanos)
         .writeSubscribe(
             new Subscription(
-                state.follower.getFullRevision(), mode, /* acceptsRepliesAsKeepAlives= */ true, state.follower.getViewPosition()),
+                state.follower.getFullRevision(),
+                mode,
+                /* acceptsRepliesAsKeepAlives= */ true,
+                state.follower.getViewPosition()),
             nowNanos);
   }
 

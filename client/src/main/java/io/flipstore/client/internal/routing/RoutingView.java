@@ -38,7 +38,9 @@ public final class RoutingView {
       pool.applyRouting(newest, nowNanos);
     }
     routing = newest;
-    tables.values().removeIf(table -> !table.routing.equals(newest.tables().get(table.routing.name())));
+    tables
+        .values()
+        .removeIf(table -> !table.routing.equals(newest.tables().get(table.routing.name())));
     return true;
   }
 

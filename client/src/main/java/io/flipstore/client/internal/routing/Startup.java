@@ -1,10 +1,8 @@
 package io.flipstore.client.internal.routing;
 
-import io.flipstore.client.embedding.VersionRule;
 import io.flipstore.client.internal.transport.ConnectionFailure;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
-import io.flipstore.protocol.routing.TableRouting;
 import java.util.concurrent.TimeUnit;
 
 /**

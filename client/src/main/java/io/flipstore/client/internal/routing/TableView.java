@@ -61,10 +61,14 @@ public final class TableView {
     return qualifiedBuildId;
   }
 
-  /** Returns the replicas of a partition; none if the version is retired or has left the routing. */
+  /**
+   * Returns the replicas of a partition; none if the version is retired or has left the routing.
+   */
   public List<Replica> getReplicas(long versionNumber, int partition) {
     VersionRouting version = routing.findVersion(versionNumber);
-    return version == null || version.partitions().isEmpty() ? List.of() : version.partitions().get(partition);
+    return version == null || version.partitions().isEmpty()
+        ? List.of()
+        : version.partitions().get(partition);
   }
 
   private boolean isDownloading(long versionNumber) {

@@ -31,7 +31,8 @@ final class PlacementCodec {
     ReplicaLists base =
         known.stream()
             .filter(candidate -> candidate.size() == placement.size())
-            .min(Comparator.comparingLong(other -> placement.streamChangedPartitions(other).count()))
+            .min(
+                Comparator.comparingLong(other -> placement.streamChangedPartitions(other).count()))
             .orElse(null);
     if (base == null) {
       Fields.writeVarint(out, 0);

@@ -1,12 +1,12 @@
 package io.flipstore.protocol.routing;
 
-import io.flipstore.protocol.wire.Fields;
-import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
-import java.util.stream.Collectors;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.flipstore.protocol.wire.Fields;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The tables on which a token has the read right, whether or not they exist.

@@ -43,7 +43,8 @@ final class ViewCodec {
     }
     for (ViewStep step : steps) {
       if (step.affectsClient(readable)) {
-        int start = out.writeLong(step.baseRevision).writeLong(step.revision).writeInt(0).writerIndex();
+        int start =
+            out.writeLong(step.baseRevision).writeLong(step.revision).writeInt(0).writerIndex();
         step.writeStep(out, readable);
         out.setInt(start - Integer.BYTES, out.writerIndex() - start);
       }
@@ -67,7 +68,8 @@ final class ViewCodec {
     boolean isSnapshot = header.baseRevision() == 0;
     Routing view = isSnapshot ? Routing.EMPTY : current;
     String clusterId = isSnapshot ? Fields.readString(in) : current.clusterId();
-    ReadableTables readable = isSnapshot ? ReadableTables.readTables(in) : current.getReadableTables();
+    ReadableTables readable =
+        isSnapshot ? ReadableTables.readTables(in) : current.getReadableTables();
     while (in.isReadable()) {
       long baseRevision = in.readLong();
       long revision = in.readLong();

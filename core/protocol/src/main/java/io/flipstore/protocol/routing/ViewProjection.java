@@ -39,8 +39,9 @@ final class ViewProjection {
     if (!version.isPublished() || version.phase() == VersionPhase.RETAINED) {
       return ReplicaLists.EMPTY;
     }
-    // Readiness is only a hint. Without it, an inherited placement equals that of the live version.
-    return version.phase() == VersionPhase.DOWNLOADING && !version.isAnnounced()
+    // Readiness is a hint. A client reads a downloading version only after a long outage of the
+    // coordinators, through which the servers have continued to download.
+    return version.phase() == VersionPhase.DOWNLOADING
         ? version.partitions().withAllReady()
         : version.partitions();
   }

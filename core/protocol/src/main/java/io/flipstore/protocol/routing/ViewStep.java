@@ -3,7 +3,6 @@ package io.flipstore.protocol.routing;
 import static io.flipstore.protocol.routing.TaggedFields.readFields;
 import static io.flipstore.protocol.wire.Fields.readCount;
 import static io.flipstore.protocol.wire.Fields.readEnum;
-import static io.flipstore.protocol.wire.Fields.readString;
 import static io.flipstore.protocol.wire.Fields.readVarint;
 import static io.flipstore.protocol.wire.Fields.writeEnum;
 import static io.flipstore.protocol.wire.Fields.writeVarint;
@@ -32,8 +31,9 @@ import java.util.function.Consumer;
  * version = number:i64 buildId:i64 hashSeed:i64 phase:u8 fields placement
  * </pre>
  *
- * <p>{@link RoutingCodec} defines {@code changes}. A {@linkplain PlacementCodec placement} may refer
- * to those of the table's previous state, followed by those of its earlier versions in this step.
+ * <p>{@link RoutingCodec} defines {@code changes}. A {@linkplain PlacementCodec placement} may
+ * refer to those of the table's previous state, followed by those of its earlier versions in this
+ * step.
  */
 final class ViewStep {
   final long baseRevision;

@@ -1,8 +1,8 @@
 package io.flipstore.protocol.wire;
 
-import org.jspecify.annotations.Nullable;
 import io.flipstore.protocol.routing.ViewPosition;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of {@link FrameType#SUBSCRIBE}.
@@ -14,7 +14,10 @@ import io.netty.buffer.ByteBuf;
  *     of release 0.4.0 omit it, and servers of that release ignore it
  */
 public record Subscription(
-    long revision, LargeUpdateMode mode, boolean acceptsRepliesAsKeepAlives, @Nullable ViewPosition view) {
+    long revision,
+    LargeUpdateMode mode,
+    boolean acceptsRepliesAsKeepAlives,
+    @Nullable ViewPosition view) {
   /** How large updates are sent. Ordinals are part of the wire format. */
   public enum LargeUpdateMode {
     /** Refused. It keeps the ordinal of the only mode of protocol version 1. */

@@ -1,18 +1,11 @@
 package io.flipstore.protocol.routing;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.flipstore.protocol.BuildId;
-import io.flipstore.protocol.routing.RoutingLog.Outcome;
-import io.flipstore.protocol.wire.ProtocolException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 
 /** Creates small routings in which anything may differ from the previous one. */
 final class RandomRoutings {

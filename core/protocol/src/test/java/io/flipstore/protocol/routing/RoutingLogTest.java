@@ -3,10 +3,8 @@ package io.flipstore.protocol.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.routing.RoutingLog.Outcome;
 import io.flipstore.protocol.wire.ProtocolException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -155,5 +153,4 @@ class RoutingLogTest {
     }
     assertThat(follower.getRouting()).isEqualTo(source.getRouting());
   }
-
 }

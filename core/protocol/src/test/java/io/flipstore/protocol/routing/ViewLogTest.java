@@ -78,7 +78,8 @@ class ViewLogTest {
               Math.max(previousRevision, hasSubscribed ? source.getRevision() : 0));
       assertThat(view)
           .isEqualTo(
-              createExpectedView(routingsByRevision.get(view.revision()), view.getReadableTables()));
+              createExpectedView(
+                  routingsByRevision.get(view.revision()), view.getReadableTables()));
     }
   }
 
@@ -90,19 +91,19 @@ class ViewLogTest {
     ReplicaLists placement = getClientVersion(1).partitions();
     Map<Integer, ServerInfo> clientServers = client.getRouting().servers();
 
-    publishTable(live, createUnannouncedVersion(partition -> false));
+    publishTable(live, createVersion(2, VersionPhase.DOWNLOADING, partition -> false));
     assertThat(updateClient()).isLessThan(200);
     assertThat(getClientVersion(2).partitions()).isSameAs(placement);
 
-    publishTable(live, createUnannouncedVersion(partition -> partition % 2 == 0));
+    publishTable(live, createVersion(2, VersionPhase.DOWNLOADING, partition -> partition % 2 == 0));
     server.followLeader(false);
     assertThat(server.viewLog.hasChangesSince(follower.getViewPosition(), ReadableTables.ALL))
         .isFalse();
 
-    VersionRouting announced = createVersion(2, VersionPhase.DOWNLOADING, index -> index > 9);
-    publishTable(live, announced);
+    VersionRouting activated = createVersion(2, VersionPhase.ACTIVATED, index -> index > 9);
+    publishTable(live, activated);
     assertThat(updateClient()).isLessThan(300);
-    assertThat(getClientVersion(2)).isEqualTo(announced);
+    assertThat(getClientVersion(2)).isEqualTo(activated);
 
     publishTable(
         createVersion(1, VersionPhase.RETAINED, partition -> true),
@@ -183,19 +184,14 @@ class ViewLogTest {
     leader.publish(new Routing("cluster", revision, servers, Map.of(), Map.of("table", table)));
   }
 
-  private static VersionRouting createUnannouncedVersion(IntPredicate isReady) {
-    return createVersion(2, VersionPhase.DOWNLOADING, isReady)
-        .withFields(TaggedFields.EMPTY.withValue(VersionRouting.IS_UNANNOUNCED, true));
-  }
-
   private static VersionRouting createVersion(
       long number, VersionPhase phase, IntPredicate isReady) {
     List<List<Replica>> partitions =
         IntStream.range(0, PARTITION_COUNT)
             .mapToObj(partition ->
                 IntStream.range(0, 6)
-                    .mapToObj(group ->
-                        new Replica(50 * group + partition % 50, isReady.test(partition)))
+                    .mapToObj(
+                        group -> new Replica(50 * group + partition % 50, isReady.test(partition)))
                     .toList())
             .toList();
     return new VersionRouting(number, new BuildId(number), 0, phase, partitions);
@@ -203,7 +199,8 @@ class ViewLogTest {
 
   private static Routing createExpectedView(Routing routing, ReadableTables readable) {
     Map<String, TableRouting> tables =
-        new HashMap<>(ViewProjection.projectRouting(routing, Routing.EMPTY, Routing.EMPTY).tables());
+        new HashMap<>(
+            ViewProjection.projectRouting(routing, Routing.EMPTY, Routing.EMPTY).tables());
     tables.keySet().removeIf(readable.negate());
     return new Routing(
         routing.clusterId(),

@@ -1,8 +1,8 @@
 package io.flipstore.server.lookup.routing;
 
-import io.flipstore.protocol.routing.ViewLog;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.RoutingLog;
+import io.flipstore.protocol.routing.ViewLog;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.server.lookup.system.BootClock;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -72,7 +72,8 @@ public final class RoutingRelay {
     for (RoutingSubscriber subscriber : subscribers) {
       SubscriberState client = subscriber.getState();
       if (client.position().revision() < viewLog.getRevision()
-          && (!client.wantsView() || viewLog.hasChangesSince(client.position(), client.readable()))) {
+          && (!client.wantsView()
+              || viewLog.hasChangesSince(client.position(), client.readable()))) {
         subscriber.scheduleUpdate(delayNanos % MAX_PUSH_DELAY_NANOS);
         delayNanos += PUSH_INTERVAL_NANOS;
       }

@@ -1,7 +1,7 @@
 package io.flipstore.server.lookup.routing;
 
-import io.flipstore.protocol.routing.ViewPosition;
 import io.flipstore.protocol.routing.ReadableTables;
+import io.flipstore.protocol.routing.ViewPosition;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.flipstore.protocol.wire.Subscription.LargeUpdateMode;
@@ -144,9 +144,7 @@ public final class RoutingSubscriber {
       isPushing = true;
       isPushObsolete = false;
       long startNanos = BootClock.readNanos();
-      relay
-          .createPushAsync(state)
-          .thenAcceptAsync(push -> sendPush(push, startNanos), eventLoop);
+      relay.createPushAsync(state).thenAcceptAsync(push -> sendPush(push, startNanos), eventLoop);
     }
   }
 

@@ -141,7 +141,7 @@ public final class Server implements AutoCloseable {
               lookupServer.getStatistics()::getLookupCount);
       closeActions.push(reconciler::close);
 
-      canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration));
+      canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration), _ -> {});
       closeActions.push(canary::close);
 
       Limits.checkName("zone", zone);

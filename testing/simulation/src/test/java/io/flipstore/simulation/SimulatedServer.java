@@ -115,6 +115,10 @@ final class SimulatedServer {
     nanosPerMilli = 1_000_000 + cluster.random.nextLong(-500, 500);
   }
 
+  ClusterView getView() {
+    return view;
+  }
+
   boolean hasLease() {
     return isUp && readClockNanos() < leases.getLastExpiryNanos();
   }

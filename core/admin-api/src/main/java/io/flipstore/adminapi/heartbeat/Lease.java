@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     server, so that no client may be sent to it
  * @param slackMillis the part of {@code deadlineRemainingMillis} that the download should leave
  *     unused; null before release 0.3.0
+ * @param canaryShare null unless an older version is still activated, and up to release 0.4.0
  */
 @JsonInclude(NON_NULL)
 public record Lease(
@@ -25,10 +26,11 @@ public record Lease(
     long durationMillis,
     @Nullable Long deadlineRemainingMillis,
     @JsonInclude(NON_DEFAULT) boolean isIncomplete,
-    @Nullable Long slackMillis) {
+    @Nullable Long slackMillis,
+    @Nullable CanaryShare canaryShare) {
   /** Creates a lease on a complete version. */
   public Lease(
       String table, long version, long durationMillis, @Nullable Long deadlineRemainingMillis) {
-    this(table, version, durationMillis, deadlineRemainingMillis, false, null);
+    this(table, version, durationMillis, deadlineRemainingMillis, false, null, null);
   }
 }

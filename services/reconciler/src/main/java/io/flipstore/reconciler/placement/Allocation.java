@@ -75,6 +75,10 @@ public final class Allocation {
     return server.isServing() && isReady(partition);
   }
 
+  public int getAssignedCount() {
+    return partitions.getSize();
+  }
+
   public long getAssignedBytes() {
     return assignedBytes;
   }

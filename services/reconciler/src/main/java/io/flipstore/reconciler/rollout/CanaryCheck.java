@@ -7,6 +7,7 @@ import io.flipstore.reconciler.Cluster;
 import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.membership.Zone;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,10 +21,22 @@ import org.jspecify.annotations.Nullable;
  * Compares a newly activated version with the one that it replaces, by the results of the same keys
  * in both. It judges only by each server's latest heartbeat, so a new leader decides as its
  * predecessor would have.
+ *
+ * <p>Servers defer the keys whose partition of the previous version is on another server. If the
+ * new version would pass even if the previous one held all of those, nobody has to look them up.
+ * Otherwise the servers' {@link CanaryShares} grow until the paired keys give a verdict.
  */
 final class CanaryCheck {
   /** Fewer errors, or fewer hits in the previous version, than this can be chance. */
   private static final int MIN_EVENT_COUNT = 50;
+
+  /** The servers' shares grow until a zone has this much evidence. */
+  private static final int TARGET_EVENT_COUNT = 128;
+
+  /** A share grows to this multiple of what the target needs, so that one step usually suffices. */
+  private static final double GROWTH_MARGIN = 1.5;
+
+  private static final double MAX_GROWTH_FACTOR = 8;
 
   /** How long after a server's start its traffic is unknown, because clients are reconnecting. */
   private static final long RECONNECTION_MILLIS = 5_000;
@@ -40,6 +53,7 @@ final class CanaryCheck {
   private final Version version;
   private final TablePolicy policy;
   private final List<Zone> flippedZones;
+  private final Map<Zone, CanaryReport> sumsByZone = new HashMap<>();
 
   CanaryCheck(Cluster cluster, Version previous, Version version) {
     this.cluster = cluster;
@@ -96,17 +110,34 @@ final class CanaryCheck {
     return flippedZones.stream().flatMap(zone -> zone.getServers().stream()).toList();
   }
 
-  /** Notes whether the results suffice for a verdict, and when they last grew. */
+  /** Notes whether the results suffice for a verdict, when they last grew, and what they lack. */
   void recordResults() {
     version.isJudged |= getJudgedResults().values().stream().anyMatch(this::isConclusive);
     for (Zone zone : flippedZones) {
-      long count = countEvidence(sumResults(zone));
+      CanaryReport sum = sumResults(zone);
+      version.canaryDemandsByZone.put(zone.name, computeDemand(sum));
+      long count = isHitRateChecked() ? countMaxBaselineHits(sum) : sum.countSampledKeys();
       SampleSize size = version.sampleSizesByZone.get(zone.name);
       // A large batch shrinks a sample, which then grows again.
       if (count != (size == null ? 0 : size.count())) {
         version.sampleSizesByZone.put(zone.name, new SampleSize(count, cluster.nowMillis));
       }
     }
+  }
+
+  private CanaryShares.Demand computeDemand(CanaryReport sum) {
+    long eventCount = countEvidence(sum);
+    boolean needsRemoteKeys =
+        canHitRateFail(sum) && countMaxBaselineHits(sum) >= MIN_EVENT_COUNT;
+    if (hasExcessErrors(sum) && sum.errorCount() < eventCount) {
+      eventCount = sum.errorCount();
+    }
+    if (eventCount >= TARGET_EVENT_COUNT) {
+      return CanaryShares.Demand.NONE;
+    }
+    return new CanaryShares.Demand(
+        Math.min(MAX_GROWTH_FACTOR, GROWTH_MARGIN * TARGET_EVENT_COUNT / eventCount),
+        needsRemoteKeys);
   }
 
   /**
@@ -141,9 +172,16 @@ final class CanaryCheck {
         size != null
             && cluster.nowMillis - size.growthMillis()
                 <= SAMPLE_HEARTBEAT_COUNT * cluster.settings.heartbeatInterval().toMillis();
-    return sum.keyCount() == 0
+    return sum.countSampledKeys() == 0
         || sum.lookupCount() < policy.minLookupCount()
-        || (!isConclusive(sum) && isGrowing);
+        || (!isConclusive(sum) && (isGrowing || isLimitedByShares(zone)));
+  }
+
+  /** Returns whether the zone's live servers have keys that a larger share is about to include. */
+  private boolean isLimitedByShares(Zone zone) {
+    CanaryReport sum = sumResults(zone.getServers().stream().filter(Server::isLive).toList());
+    return sum.hasMoreKeys()
+        || (sum.deferredKeyCount() > 0 && computeDemand(sumResults(zone)).needsRemoteKeys());
   }
 
   private long countLookups() {
@@ -155,7 +193,26 @@ final class CanaryCheck {
   }
 
   private long countEvidence(CanaryReport sum) {
-    return isHitRateChecked() ? sum.baselineHitCount() : sum.keyCount();
+    if (!isHitRateChecked()) {
+      return sum.countSampledKeys();
+    }
+    return canHitRateFail(sum) ? sum.baselineHitCount() : countMaxBaselineHits(sum);
+  }
+
+  /** Returns the hits in the previous version if it holds every deferred key. */
+  private static long countMaxBaselineHits(CanaryReport sum) {
+    return sum.baselineHitCount() + sum.deferredKeyCount();
+  }
+
+  /** Returns whether the hits are too few if the previous version holds every deferred key. */
+  private boolean canHitRateFail(CanaryReport sum) {
+    return isHitRateChecked()
+        && sum.hitCount() + sum.deferredHitCount()
+            < countMaxBaselineHits(sum) * policy.minHitRateRatio();
+  }
+
+  private boolean hasExcessErrors(CanaryReport sum) {
+    return sum.errorCount() > sum.countSampledKeys() * policy.maxErrorRateIncrease();
   }
 
   /** A forced publish is known to differ in size or columns, so its hit rate may differ too. */
@@ -184,11 +241,10 @@ final class CanaryCheck {
       Zone zone = result.getKey();
       CanaryReport sum = result.getValue();
 
-      if (sum.errorCount() >= MIN_EVENT_COUNT
-          && sum.errorCount() > sum.keyCount() * policy.maxErrorRateIncrease()) {
-        return describeChange("error rate rose", zone, 0, sum.errorCount(), sum.keyCount());
+      if (sum.errorCount() >= MIN_EVENT_COUNT && hasExcessErrors(sum)) {
+        return describeChange("error rate rose", zone, 0, sum.errorCount(), sum.countSampledKeys());
       }
-      if (isHitRateChecked()
+      if (canHitRateFail(sum)
           && sum.baselineHitCount() >= MIN_EVENT_COUNT
           && sum.hitCount() < sum.baselineHitCount() * policy.minHitRateRatio()) {
         return describeChange(
@@ -200,18 +256,14 @@ final class CanaryCheck {
 
   /** Each group can have sampled the same keys, so only those of the group with the most count. */
   private CanaryReport sumResults(Zone zone) {
-    CanaryReport largest =
-        zone.getGroups().stream()
-            .map(group -> sumResults(group.servers))
-            .max(Comparator.comparingLong(CanaryReport::keyCount))
-            .orElseThrow();
-    return new CanaryReport(
-        previous.number,
-        sumResults(zone.getServers()).lookupCount(),
-        largest.keyCount(),
-        largest.baselineHitCount(),
-        largest.hitCount(),
-        largest.errorCount());
+    return sumsByZone.computeIfAbsent(
+        zone,
+        _ ->
+            zone.getGroups().stream()
+                .map(group -> sumResults(group.servers))
+                .max(Comparator.comparingLong(CanaryReport::countSampledKeys))
+                .orElseThrow()
+                .withLookupCount(sumResults(zone.getServers()).lookupCount()));
   }
 
   private CanaryReport sumResults(List<Server> servers) {

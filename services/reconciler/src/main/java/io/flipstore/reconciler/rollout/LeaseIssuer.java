@@ -5,6 +5,7 @@ import io.flipstore.adminapi.heartbeat.Lease;
 import io.flipstore.adminapi.heartbeat.VersionReport;
 import io.flipstore.adminapi.status.VersionState;
 import io.flipstore.reconciler.Cluster;
+import io.flipstore.reconciler.membership.Server;
 import io.flipstore.reconciler.state.VersionRecord.Flag;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class LeaseIssuer {
     if (durationMillis > 0 || cluster.nowMillis >= version.expiry.getEstimatedMillis()) {
       Long downloadMillis = findDownloadMillis(version);
       boolean isIncomplete = isIncomplete(version);
+      Server server = cluster.fleet.findServer(heartbeat.identity().id());
       for (Version tableVersion : tableVersions) {
         leases.add(
             new Lease(
@@ -54,7 +56,8 @@ public final class LeaseIssuer {
                 durationMillis,
                 downloadMillis,
                 isIncomplete,
-                downloadMillis == null ? null : slackMillis));
+                downloadMillis == null ? null : slackMillis,
+                CanaryShares.findShare(cluster, tableVersion, server)));
       }
     }
   }

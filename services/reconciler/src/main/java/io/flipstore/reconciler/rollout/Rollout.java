@@ -221,7 +221,10 @@ public final class Rollout {
 
   /** Judges each table whose build changes by its own policy. One failure rolls all tables back. */
   public void checkCanary(DatasetVersion version) {
-    version.getTableVersions().forEach(next -> next.isAwaitingCanaryResults = false);
+    for (Version next : version.getTableVersions()) {
+      next.isAwaitingCanaryResults = false;
+      next.canaryDemandsByZone.clear();
+    }
     DatasetVersion successor = version.getDataset().findNewest(VersionState.STAGING);
     if (!version.isPending()
         || version.isRollback()

@@ -38,6 +38,7 @@ public final class Version {
   boolean isJudged;
 
   final Map<String, CanaryCheck.SampleSize> sampleSizesByZone = new HashMap<>();
+  final Map<String, CanaryShares.Demand> canaryDemandsByZone = new HashMap<>();
 
   /** When a restart or an outage last discarded results that the canary check still needed. */
   long checkRestartMillis = Timing.DISTANT_PAST;

@@ -10,6 +10,7 @@ import io.flipstore.runtime.auth.Right;
 import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpService;
 import io.flipstore.runtime.http.ServiceClient;
+import io.flipstore.server.cluster.ClusterView;
 import io.flipstore.server.cluster.ServerAssignment;
 import io.flipstore.server.cluster.ServingState;
 import io.flipstore.server.lookup.LookupServer;
@@ -23,7 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class CanarySampler implements AutoCloseable {
   private final ServingState state;
   private final LookupServer lookupServer;
   private final ServiceClient peerClient;
+  private final IntConsumer lookupPacer;
   private final ReplicaProber prober = new ReplicaProber(this::sendRequest);
   private final BackgroundLoop loop;
   private volatile Map<VersionTraffic, CanaryReport> reports = Map.of();
@@ -50,7 +52,13 @@ public final class CanarySampler implements AutoCloseable {
   /** Only the loop uses it. */
   private Map<VersionTraffic, KeyComparison> comparisons = Map.of();
 
-  public CanarySampler(ServingState state, LookupServer lookupServer, ServiceClient peerClient) {
+  /** {@code lookupPacer} blocks until the server may do the given number of background lookups. */
+  public CanarySampler(
+      ServingState state,
+      LookupServer lookupServer,
+      ServiceClient peerClient,
+      IntConsumer lookupPacer) {
+    this.lookupPacer = lookupPacer;
     this.state = state;
     this.lookupServer = lookupServer;
     this.peerClient = peerClient;
@@ -82,7 +90,8 @@ public final class CanarySampler implements AutoCloseable {
   }
 
   private Duration runRound() {
-    ServerAssignment assignment = state.getView().assignment();
+    ClusterView view = state.getView();
+    ServerAssignment assignment = view.assignment();
     ServerInfo self = assignment.getSelf();
     List<VersionPair> pairs = findPairs(assignment.getRouting());
     discardUnusedSamples(assignment.getRouting(), pairs);
@@ -106,6 +115,7 @@ public final class CanarySampler implements AutoCloseable {
       if (comparison == null || comparison.getBaselineVersion() != pair.baseline.version()) {
         comparison = new KeyComparison(pair.baseline.version());
       }
+      comparison.updateShare(view.leases().getCanaryShare(pair.table, pair.version.version()));
       if (comparison.isComplete()) {
         traffic.discardRequestedKeys();
         comparison.updateLookupCount(traffic.getLookupCount());
@@ -114,7 +124,7 @@ public final class CanarySampler implements AutoCloseable {
             traffic.getRequestedKeys(),
             traffic.getLookupCount(),
             sharedKeyCount,
-            keys -> compareVersions(assignment.getRouting(), self, pair, keys));
+            new PairProber(prober, lookupPacer, assignment.getRouting(), self, pair));
       }
       nextComparisons.put(traffic, comparison);
       CanaryReport report = comparison.findReport();
@@ -171,17 +181,6 @@ public final class CanarySampler implements AutoCloseable {
       }
     }
     return pairs;
-  }
-
-  private List<KeyComparison.KeyResult> compareVersions(
-      Routing routing, ServerInfo self, VersionPair pair, List<byte[]> keys) {
-    List<ProbeResult> baselineResults =
-        prober.probeKeys(routing, self, pair.table, pair.baseline, keys);
-    List<ProbeResult> results = prober.probeKeys(routing, self, pair.table, pair.version, keys);
-    return IntStream.range(0, keys.size())
-        .mapToObj(
-            index -> new KeyComparison.KeyResult(baselineResults.get(index), results.get(index)))
-        .toList();
   }
 
   private List<ProbeResult> sendRequest(ServerInfo server, ProbeRequest request)

@@ -1,20 +1,31 @@
 package io.flipstore.server.canary;
 
 import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.heartbeat.CanaryShare;
 import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.DistinctKeySample;
+import io.flipstore.server.lookup.catalog.DistinctKeySample.SampledKey;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works through the sampled keys of one version, a few in each round, and keeps their results. Not
- * thread-safe.
+ * Works through a server's share of the sampled keys of one version, a few in each round, and keeps
+ * their results. Not thread-safe.
+ *
+ * <p>The share is a prefix of the sample. Each of its keys is looked up in the new version. It is
+ * <i>paired</i> with a lookup in the baseline if this server holds that partition, or if it is among
+ * the share's remote keys. Those are the keys with the nearest holders, so all tables use the same
+ * few connections. The choice depends on a key's hash, and not on its result or the time of its
+ * lookup, so the paired keys are an unbiased part of the prefix. The other keys are <i>deferred</i>.
  */
 final class KeyComparison {
   /**
@@ -29,21 +40,25 @@ final class KeyComparison {
 
   private static final int MAX_KEY_COUNT = 10_000;
 
+  /** Looks keys up in the two versions, and returns one result per key. */
   interface Prober {
-    /** Returns one result per key. */
-    List<KeyResult> probeKeys(List<byte[]> keys);
+    List<ProbeResult> probeVersion(List<byte[]> keys);
+
+    List<ProbeResult> probeBaseline(List<byte[]> keys);
+
+    /** Returns {@link ReplicaProber#getDistance} of the key's partition in the baseline. */
+    long getBaselineDistance(byte[] key);
   }
 
-  record KeyResult(ProbeResult baseline, ProbeResult version) {
-    boolean isCounted() {
-      return baseline.isAnswer() && version != ProbeResult.NOT_HELD;
-    }
-  }
+  private record RemoteKey(long hash, long distance) {}
 
-  private final Map<Long, KeyResult> resultsByHash = new HashMap<>();
+  private final Map<Long, ProbeResult> resultsByHash = new HashMap<>();
+  private final Map<Long, ProbeResult> baselineResultsByHash = new HashMap<>();
   private final Map<Long, Integer> retryRoundsByHash = new HashMap<>();
   private final long baselineVersion;
   private @Nullable CanaryReport report;
+  private CanaryShare leaderShare = CanaryShare.NONE;
+  private CanaryShare share = CanaryShare.NONE;
   private long previousLookupCount;
   private int round;
   private int unreportedRoundCount;
@@ -62,16 +77,28 @@ final class KeyComparison {
     return report;
   }
 
+  /**
+   * Applies the share of the latest lease, which is null from a leader of release 0.4.0. A share
+   * never shrinks, because the leader asks for more only until it has the results.
+   */
+  void updateShare(@Nullable CanaryShare latestShare) {
+    leaderShare = latestShare == null ? leaderShare : leaderShare.mergeShare(latestShare);
+    CanaryShare nextShare = latestShare == null ? CanaryShare.UNLIMITED : leaderShare;
+    hasUnprobedKeys |= !nextShare.equals(share) && previousLookupCount > 0;
+    share = nextShare;
+  }
+
+  /** Returns whether the sample is no longer needed. */
   boolean isComplete() {
-    return resultsByHash.size() >= MAX_KEY_COUNT;
+    return resultsByHash.size() >= MAX_KEY_COUNT
+        && report != null
+        && report.deferredKeyCount() == 0;
   }
 
   /** A policy can require more lookups than a complete comparison has seen. */
   void updateLookupCount(long lookupCount) {
     if (report != null) {
-      report =
-          report.addCounts(
-              new CanaryReport(baselineVersion, lookupCount - report.lookupCount(), 0, 0, 0, 0));
+      report = report.withLookupCount(lookupCount);
     }
   }
 
@@ -80,59 +107,138 @@ final class KeyComparison {
   }
 
   /**
-   * Probes up to {@code maxKeyCount} new keys. Only the keys before the first that is still
-   * unprobed count, because later results would favour the keys that were requested early.
+   * Probes up to {@code maxKeyCount} keys. Only the keys before the first that is still unprobed
+   * count, because later results would favour the keys that were requested early.
    */
   void runRound(DistinctKeySample sample, long lookupCount, int maxKeyCount, Prober prober) {
     round++;
     retryRoundsByHash.values().removeIf(retryRound -> retryRound <= round);
-    Set<Long> prefixHashes = new HashSet<>();
-    Map<Long, byte[]> newKeys = new LinkedHashMap<>();
+    Predicate<SampledKey> isPaired = selectPairedKeys(sample, prober);
+    Map<Long, Boolean> isPairedByHash = new HashMap<>();
+    List<SampledKey> newKeys = new ArrayList<>();
+    boolean hasMoreKeys = false;
     hasUnprobedKeys = false;
-    for (DistinctKeySample.SampledKey key : sample.getKeys()) {
-      Long hash = key.hash;
-      if (!resultsByHash.containsKey(hash) && !retryRoundsByHash.containsKey(hash)) {
+    for (SampledKey key : sample.getKeys()) {
+      if (isPairedByHash.containsKey(key.hash)) {
+        continue;
+      }
+      if (isPairedByHash.size() == share.keyCount()) {
+        hasMoreKeys = true;
+        break;
+      }
+      boolean isKeyPaired = isPaired.test(key);
+      if (!hasResults(key.hash, isKeyPaired) && !retryRoundsByHash.containsKey(key.hash)) {
         if (newKeys.size() == maxKeyCount) {
           hasUnprobedKeys = true;
           break;
         }
-        newKeys.put(hash, key.bytes);
+        newKeys.add(key);
       }
-      prefixHashes.add(hash);
+      isPairedByHash.put(key.hash, isKeyPaired);
     }
-    Iterator<KeyResult> results = prober.probeKeys(List.copyOf(newKeys.values())).iterator();
-    for (Long hash : newKeys.keySet()) {
-      KeyResult result = results.next();
-      if (result.isCounted()) {
-        resultsByHash.put(hash, result);
-      } else {
-        retryRoundsByHash.put(hash, round + RETRY_ROUND_COUNT);
-      }
-    }
+    probeKeys(newKeys, key -> isPairedByHash.getOrDefault(key.hash, false), prober);
     previousLookupCount = lookupCount;
     if (!resultsByHash.isEmpty()
         && (++unreportedRoundCount >= MIN_ROUND_COUNT || (report != null && !hasUnprobedKeys))) {
-      report = countResults(prefixHashes, lookupCount);
+      report = countResults(isPairedByHash, lookupCount, hasMoreKeys);
       unreportedRoundCount = 0;
     }
   }
 
-  private CanaryReport countResults(Set<Long> hashes, long lookupCount) {
+  private Predicate<SampledKey> selectPairedKeys(DistinctKeySample sample, Prober prober) {
+    if (share.remoteKeyCount() >= share.keyCount()) {
+      return _ -> true;
+    }
+    Set<Long> remoteHashes = new HashSet<>();
+    if (share.remoteKeyCount() > 0) {
+      sample.getKeys().stream()
+          .limit(share.keyCount())
+          .map(key -> new RemoteKey(key.hash, prober.getBaselineDistance(key.bytes)))
+          .filter(key -> key.distance > 0)
+          .sorted(Comparator.comparingLong(RemoteKey::distance))
+          .limit(share.remoteKeyCount())
+          .forEach(key -> remoteHashes.add(key.hash));
+    }
+    return key -> remoteHashes.contains(key.hash) || prober.getBaselineDistance(key.bytes) == 0;
+  }
+
+  private void probeKeys(List<SampledKey> keys, Predicate<SampledKey> isPaired, Prober prober) {
+    storeResults(
+        keys.stream().filter(key -> !resultsByHash.containsKey(key.hash)).toList(),
+        prober::probeVersion,
+        result -> result != ProbeResult.NOT_HELD,
+        resultsByHash);
+    storeResults(
+        keys.stream()
+            .filter(key ->
+                resultsByHash.containsKey(key.hash) && !hasResults(key.hash, isPaired.test(key)))
+            .toList(),
+        prober::probeBaseline,
+        ProbeResult::isAnswer,
+        baselineResultsByHash);
+  }
+
+  private void storeResults(
+      List<SampledKey> keys,
+      Function<List<byte[]>, List<ProbeResult>> probeFunction,
+      Predicate<ProbeResult> isFinal,
+      Map<Long, ProbeResult> destination) {
+    if (keys.isEmpty()) {
+      return;
+    }
+    Iterator<ProbeResult> results =
+        probeFunction.apply(keys.stream().map(key -> key.bytes).toList()).iterator();
+    for (SampledKey key : keys) {
+      ProbeResult result = results.next();
+      if (isFinal.test(result)) {
+        destination.put(key.hash, result);
+      } else {
+        retryRoundsByHash.put(key.hash, round + RETRY_ROUND_COUNT);
+      }
+    }
+  }
+
+  private boolean hasResults(long hash, boolean isPaired) {
+    ProbeResult result = resultsByHash.get(hash);
+    return result != null
+        && (isDeferred(result, isPaired) || baselineResultsByHash.containsKey(hash));
+  }
+
+  /** An error counts against the build only if the baseline answers, so it is never deferred. */
+  private static boolean isDeferred(ProbeResult result, boolean isPaired) {
+    return !isPaired && result.isAnswer();
+  }
+
+  private CanaryReport countResults(
+      Map<Long, Boolean> isPairedByHash, long lookupCount, boolean hasMoreKeys) {
     int keyCount = 0;
     int baselineHitCount = 0;
     int hitCount = 0;
     int errorCount = 0;
-    for (Long hash : hashes) {
-      KeyResult result = resultsByHash.get(hash);
-      if (result != null) {
+    int deferredKeyCount = 0;
+    int deferredHitCount = 0;
+    for (Map.Entry<Long, Boolean> entry : isPairedByHash.entrySet()) {
+      ProbeResult result = resultsByHash.get(entry.getKey());
+      ProbeResult baselineResult = baselineResultsByHash.get(entry.getKey());
+      if (result != null && isDeferred(result, entry.getValue())) {
+        deferredKeyCount++;
+        deferredHitCount += result == ProbeResult.PRESENT ? 1 : 0;
+      } else if (result != null && baselineResult != null) {
         keyCount++;
-        baselineHitCount +=
-            result.baseline == ProbeResult.PRESENT && result.version.isAnswer() ? 1 : 0;
-        hitCount += result.version == ProbeResult.PRESENT ? 1 : 0;
-        errorCount += result.version == ProbeResult.FAILED ? 1 : 0;
+        baselineHitCount += baselineResult == ProbeResult.PRESENT && result.isAnswer() ? 1 : 0;
+        hitCount += result == ProbeResult.PRESENT ? 1 : 0;
+        errorCount += result == ProbeResult.FAILED ? 1 : 0;
       }
     }
     return new CanaryReport(
-        baselineVersion, lookupCount, keyCount, baselineHitCount, hitCount, errorCount);
+        baselineVersion,
+        lookupCount,
+        keyCount,
+        baselineHitCount,
+        hitCount,
+        errorCount,
+        deferredKeyCount,
+        deferredHitCount,
+        hasMoreKeys);
   }
 }

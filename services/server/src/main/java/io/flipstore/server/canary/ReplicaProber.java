@@ -90,6 +90,26 @@ final class ReplicaProber {
     return probes.stream().map(probe -> probe.result).toList();
   }
 
+  /**
+   * Returns 0 if {@code self} has the partition ready. Otherwise it orders the partitions by their
+   * nearest ready replica: first the following servers of the own group, in a ring of their numbers.
+   */
+  static long getDistance(Routing routing, ServerInfo self, List<Replica> replicas) {
+    long distance = Long.MAX_VALUE;
+    for (Replica replica : replicas) {
+      ServerInfo server = routing.servers().get(replica.serverNumber());
+      if (replica.isReady() && server != null && server.state() != ServerState.UNAVAILABLE) {
+        distance = Math.min(distance, getDistance(self, server));
+      }
+    }
+    return distance;
+  }
+
+  private static long getDistance(ServerInfo self, ServerInfo server) {
+    long tier = !server.zone().equals(self.zone()) ? 2 : server.group() != self.group() ? 1 : 0;
+    return (tier << Integer.SIZE) + Integer.toUnsignedLong(server.number() - self.number());
+  }
+
   private List<ServerInfo> orderServers(Routing routing, ServerInfo self, List<Replica> replicas) {
     Stream<ServerInfo> peers =
         replicas.stream()
@@ -100,7 +120,7 @@ final class ReplicaProber {
             .sorted(
                 Comparator.<ServerInfo, Boolean>comparing(
                         peer -> unresponsiveServerIds.contains(peer.id()))
-                    .thenComparing(peer -> !peer.zone().equals(self.zone())));
+                    .thenComparingLong(peer -> getDistance(self, peer)));
     return Stream.concat(Stream.of(self), peers).toList();
   }
 

@@ -3,6 +3,7 @@ package io.flipstore.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.flipstore.adminapi.heartbeat.CanaryShare;
 import io.flipstore.adminapi.heartbeat.Lease;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.VersionPhase;
@@ -32,9 +33,10 @@ public final class LeaseTable {
       long expiryNanos,
       @Nullable Long deadlineNanos,
       boolean isIncomplete,
-      @Nullable Long slackMillis) {}
+      @Nullable Long slackMillis,
+      @Nullable CanaryShare canaryShare) {}
 
-  private static final Term NO_TERM = new Term(NO_LEASE, null, false, null);
+  private static final Term NO_TERM = new Term(NO_LEASE, null, false, null, CanaryShare.NONE);
 
   private final Map<String, NavigableMap<Long, Term>> termsByTable;
   private final long overrideExpiryNanos;
@@ -59,7 +61,8 @@ public final class LeaseTable {
               sentNanos + durationNanos - durationNanos / CLOCK_DRIFT_DIVISOR,
               deadlineMillis == null ? null : sentNanos + MILLISECONDS.toNanos(deadlineMillis),
               lease.isIncomplete(),
-              lease.slackMillis());
+              lease.slackMillis(),
+              lease.canaryShare());
       termsByTable.computeIfAbsent(lease.table(), _ -> new TreeMap<>()).put(lease.version(), term);
     }
     return new LeaseTable(termsByTable, NO_LEASE);
@@ -137,6 +140,11 @@ public final class LeaseTable {
   /** Returns {@link Lease#slackMillis()}. */
   public @Nullable Long getSlackMillis(String table, long version) {
     return getTerm(table, version).slackMillis();
+  }
+
+  /** Returns {@link Lease#canaryShare()}, or an empty share if no leader has granted a lease. */
+  public @Nullable CanaryShare getCanaryShare(String table, long version) {
+    return getTerm(table, version).canaryShare();
   }
 
   long getOverrideExpiryNanos() {

@@ -4,20 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.flipstore.adminapi.heartbeat.CanaryReport;
+import io.flipstore.adminapi.heartbeat.CanaryShare;
 import io.flipstore.server.lookup.cache.ProbeResult;
 import io.flipstore.server.lookup.catalog.DistinctKeySample;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ranks are random. Each tolerance is above seven standard deviations. */
 class KeyComparisonTest {
   private static final int KEYS_PER_ROUND = 32;
+  private static final int HOLDER_COUNT = 10;
 
   private final DistinctKeySample sample = new DistinctKeySample();
   private final KeyComparison comparison = new KeyComparison(1);
+  private final List<Integer> baselineKeys = new ArrayList<>();
+  private @Nullable CanaryShare share = CanaryShare.UNLIMITED;
   private long lookupCount;
 
   @Test
@@ -138,6 +146,55 @@ class KeyComparisonTest {
   }
 
   @Test
+  void shareLimitsTheKeysAndNeverShrinks() {
+    requestKeys(0, 1_000);
+    share = new CanaryShare(100, 100);
+    runRounds(10, _ -> ProbeResult.PRESENT);
+    share = new CanaryShare(10, 0);
+    runRounds(10, _ -> ProbeResult.PRESENT);
+
+    assertThat(comparison.findReport())
+        .isEqualTo(new CanaryReport(1, 1_000, 100, 100, 100, 0, 0, 0, true));
+    assertThat(baselineKeys).hasSize(100);
+    assertThat(comparison.hasWork(lookupCount)).isFalse();
+  }
+
+  @Test
+  void remoteKeysAreDeferredUntilTheShareIncludesThemNearestFirst() {
+    requestKeys(0, 200);
+    share = new CanaryShare(200, 0);
+    runRounds(10, key -> key < 100 ? ProbeResult.PRESENT : ProbeResult.ABSENT);
+    assertThat(comparison.findReport())
+        .isEqualTo(new CanaryReport(1, 200, 20, 20, 10, 0, 180, 90, false));
+
+    share = new CanaryShare(200, 40);
+    runRounds(2, _ -> ProbeResult.FAILED);
+    assertThat(comparison.findReport())
+        .isEqualTo(new CanaryReport(1, 200, 60, 60, 30, 0, 140, 70, false));
+    assertThat(baselineKeys).hasSize(60).allMatch(key -> key % HOLDER_COUNT <= 2);
+  }
+
+  @Test
+  void errorsAreNotDeferred() {
+    requestKeys(0, 200);
+    share = new CanaryShare(200, 0);
+    runRounds(10, _ -> ProbeResult.FAILED);
+
+    assertThat(comparison.findReport()).isEqualTo(new CanaryReport(1, 200, 200, 0, 0, 200));
+  }
+
+  @Test
+  void leaderThatSendsNoShareGetsEveryKeyPaired() {
+    requestKeys(0, 200);
+    share = new CanaryShare(50, 0);
+    runRounds(10, _ -> ProbeResult.ABSENT);
+    share = null;
+    runRounds(7, _ -> ProbeResult.ABSENT);
+
+    assertThat(comparison.findReport()).isEqualTo(new CanaryReport(1, 200, 200, 200, 0, 0));
+  }
+
+  @Test
   void longKeysShrinkTheSample() {
     for (int key = 0; key < 2_000; key++) {
       sample.offerKey(ByteBuffer.allocate(4_096).putInt(key).array(), 0, 4_096);
@@ -166,18 +223,38 @@ class KeyComparisonTest {
 
   /** The baseline has every key. */
   private void runRound(IntFunction<ProbeResult> newVersion) {
+    comparison.updateShare(share);
     comparison.runRound(
         sample,
         lookupCount,
         KEYS_PER_ROUND,
-        keys -> {
-          assertThat(keys).hasSizeLessThanOrEqualTo(KEYS_PER_ROUND);
-          return keys.stream()
-              .map(key ->
-                  new KeyComparison.KeyResult(
-                      ProbeResult.PRESENT, newVersion.apply(ByteBuffer.wrap(key).getInt())))
-              .toList();
+        new KeyComparison.Prober() {
+          @Override
+          public List<ProbeResult> probeVersion(List<byte[]> keys) {
+            assertThat(keys).hasSizeLessThanOrEqualTo(KEYS_PER_ROUND);
+            return keys.stream().map(key -> newVersion.apply(decodeKey(key))).toList();
+          }
+
+          @Override
+          public List<ProbeResult> probeBaseline(List<byte[]> keys) {
+            assertThat(keys).hasSizeLessThanOrEqualTo(KEYS_PER_ROUND);
+            keys.forEach(key -> baselineKeys.add(decodeKey(key)));
+            return Collections.nCopies(keys.size(), ProbeResult.PRESENT);
+          }
+
+          @Override
+          public long getBaselineDistance(byte[] key) {
+            return decodeKey(key) % HOLDER_COUNT;
+          }
         });
+  }
+
+  private void runRounds(int roundCount, IntFunction<ProbeResult> newVersion) {
+    IntStream.range(0, roundCount).forEach(_ -> runRound(newVersion));
+  }
+
+  private static int decodeKey(byte[] key) {
+    return ByteBuffer.wrap(key).getInt();
   }
 
   private double getHitRate() {

@@ -2,6 +2,7 @@ package io.flipstore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.adminapi.heartbeat.CanaryReport;
 import io.flipstore.adminapi.status.SwapOutcome;
 import io.flipstore.adminapi.status.TablePolicy;
 import io.flipstore.adminapi.status.VersionStatus;
@@ -105,6 +106,22 @@ class CanaryShareScenarioTest extends ScenarioFixture {
 
     assertThat(swapUnderTraffic("RESEEDED", 20_000, 7_000, 7_000).reason())
         .contains("error rate rose");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, LIVE", "10, ROLLED_BACK"})
+  void fewPairedKeysDecideOnlyACollapse(int hitCount, SwapOutcome expected) {
+    SimulatedServer server = getServersOfZone("a").getFirst();
+    server.lookupRates.put(2L, 1_000.0);
+    server.canaryReports.put(2L, new CanaryReport(1, 1_000, 60, 60, hitCount, 0, 940, 400, false));
+    long version = cluster.startSwap(TABLE, createSmallBuild());
+    waitUntilActive("a", version);
+    cluster.scheduler.runFor(8_000);
+    assertThat(getTableStatus().activeVersions().get("b")).isNotEqualTo(version);
+
+    server.canaryReports.put(2L, new CanaryReport(1, 1_000, 300, 200, 120, 0, 700, 300, false));
+
+    assertOutcome(version, expected);
   }
 
   private VersionStatus swapUnderTraffic(

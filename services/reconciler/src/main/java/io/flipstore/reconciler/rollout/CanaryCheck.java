@@ -188,8 +188,13 @@ final class CanaryCheck {
     return flippedZones.stream().mapToLong(zone -> sumResults(zone).lookupCount()).sum();
   }
 
+  /** While more keys can be paired, only a collapse of the hits is judged on the minimum. */
   private boolean isConclusive(CanaryReport sum) {
-    return countEvidence(sum) >= MIN_EVENT_COUNT;
+    boolean isAwaitingRemoteKeys =
+        sum.deferredKeyCount() > 0
+            && canHitRateFail(sum)
+            && 2 * sum.hitCount() >= sum.baselineHitCount() * policy.minHitRateRatio();
+    return countEvidence(sum) >= (isAwaitingRemoteKeys ? TARGET_EVENT_COUNT : MIN_EVENT_COUNT);
   }
 
   private long countEvidence(CanaryReport sum) {
@@ -245,7 +250,7 @@ final class CanaryCheck {
         return describeChange("error rate rose", zone, 0, sum.errorCount(), sum.countSampledKeys());
       }
       if (canHitRateFail(sum)
-          && sum.baselineHitCount() >= MIN_EVENT_COUNT
+          && isConclusive(sum)
           && sum.hitCount() < sum.baselineHitCount() * policy.minHitRateRatio()) {
         return describeChange(
             "hit rate fell", zone, sum.baselineHitCount(), sum.hitCount(), sum.keyCount());

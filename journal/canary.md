@@ -33,3 +33,55 @@ this change would have locked out released clients during a rolling upgrade, so 
 One reader that polled one removed key rolled back a good build, because each lookup counted as a key. A server now counts a key once per version.
 Each replica group can sample the same key, so the leader judges a zone by its group with the most keys. Sending key hashes to the leader would
 be exact, but would add up to 80 KB to a heartbeat.
+
+## A sample of bounded cost
+
+**Problem.** On 300 servers the canary used about a tenth of the cores, the server machines gained 110,000 sockets, and the phase took up to 39 s.
+Each server compared 640 keys a second for as long as the old version was active, so the sample grew with the fleet. The sockets had a second cause.
+The benchmark builds a table's two generations at the same time, so they have different hash seeds, and a key's old partition is on a random other server.
+
+| Option | Outcome |
+|---|---|
+| Probes through the lookup protocol | Not built. Over TLS it is the same mesh. As datagrams it needs tickets for servers, and 0.4.0 peers still need the HTTP path |
+| A few servers sample for the zone | Rejected: they see a few hundredths of the keys, so a table with 200 lookups gets no verdict |
+| The leader relays key hashes in heartbeats | Rejected: it needs a search by hash, and the HTTP path remains for 0.4.0 |
+| A fixed sample | Rejected: 4,096 keys give no verdict under a hit rate of 1.2%, where 100 servers gave one at 0.01% |
+| **A first sample of 4,096 keys that grows while evidence is lacking, and remote lookups only if the verdict depends on them** | Chosen |
+
+The hits in the old version cannot exceed the number of keys. So a build that has half of the sampled keys passes the default policy whatever the old one holds, and no peer is asked.
+Otherwise a server pairs the keys whose holders follow it in a ring. Choosing them by hash keeps the pairs unbiased. Counting every key that happened to have a result would have favoured early lookups.
+The leader derives each share from the latest reports, so it keeps no history, and a server keeps the largest share that it was given.
+
+`CanaryShareScenarioTest` runs the real leader and the real sampler for one table on a group of 50 servers, with 20,000 lookups/s unless stated. "Before" is the same code without shares, in 3 runs; "after" has 20. Figures are means.
+
+| Case | Rolled back, before; after | Connections | Keys probed | Seconds to the outcome |
+|---|---|---|---|---|
+| Same seed, 70% hits | none | 0; 0 | 83,000; 15,300 | 4.9; 4.9 |
+| New seed, 70% hits | none | 2,450; **0** | 83,000; 15,300 | 4.9; 4.9 |
+| New seed, 30% hits | none | 2,450; 603 | 83,000; 15,300 | 4.9; 4.9 |
+| The same at 500 lookups/s | none | 1,374; 962 | 2,075; 2,075 | 4.9; 4.9 |
+| New seed, no hits in either version | none | 2,450; 2,450 | 83,000; **121,800** | 4.9; **6.8** |
+| New seed, hits fall from 70% to 15% | all | 2,437; 182 | 13,000; 8,400 | 1.4; 1.5 |
+| New seed, from 70% to 28% | all | 2,437; 216 | 13,000; 8,500 | 1.4; 1.6 |
+| New seed, from 70% to 0 at 100 lookups/s | all | 211; 209 | 222; 224 | 3.0; 3.0 |
+| New seed, from 0.3% to 0 | all | 2,450; 2,450 | 21,700; 28,900 | 1.8; 2.7 |
+| New seed, from 0.05% to 0 | all | 2,450; 2,450 | 103,000; 102,900 | 5.9; 5.9 |
+
+More keys are probed than the sample holds, because later lookups displace earlier ones. That grows with the logarithm of the lookups.
+
+**A first form failed.** It judged on any 50 paired hits. After a new seed, the 2% of keys that stay on their server supply about that many, and a build that kept 60% of the hits was rolled back in 1 run of 20.
+While keys are deferred, a verdict now needs 128 paired hits, unless the hits are under half of the policy's minimum.
+
+On real processes: `run-scenario swap-tables` with TLS, 48 servers in three JVMs, 10 tables and 6,000 lookups/s, all on three cores. Three alternating runs each; how many tables got a new seed varied with the builders' order.
+
+| | 0.4.0 | With shares |
+|---|---|---|
+| Connections opened during the swap, for any purpose | 2,092, 2,147, 1,127 | 111, 89, 168 |
+| CPU-seconds of `canary-sampler` | 14.2, 13.0, 7.8 | 2.1, 2.3, 2.6 |
+| CPU-seconds of the virtual threads that answer HTTP | 10.3, 9.8, 4.6 | under 1.4 |
+| CPU-seconds of all server threads | 97, 95, 70 | 42, 49, 51 |
+| Canary phase, in seconds | 25.6, 31.0, 9.9 | 8.6, 4.5, 10.0 |
+
+Three cores cannot carry that cluster through a swap, so 63,000 to 141,000 lookups failed in every run of both.
+
+**What remains.** After a new seed, a table with a hit rate of a few percent still connects every pair of servers in a group. Any design must read 50 divided by the hit rate keys on their old holders.

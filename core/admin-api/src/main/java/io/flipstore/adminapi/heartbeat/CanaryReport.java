@@ -40,7 +40,15 @@ public record CanaryReport(
       long hitCount,
       long errorCount) {
     this(
-        baselineVersion, lookupCount, keyCount, baselineHitCount, hitCount, errorCount, 0, 0, false);
+        baselineVersion,
+        lookupCount,
+        keyCount,
+        baselineHitCount,
+        hitCount,
+        errorCount,
+        0,
+        0,
+        false);
   }
 
   public static CanaryReport createEmpty(long baselineVersion) {

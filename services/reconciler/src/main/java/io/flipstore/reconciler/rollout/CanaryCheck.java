@@ -127,8 +127,7 @@ final class CanaryCheck {
 
   private CanaryShares.Demand computeDemand(CanaryReport sum) {
     long eventCount = countEvidence(sum);
-    boolean needsRemoteKeys =
-        canHitRateFail(sum) && countMaxBaselineHits(sum) >= MIN_EVENT_COUNT;
+    boolean needsRemoteKeys = canHitRateFail(sum) && countMaxBaselineHits(sum) >= MIN_EVENT_COUNT;
     if (hasExcessErrors(sum) && sum.errorCount() < eventCount) {
       eventCount = sum.errorCount();
     }

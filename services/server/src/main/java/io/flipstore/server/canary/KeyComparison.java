@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  * their results. Not thread-safe.
  *
  * <p>The share is a prefix of the sample. Each of its keys is looked up in the new version. It is
- * <i>paired</i> with a lookup in the baseline if this server holds that partition, or if it is among
- * the share's remote keys. Those are the keys with the nearest holders, so all tables use the same
- * few connections. The choice depends on a key's hash, and not on its result or the time of its
- * lookup, so the paired keys are an unbiased part of the prefix. The other keys are <i>deferred</i>.
+ * <i>paired</i> with a lookup in the baseline if this server holds that partition, or if it is
+ * among the share's remote keys. Those are the keys with the nearest holders, so all tables use the
+ * same few connections. The choice depends on a key's hash, and not on its result or the time of
+ * its lookup, so the paired keys are an unbiased part of the prefix. The other keys are
+ * <i>deferred</i>.
  */
 final class KeyComparison {
   /**

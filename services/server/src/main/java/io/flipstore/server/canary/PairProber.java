@@ -50,7 +50,8 @@ final class PairProber implements KeyComparison.Prober {
     VersionRouting baseline = pair.baseline();
     return distancesByPartition.computeIfAbsent(
         KeyHasher.getPartition(baselineHasher.hashKey(key), baseline.partitionCount()),
-        partition -> ReplicaProber.getDistance(routing, self, baseline.partitions().get(partition)));
+        partition ->
+            ReplicaProber.getDistance(routing, self, baseline.partitions().get(partition)));
   }
 
   private List<ProbeResult> probeKeys(VersionRouting version, List<byte[]> keys) {

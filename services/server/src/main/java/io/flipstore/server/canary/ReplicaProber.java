@@ -92,7 +92,8 @@ final class ReplicaProber {
 
   /**
    * Returns 0 if {@code self} has the partition ready. Otherwise it orders the partitions by their
-   * nearest ready replica: first the following servers of the own group, in a ring of their numbers.
+   * nearest ready replica: first the following servers of the own group, in a ring of their
+   * numbers.
    */
   static long getDistance(Routing routing, ServerInfo self, List<Replica> replicas) {
     long distance = Long.MAX_VALUE;

@@ -45,11 +45,10 @@ public final class SimulatedSampler {
       }
       comparison.updateShare(share);
       ReplicaProber prober =
-          new ReplicaProber(
-              (server, request) ->
-                  request.keys().stream()
-                      .map(key -> probeKey(pair, request.version(), self, server, key))
-                      .toList());
+          new ReplicaProber((server, request) ->
+              request.keys().stream()
+                  .map(key -> probeKey(pair, request.version(), self, server, key))
+                  .toList());
       comparison.runRound(
           sample, lookupCount, 32, new PairProber(prober, _ -> {}, routing, self, pair));
     }

@@ -141,7 +141,12 @@ public final class Server implements AutoCloseable {
               lookupServer.getStatistics()::getLookupCount);
       closeActions.push(reconciler::close);
 
-      canary = new CanarySampler(state, lookupServer, new ServiceClient(configuration), _ -> {});
+      canary =
+          new CanarySampler(
+              state,
+              lookupServer,
+              new ServiceClient(configuration),
+              transfers.pacer()::acquireLookups);
       closeActions.push(canary::close);
 
       Limits.checkName("zone", zone);

@@ -43,6 +43,8 @@ spec:
             - --listen=[$(POD_IP)]:7410
             - --advertise=$(POD_NAME).{{ include "flipstore.domain" $ }}
           ports:
+            # Lookups also use UDP port 7410. It is not listed, because an upgrade merges this list
+            # by containerPort alone, and the headless Service passes every port.
             - { name: lookup, containerPort: 7410 }
             - { name: http, containerPort: 7411 }
   volumeClaimTemplates: {{- include "flipstore.volumeClaim" $.Values.server | nindent 4 }}

@@ -180,6 +180,7 @@ class LocalClusterTest {
   void doctorReportsBadSettingAndBucketAccess() throws Exception {
     assertThat(runFlipstore("doctor", "--config", configFile).assertSuccess().stdout())
         .containsPattern("ok +bucket")
+        .containsPattern("ok +udp +Datagrams are answered")
         .contains("is leader", "io_uring", "direct_io");
     assertThat(
             runFlipstore("doctor", "--config", configFile, "--set", "blob_store.secret_key=wrong")

@@ -7,6 +7,7 @@ import io.flipstore.adminapi.status.ClusterStatus;
 import io.flipstore.adminapi.status.ServerHealth;
 import io.flipstore.adminapi.status.ServerStatus;
 import io.flipstore.cli.EnumNames;
+import io.flipstore.cli.doctor.DatagramProbe.Outcome;
 import io.flipstore.client.embedding.EmbeddedClient;
 import io.flipstore.gateway.ClientConfigurations;
 import io.flipstore.objectstore.BlobStore;
@@ -111,6 +112,37 @@ final class ClusterChecks {
     } else {
       findings.addError("Cannot connect to any of " + formatNames(unreachable));
     }
+  }
+
+  static void checkDatagrams(Configuration configuration, Findings findings) {
+    Map<Outcome, List<String>> addressesByOutcome = new TreeMap<>();
+    configuration.getBootstrap().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                64,
+                address ->
+                    Map.entry(DatagramProbe.probeServer(configuration, address, TIMEOUT), address)))
+        .forEach(result ->
+            addressesByOutcome
+                .computeIfAbsent(result.getKey(), _ -> new ArrayList<>())
+                .add(result.getValue()));
+    addressesByOutcome.forEach((outcome, addresses) -> {
+      String names = formatNames(addresses);
+      switch (outcome) {
+        case ANSWERED -> findings.addOk("Datagrams are answered by " + names);
+        case UNANSWERED ->
+            findings.addWarning(
+                "No datagram was answered by "
+                    + names
+                    + ", so lookups use TCP. Check lookup.datagrams, and that firewalls allow UDP on the lookup port");
+        case NO_TICKET ->
+            findings.addWarning(
+                "No ticket was issued by "
+                    + names
+                    + ", so lookups use TCP. Servers and the leader must be newer than release 0.4.0");
+        case NO_CONNECTION -> {}
+      }
+    });
   }
 
   /** Connects as an application does, which tests the servers' certificates and the token. */

@@ -35,6 +35,7 @@ public final class DoctorCommand implements Callable<Integer> {
     findings.runCheck(
         "direct_io", _ -> MachineChecks.checkDirectIo(dataDirectory.toAbsolutePath(), findings));
     findings.runCheck("open_files", MachineChecks::checkOpenFileLimit);
+    findings.runCheck("udp_buffers", MachineChecks::checkSocketBufferLimits);
     findings.runCheck("configuration", this::checkConfiguredCluster);
     output.printResult(findings.toReport(), findings::formatReport);
     return findings.toReport().isHealthy() ? 0 : 1;
@@ -62,6 +63,7 @@ public final class DoctorCommand implements Callable<Integer> {
           "coordinators", _ -> ClusterChecks.checkCoordinators(configuration, findings));
     }
     findings.runCheck("bootstrap", _ -> ClusterChecks.checkBootstrap(configuration, findings));
+    findings.runCheck("udp", _ -> ClusterChecks.checkDatagrams(configuration, findings));
     if (configuration.findTls().isPresent()) {
       findings.runCheck("lookups", _ -> ClusterChecks.checkLookupAccess(configuration, findings));
     }

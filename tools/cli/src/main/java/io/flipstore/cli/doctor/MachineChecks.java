@@ -4,9 +4,11 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.flipstore.runtime.ByteSize;
 import io.flipstore.runtime.Errors;
 import io.flipstore.server.lookup.LookupTransport;
+import io.flipstore.server.lookup.socket.PacketSockets;
 import io.flipstore.server.lookup.system.DirectFiles;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.DatagramSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -51,6 +53,22 @@ final class MachineChecks {
       }
     } finally {
       Files.delete(file);
+    }
+  }
+
+  static void checkSocketBufferLimits(Findings findings) throws IOException {
+    int requestedBytes = PacketSockets.BUFFER_BYTES;
+    try (DatagramSocket socket = new DatagramSocket(null)) {
+      socket.setReceiveBufferSize(requestedBytes);
+      socket.setSendBufferSize(requestedBytes);
+      int grantedBytes = Math.min(socket.getReceiveBufferSize(), socket.getSendBufferSize());
+      if (grantedBytes < requestedBytes) {
+        findings.addWarning(
+            "The limit is %s, so a server drops datagrams in a burst. Set net.core.rmem_max and net.core.wmem_max to %d"
+                .formatted(ByteSize.format(grantedBytes), requestedBytes));
+      } else {
+        findings.addOk("The limit is at least " + ByteSize.format(requestedBytes));
+      }
     }
   }
 

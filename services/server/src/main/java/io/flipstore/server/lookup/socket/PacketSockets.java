@@ -18,7 +18,7 @@ public final class PacketSockets {
    * About 10,000 small packets, which covers a pause of 100 ms at a loop's highest rate. Linux
    * limits it to {@code net.core.rmem_max} and {@code net.core.wmem_max}.
    */
-  static final int BUFFER_BYTES = 4 << 20;
+  public static final int BUFFER_BYTES = 4 << 20;
 
   private PacketSockets() {}
 

@@ -8,14 +8,22 @@ import io.flipstore.protocol.wire.Hello;
 import io.flipstore.protocol.wire.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import org.jspecify.annotations.Nullable;
 
-/** Sends lookups of a table's first version to a loopback server that holds all its partitions. */
-public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implements PeerProtocol {
+/**
+ * Sends lookups of a table's first version to a loopback server that holds all its partitions.
+ *
+ * @param token null for datagrams, which need no HELLO
+ */
+public record LookupProtocol(GeneratedTable table, long qualifiedBuildId, @Nullable String token)
+    implements PeerProtocol {
   private static final long TIMEOUT_NANOS = 2_000_000_000;
 
   @Override
   public void writeHandshake(ByteBuf out) {
-    new Hello("").writeFrame(out);
+    if (token != null) {
+      new Hello(token).writeFrame(out);
+    }
   }
 
   @Override
@@ -39,7 +47,7 @@ public record LookupProtocol(GeneratedTable table, long qualifiedBuildId) implem
     }
     ByteBuf frame = in.readSlice(frameSize);
     FrameType type = Frames.getType(frame, 0);
-    if (type == FrameType.HELLO_REPLY || type == FrameType.LOAD) {
+    if (type == FrameType.HELLO_REPLY || type == FrameType.LOAD || type == FrameType.PENDING) {
       return readReply(in, keyIndexes, replyIndex);
     }
     ByteBuf payload = Frames.slicePayload(frame, 0);

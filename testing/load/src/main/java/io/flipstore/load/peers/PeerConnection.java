@@ -64,7 +64,11 @@ final class PeerConnection extends ByteToMessageDecoder {
   public void channelActive(ChannelHandlerContext context) {
     ByteBuf out = context.alloc().buffer();
     benchmark.protocol().writeHandshake(out);
-    context.writeAndFlush(out, context.voidPromise());
+    if (out.isReadable()) {
+      context.writeAndFlush(out, context.voidPromise());
+    } else {
+      out.release();
+    }
     if (benchmark.isClosedLoop()) {
       trySendBatch(context.channel(), System.nanoTime());
     }

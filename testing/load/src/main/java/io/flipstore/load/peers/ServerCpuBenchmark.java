@@ -1,14 +1,11 @@
 package io.flipstore.load.peers;
 
 import io.flipstore.load.history.Histograms;
-import io.flipstore.protocol.net.Transport;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,12 +44,11 @@ public record ServerCpuBenchmark(
     return lookupsPerSecond == 0;
   }
 
-  public Result measureServer(InetSocketAddress address, ProcessHandle server)
+  public Result measureServer(PeerConnector connector, ProcessHandle server)
       throws IOException, InterruptedException {
-    Transport transport = Transport.EPOLL.selectAvailable();
     int threadCount =
         isClosedLoop() ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8) : 1;
-    EventLoopGroup group = transport.createEventLoopGroup(threadCount, "load");
+    EventLoopGroup group = PeerConnector.TRANSPORT.createEventLoopGroup(threadCount, "load");
     Map<EventExecutor, SingleWriterRecorder> recorders = new HashMap<>();
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     try {
@@ -65,14 +61,7 @@ public record ServerCpuBenchmark(
                 recorders.computeIfAbsent(
                     eventLoop, _ -> new SingleWriterRecorder(Histograms.SIGNIFICANT_DIGITS)),
                 failure);
-        Channel channel =
-            new Bootstrap()
-                .group(eventLoop)
-                .channel(transport.getSocketChannelClass())
-                .handler(connection)
-                .connect(address)
-                .sync()
-                .channel();
+        Channel channel = connector.openChannel(eventLoop, connection);
         batchSenders.add(dueNanos -> connection.trySendBatch(channel, dueNanos));
       }
       Runnable step = isClosedLoop() ? () -> {} : new OpenLoop(batchSenders);

@@ -7,12 +7,15 @@ import io.flipstore.load.generator.KeyDistribution;
 import io.flipstore.load.generator.KeySampler;
 import io.flipstore.load.peers.EchoProtocol;
 import io.flipstore.load.peers.LookupProtocol;
+import io.flipstore.load.peers.PeerConnector;
 import io.flipstore.load.peers.PeerProtocol;
 import io.flipstore.load.peers.RedisProtocol;
 import io.flipstore.load.peers.ServerCpuBenchmark;
 import io.flipstore.protocol.BuildId;
 import io.flipstore.protocol.net.Addresses;
+import io.flipstore.runtime.Configuration;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -40,6 +43,15 @@ final class ServerCpuCommand implements Callable<Integer> {
       paramLabel = "ID",
       description = "It is a Flipstore server that holds all of this build as version 1.")
   private @Nullable BuildId buildId;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The configuration with the token and the CA, for a server with TLS.")
+  private @Nullable Path configFile;
+
+  @Option(names = "--udp", description = "Send datagrams to the Flipstore server.")
+  private boolean isUdp;
 
   @Option(
       names = "--redis",
@@ -102,21 +114,28 @@ final class ServerCpuCommand implements Callable<Integer> {
     if (port < 1 || pid < 1 || connectionCount < 1 || pipelineDepth < 1) {
       throw new UsageException("--port, --pid, --connections and --pipeline must be at least 1");
     }
+    if (isUdp && buildId == null) {
+      throw new UsageException("--udp needs --build-id");
+    }
     if (lookupsPerSecond < 0) {
       throw new UsageException("--rate must not be negative");
     }
     ProcessHandle server =
         ProcessHandle.of(pid).orElseThrow(() -> new UsageException("No process has --pid " + pid));
+    Configuration configuration =
+        configFile == null ? Configuration.createEmpty() : Configuration.load(configFile);
+    PeerConnector connector =
+        new PeerConnector(Addresses.resolveAddress("127.0.0.1:" + port), configuration, isUdp);
     ServerCpuBenchmark.Result result =
         new ServerCpuBenchmark(
-                createProtocol(table),
+                createProtocol(table, configuration),
                 () -> createSampler(table),
                 connectionCount,
                 pipelineDepth,
                 lookupsPerSecond,
                 warmUp,
                 duration)
-            .measureServer(Addresses.resolveAddress("127.0.0.1:" + port), server);
+            .measureServer(connector, server);
     output.printResult(
         result,
         () ->
@@ -129,9 +148,12 @@ final class ServerCpuCommand implements Callable<Integer> {
     return 0;
   }
 
-  private PeerProtocol createProtocol(GeneratedTable table) {
+  private PeerProtocol createProtocol(GeneratedTable table, Configuration configuration) {
     if (buildId != null) {
-      return new LookupProtocol(table, buildId.getQualifiedId(table.getName()));
+      return new LookupProtocol(
+          table,
+          buildId.getQualifiedId(table.getName()),
+          isUdp ? null : configuration.readToken().orElse(""));
     }
     return isRedis ? new RedisProtocol(table) : new EchoProtocol(table);
   }

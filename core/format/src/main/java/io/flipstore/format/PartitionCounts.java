@@ -2,8 +2,10 @@ package io.flipstore.format;
 
 import io.flipstore.protocol.Limits;
 
-/** Chooses the partition count of a build from its size. */
+/** Chooses the partition count of a build from its bytes and rows. */
 public final class PartitionCounts {
+  private static final long MIN_SPREAD_PARTITION_ROWS = 1024;
+  private static final int MAX_SPREAD_COUNT = 64;
   private static final long MAX_SMALL_PARTITION_BYTES = 48L << 20;
   private static final int MAX_SMALL_PARTITION_COUNT = 2048;
   private static final long MAX_LARGE_PARTITION_BYTES = 1L << 30;
@@ -11,14 +13,18 @@ public final class PartitionCounts {
   private PartitionCounts() {}
 
   /**
-   * Returns a power of two that gives partitions of 24 to 48 MiB up to 2,048 partitions, then
-   * larger ones up to 1 GiB, then more. Small partitions balance well; the cap on their count
-   * bounds the routing state.
+   * Returns a power of two that spreads both the lookups and the bytes of a table over servers.
+   * Partitions have at least 1,024 rows until there are 64. They then have up to 48 MiB until there
+   * are 2,048, and then up to 1 GiB. The caps on their count bound the routing state. See
+   * journal/small-tables.md.
    *
    * @param rawBytes the total length of the input's keys and values
    */
-  public static int chooseCount(long rawBytes) {
+  public static int chooseCount(long rawBytes, long rowCount) {
     int count = 1;
+    while (count < MAX_SPREAD_COUNT && rowCount >= MIN_SPREAD_PARTITION_ROWS * 2 * count) {
+      count *= 2;
+    }
     while (count < Limits.MAX_PARTITION_COUNT && rawBytes > count * getMaxPartitionBytes(count)) {
       count *= 2;
     }
@@ -30,16 +36,19 @@ public final class PartitionCounts {
    * large or too small. A count that the base's user chose is kept until the table doubles or
    * halves.
    */
-  public static int inheritCount(long rawBytes, Manifest base) {
+  public static int inheritCount(long rawBytes, long rowCount, Manifest base) {
     int count = base.getPartitionCount();
     long baseBytes = base.getRawBytes();
+    // Releases up to 0.4.0 chose the count from the bytes alone.
+    boolean wasDefault =
+        isSuitable(count, baseBytes, base.getRecordCount()) || isSuitable(count, baseBytes, 0);
     boolean isInherited =
-        isSuitable(count, rawBytes)
-            || (!isSuitable(count, baseBytes)
+        isSuitable(count, rawBytes, rowCount)
+            || (!wasDefault
                 && rawBytes < 2 * baseBytes
                 && baseBytes < 2 * rawBytes
                 && rawBytes / count < 2 * MAX_LARGE_PARTITION_BYTES);
-    return isInherited ? count : chooseCount(rawBytes);
+    return isInherited ? count : chooseCount(rawBytes, rowCount);
   }
 
   /** Throws {@link IllegalArgumentException} if {@code count} is not a valid partition count. */
@@ -50,8 +59,9 @@ public final class PartitionCounts {
     }
   }
 
-  private static boolean isSuitable(int count, long rawBytes) {
-    return count >= chooseCount(rawBytes / 2) && count <= chooseCount(rawBytes * 2);
+  private static boolean isSuitable(int count, long rawBytes, long rowCount) {
+    return count >= chooseCount(rawBytes / 2, rowCount / 2)
+        && count <= chooseCount(rawBytes * 2, rowCount * 2);
   }
 
   private static long getMaxPartitionBytes(int count) {

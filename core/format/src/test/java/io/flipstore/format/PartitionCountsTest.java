@@ -24,7 +24,41 @@ class PartitionCountsTest {
     "1000000000, 65536"
   })
   void countFollowsSize(long mebibytes, int expectedCount) {
-    assertThat(PartitionCounts.chooseCount(mebibytes << 20)).isEqualTo(expectedCount);
+    assertThat(PartitionCounts.chooseCount(mebibytes << 20, 1)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2047, 1",
+    "2048, 2",
+    "20000, 16",
+    "65535, 32",
+    "65536, 64",
+    "1000000, 64",
+    "100000000, 128"
+  })
+  void smallTableIsSpreadByItsRows(long rowCount, int expectedCount) {
+    assertThat(PartitionCounts.chooseCount(rowCount * 40, rowCount)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The counts that release 0.4.0 chose or inherited
+    "1000000, 1, 1000000, 64",
+    "10000000, 8, 10000000, 64",
+    "10000000, 4, 10000000, 64",
+    // A count that the user chose
+    "1000000, 6, 1100000, 6",
+    // A spread table that grows
+    "20000, 16, 60000, 16",
+    "20000, 16, 70000, 64"
+  })
+  void existingTableIsSpreadByItsNextBuild(
+      long baseRowCount, int baseCount, long rowCount, int expectedCount) {
+    Manifest base = createBase(baseRowCount * 40, baseRowCount, baseCount);
+
+    assertThat(PartitionCounts.inheritCount(rowCount * 40, rowCount, base))
+        .isEqualTo(expectedCount);
   }
 
   @ParameterizedTest
@@ -39,19 +73,24 @@ class PartitionCountsTest {
   })
   void countIsInheritedUntilSizesAreOffByTwo(
       long baseMebibytes, int baseCount, long mebibytes, int expectedCount) {
-    PartitionInfo partition = new PartitionInfo(4096, 1, (baseMebibytes << 20) / baseCount, 0);
-    Manifest base =
-        new Manifest(
-            Manifest.FORMAT_VERSION,
-            "table",
-            new BuildId(1),
-            1,
-            Instant.EPOCH,
-            "key",
-            List.of("value"),
-            Collections.nCopies(baseCount, partition));
+    Manifest base = createBase(baseMebibytes << 20, baseCount, baseCount);
 
-    assertThat(PartitionCounts.inheritCount(mebibytes << 20, base)).isEqualTo(expectedCount);
+    assertThat(PartitionCounts.inheritCount(mebibytes << 20, baseCount, base))
+        .isEqualTo(expectedCount);
+  }
+
+  private static Manifest createBase(long rawBytes, long rowCount, int partitionCount) {
+    PartitionInfo partition =
+        new PartitionInfo(4096, rowCount / partitionCount, rawBytes / partitionCount, 0);
+    return new Manifest(
+        Manifest.FORMAT_VERSION,
+        "table",
+        new BuildId(1),
+        1,
+        Instant.EPOCH,
+        "key",
+        List.of("value"),
+        Collections.nCopies(partitionCount, partition));
   }
 
   @ParameterizedTest

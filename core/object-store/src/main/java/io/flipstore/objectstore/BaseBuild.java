@@ -76,10 +76,10 @@ public final class BaseBuild {
     return hashSeed;
   }
 
-  public int choosePartitionCount(long rawBytes) {
+  public int choosePartitionCount(long rawBytes, long rowCount) {
     return manifest == null
-        ? PartitionCounts.chooseCount(rawBytes)
-        : PartitionCounts.inheritCount(rawBytes, manifest);
+        ? PartitionCounts.chooseCount(rawBytes, rowCount)
+        : PartitionCounts.inheritCount(rawBytes, rowCount, manifest);
   }
 
   /**

@@ -53,7 +53,7 @@ final class PartitionProducer {
     int partitionCount =
         Objects.requireNonNullElse(
             context.settings().partitionCount(),
-            context.base().choosePartitionCount(buckets.getRawBytes()));
+            context.base().choosePartitionCount(buckets.getRawBytes(), buckets.getRecordCount()));
     partitions = new PartitionInfo[partitionCount];
     baseFiles = context.base().getFiles(partitionCount);
     KeyHasher hasher = new KeyHasher(context.hashSeed());

@@ -50,6 +50,17 @@ class PatchBuildTest {
   }
 
   @Test
+  void tableWithOnePartitionIsSpreadOnceAndThenGetsPatches() throws IOException {
+    Manifest single = buildTable(SETTINGS.withPartitionCount(1), 20_000);
+
+    Manifest spread = buildTable(SETTINGS.withBase(single.buildId().toString()), 20_000);
+    Manifest next = buildTable(SETTINGS.withBase(spread.buildId().toString()), 20_400);
+
+    assertThat(spread.partitions()).hasSize(16).noneMatch(PartitionInfo::hasPatch);
+    assertThat(next.partitions()).hasSize(16).allMatch(PartitionInfo::hasPatch);
+  }
+
+  @Test
   void manifestWithoutDigestsServesAsBase() throws IOException {
     List<PartitionInfo> partitions =
         live.partitions().stream()

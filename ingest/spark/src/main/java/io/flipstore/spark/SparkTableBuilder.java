@@ -180,7 +180,9 @@ public final class SparkTableBuilder {
     expectations.checkRowCount(expectedTotals.getRecordCount());
     int count =
         Objects.requireNonNullElse(
-            partitionCount, base.choosePartitionCount(expectedTotals.getRawBytes()));
+            partitionCount,
+            base.choosePartitionCount(
+                expectedTotals.getRawBytes(), expectedTotals.getRecordCount()));
     List<PartitionTask.Result> results =
         TaskResults.collectResults(
             HashShuffle.sortRecords(rows, target.hashSeed(), count)

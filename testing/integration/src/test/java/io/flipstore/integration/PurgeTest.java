@@ -312,8 +312,8 @@ class PurgeTest {
 
     CLUSTER.runInProcess("purge patched --yes --wait").assertSuccess();
 
-    assertThat(servedPatches).hasSize(1);
-    assertThat(listPatches()).hasSize(1).doesNotContainAnyElementsOf(servedPatches);
+    assertThat(servedPatches).hasSize(4);
+    assertThat(listPatches()).hasSize(4).doesNotContainAnyElementsOf(servedPatches);
     CLUSTER
         .runInProcess("verify patched", Path.of(servedPatches.getFirst()).getParent().getFileName())
         .assertSuccess();

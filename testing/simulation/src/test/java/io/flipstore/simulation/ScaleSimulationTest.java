@@ -64,7 +64,7 @@ class ScaleSimulationTest {
   private BuildDescription createBuild(int tableIndex) {
     long sizeBytes =
         TOTAL_BYTES / (TABLE_COUNT * (TABLE_COUNT + 1) / 2) * (TABLE_COUNT - tableIndex);
-    int partitionCount = PartitionCounts.chooseCount(sizeBytes);
+    int partitionCount = PartitionCounts.chooseCount(sizeBytes, sizeBytes / 50);
     return cluster.blobStore.createBuild(
         cluster.random, partitionCount, sizeBytes / partitionCount);
   }

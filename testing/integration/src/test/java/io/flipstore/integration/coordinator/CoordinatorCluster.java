@@ -61,7 +61,7 @@ final class CoordinatorCluster implements AutoCloseable {
                     .addOverrides("swap.settle_time=300ms", "swap.drain_time=1s")
                     .processCustomizer(network::connectNode));
     nodes = testCluster.getLocalCluster();
-    tables = new CheckedTables(nodes, KEY_COUNT, BuildSettings.DEFAULTS);
+    tables = new CheckedTables(nodes, KEY_COUNT, BuildSettings.DEFAULTS.withPartitionCount(1));
     client = CoordinatorClient.create(nodes.loadConfiguration(), Duration.ofMinutes(2));
   }
 

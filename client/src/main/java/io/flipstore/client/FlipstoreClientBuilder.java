@@ -116,6 +116,14 @@ public final class FlipstoreClientBuilder {
     return setOverride("client.warm_up", isEnabled);
   }
 
+  /**
+   * Sets how lookups travel: {@code auto}, {@code udp} or {@code tcp}. The default, {@code auto},
+   * sends datagrams, and uses connections where a firewall blocks them.
+   */
+  public FlipstoreClientBuilder transport(String transport) {
+    return setOverride("client.transport", transport);
+  }
+
   /** Sets the receiver of the latency and results of every call. */
   public FlipstoreClientBuilder lookupListener(LookupListener listener) {
     lookupListener = Objects.requireNonNull(listener, "listener");

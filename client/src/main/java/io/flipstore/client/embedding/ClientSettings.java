@@ -23,7 +23,8 @@ public record ClientSettings(
     Duration pingInterval,
     int ioThreads,
     int maxPendingLookups,
-    boolean isWarmUpEnabled) {
+    boolean isWarmUpEnabled,
+    ClientTransport transport) {
 
   /**
    * Parses the settings of docs/reference/client.md, given as nested maps or by dotted names.

@@ -232,7 +232,10 @@ public final class ClusterClient implements EmbeddedClient {
         listWorkers().stream().mapToInt(IoWorker::getPendingKeyCount).sum(),
         listWorkers().stream().mapToInt(IoWorker::getConnectionCount).sum(),
         state.routing.routingLog.getRouting().revision(),
-        Duration.ofNanos(workers.get(0).getHedgeDelayNanos()));
+        Duration.ofNanos(workers.get(0).getHedgeDelayNanos()),
+        state.transport.retransmissionCount.sum(),
+        listWorkers().stream().mapToInt(IoWorker::getDatagramServerCount).min().orElseThrow(),
+        listWorkers().stream().mapToInt(IoWorker::getFallbackServerCount).max().orElseThrow());
   }
 
   @Override

@@ -10,14 +10,16 @@ import io.flipstore.client.internal.retry.Request;
 import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.RoutingSubscription;
 import io.flipstore.client.internal.routing.Startup;
+import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.transport.Connection;
 import io.flipstore.client.internal.transport.ConnectionListener;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
-import io.flipstore.client.internal.transport.LookupFrame;
 import io.flipstore.client.internal.transport.RestartingEventLoop;
 import io.flipstore.client.internal.transport.SocketConnection;
+import io.flipstore.client.internal.transport.SocketNetwork;
 import io.flipstore.protocol.routing.Routing;
+import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.netty.channel.EventLoop;
@@ -70,6 +72,8 @@ final class IoWorker implements ConnectionListener {
   private volatile @Nullable Throwable loopFailure;
   private volatile boolean isClosed;
   private volatile int connectionCount;
+  private volatile int datagramServerCount;
+  private volatile int fallbackServerCount;
   private volatile long hedgeDelayNanos;
 
   // Confined to the event loop.
@@ -98,7 +102,9 @@ final class IoWorker implements ConnectionListener {
             eventLoop,
             this,
             SocketConnection::openConnection,
-            new SplittableRandom());
+            new SocketNetwork(eventLoop),
+            new SplittableRandom(),
+            System.nanoTime());
     dispatcher =
         new Dispatcher(
             pool, state.routing, state.counters, recorder, pendingKeyCount, System.nanoTime());
@@ -146,6 +152,14 @@ final class IoWorker implements ConnectionListener {
     return connectionCount;
   }
 
+  int getDatagramServerCount() {
+    return datagramServerCount;
+  }
+
+  int getFallbackServerCount() {
+    return fallbackServerCount;
+  }
+
   long getHedgeDelayNanos() {
     return hedgeDelayNanos;
   }
@@ -181,7 +195,7 @@ final class IoWorker implements ConnectionListener {
         () -> {
           failPendingRequests();
           reports.sendReport(System.nanoTime());
-          pool.flushConnections();
+          pool.flushOutput(System.nanoTime());
           closeConnections();
           stopTasks();
         },
@@ -222,10 +236,43 @@ final class IoWorker implements ConnectionListener {
   }
 
   @Override
+  public void onLongValue(LookupFrame frame, long nowNanos) {
+    if (isRunning()) {
+      try {
+        dispatcher.handleLongValue(frame, nowNanos);
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
+  }
+
+  @Override
+  public void onUnanswered(LookupFrame frame, long nowNanos) {
+    if (isRunning()) {
+      try {
+        dispatcher.repeatLookup(frame, nowNanos);
+      } catch (Throwable e) {
+        recordFailure(e);
+      }
+    }
+  }
+
+  @Override
+  public void onFailure(Throwable failure) {
+    if (isRunning()) {
+      recordFailure(failure);
+    }
+  }
+
+  @Override
   public void onError(Endpoint endpoint, LookupFrame frame, ErrorReply error, long nowNanos) {
     if (isRunning()) {
       try {
-        subscription.requestRevision(endpoint, error.routingRevision(), nowNanos);
+        // The other errors do not depend on the routing, and are not worth a handshake.
+        if (endpoint.getConnection() != null
+            || (error.code() != ErrorCode.OVERLOADED && error.code() != ErrorCode.READ_FAILED)) {
+          subscription.requestRevision(endpoint, error.routingRevision(), nowNanos);
+        }
         dispatcher.handleError(frame, error, nowNanos);
       } catch (Throwable e) {
         recordFailure(e);
@@ -398,7 +445,7 @@ final class IoWorker implements ConnectionListener {
   }
 
   private void closeConnections() {
-    pool.listEndpoints().forEach(Endpoint::close);
+    pool.close();
     connectionCount = 0;
   }
 
@@ -466,7 +513,7 @@ final class IoWorker implements ConnectionListener {
       hasExtraSources = true; // Until the next maintenance, which a short timeout may not reach.
       subscription.addExtraSources(System.nanoTime());
     }
-    pool.flushConnections();
+    pool.flushOutput(System.nanoTime());
     long nowNanos = System.nanoTime();
     long delayNanos = dispatcher.getNanosToNextTimer(nowNanos);
     if (delayNanos == Long.MAX_VALUE) {
@@ -534,11 +581,9 @@ final class IoWorker implements ConnectionListener {
 
   private boolean hasAnsweringServer(long nowNanos) {
     for (Endpoint endpoint : pool.listEndpoints()) {
-      Connection connection = endpoint.getConnection();
-      if (connection != null
-          && connection.isEstablished()
+      if (endpoint.isReady(/* needsConnection= */ false)
           && !endpoint.isDown()
-          && connection.getNanosSinceInput(nowNanos) < MAX_SILENCE_NANOS) {
+          && endpoint.getNanosSinceInput(nowNanos) < MAX_SILENCE_NANOS) {
         return true;
       }
     }
@@ -565,6 +610,8 @@ final class IoWorker implements ConnectionListener {
     }
     reports.sendReportIfDue(state.counters.lookupCount.sum(), nowNanos);
     connectionCount = pool.maintainConnections(nowNanos);
+    datagramServerCount = pool.datagramServerCount;
+    fallbackServerCount = pool.fallbackServerCount;
     readinessFailure =
         !hasAnsweringServer(nowNanos)
             ? Failures.createUnreachable("No server is reachable", pool.listEndpoints())

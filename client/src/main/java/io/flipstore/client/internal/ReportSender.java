@@ -6,6 +6,7 @@ import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.LookupTimeline;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,9 @@ final class ReportSender {
             : intervalNanos)) {
       reportedLookupCount = lookupCount;
       collectCounts(nowNanos);
+      if (lookupCount > 0) {
+        connectCollector(nowNanos);
+      }
       Connection collector = findCollector(nowNanos);
       if (collector != null && confirmCollector(collector, nowNanos)) {
         writeReports(collector, nowNanos);
@@ -120,6 +124,14 @@ final class ReportSender {
         });
   }
 
+  /** Keeps a connection to the preferred server, which datagrams would not give it. */
+  private void connectCollector(long nowNanos) {
+    pool.listEndpoints().stream()
+        .filter(endpoint -> endpoint.usesDatagrams() && !endpoint.isDown())
+        .min(Comparator.comparingLong(this::computeRank))
+        .ifPresent(endpoint -> endpoint.acquireConnection(nowNanos));
+  }
+
   private @Nullable Connection findCollector(long nowNanos) {
     Connection best = null;
     long bestRank = Long.MAX_VALUE;
@@ -128,14 +140,7 @@ final class ReportSender {
       if (connection != null
           && connection.isEstablished()
           && connection.getReplyWaitNanos(nowNanos) < MAX_REPLY_WAIT_NANOS) {
-        long penalty =
-            (connection.acceptsReports() ? 0L : 4L)
-                + (endpoint.isInRotation() ? 0L : 2L)
-                + (endpoint.isCrossZone ? 1L : 0L);
-        // Rendezvous hashing: clients with the same multiplier agree on the server.
-        long rank =
-            (penalty << Integer.SIZE)
-                | Integer.toUnsignedLong(endpoint.address.hashCode() * hashMultiplier);
+        long rank = computeRank(endpoint) + (connection.acceptsReports() ? 0 : 4L << Integer.SIZE);
         if (rank < bestRank) {
           bestRank = rank;
           best = connection;
@@ -143,5 +148,12 @@ final class ReportSender {
       }
     }
     return best;
+  }
+
+  private long computeRank(Endpoint endpoint) {
+    long penalty = (endpoint.isInRotation() ? 0L : 2L) + (endpoint.isCrossZone ? 1L : 0L);
+    // Rendezvous hashing: clients with the same multiplier agree on the server.
+    return (penalty << Integer.SIZE)
+        | Integer.toUnsignedLong(endpoint.address.hashCode() * hashMultiplier);
   }
 }

@@ -1,6 +1,7 @@
 package io.flipstore.client.internal;
 
 import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.protocol.Durations;
 import io.flipstore.protocol.net.Addresses;
 import io.flipstore.protocol.settings.SettingSyntax;
@@ -87,7 +88,8 @@ public final class SettingsParser {
             readDuration("ping_interval", Duration.ofMinutes(1)),
             readNumber("io_threads", Integer.class, 1, 1, 256),
             readNumber("max_pending_lookups", Integer.class, 65_536, 1, 1 << 30),
-            readClientValue("warm_up", Boolean.class, true));
+            readClientValue("warm_up", Boolean.class, true),
+            readClientValue("transport", ClientTransport.class, ClientTransport.AUTO));
     tree.checkNames("client", clientKeys);
     Map<?, ?> tls = tree.getMapping("tls");
     for (Object key : tls.keySet()) {

@@ -3,16 +3,27 @@ package io.flipstore.client.internal;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.QueueingModel.Result;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large values and very large batches, from one client with one server in each zone. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 class BulkLookupTest {
+  private final ClientTransport transport;
+
+  BulkLookupTest(ClientTransport transport) {
+    this.transport = transport;
+  }
+
   private static final int LARGE_VALUES_PER_SECOND = 50;
 
   @Test
@@ -63,14 +74,14 @@ class BulkLookupTest {
     assertThat(model.runLoad(0.5, 10_000, 10).errorShare()).isZero();
   }
 
-  private static QueueingModel createLargeValueModel() {
+  private QueueingModel createLargeValueModel() {
     QueueingModel model = createModel(LARGE_VALUES_PER_SECOND);
     model.servers.forEach(server -> server.hasLargeValues = true);
     return model;
   }
 
-  private static QueueingModel createModel(int serverLookupsPerSecond) {
-    QueueingModel model = new QueueingModel(1, 1, serverLookupsPerSecond, 1);
+  private QueueingModel createModel(int serverLookupsPerSecond) {
+    QueueingModel model = new QueueingModel(transport, 1, 1, serverLookupsPerSecond, 1);
     model.clients.subList(1, model.clients.size()).clear();
     return model;
   }

@@ -3,16 +3,25 @@ package io.flipstore.client.internal;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A client whose servers answer after the timeout, which empties its retry budget. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 class ExpiredAnswerTest {
-  private final QueueingModel model = new QueueingModel(1, 3, 10_000, 1, /* seed= */ 1);
+  private final QueueingModel model;
+
+  ExpiredAnswerTest(ClientTransport transport) {
+    model = new QueueingModel(transport, 1, 3, 10_000, 1, /* seed= */ 1);
+  }
 
   @ParameterizedTest
   @CsvSource({

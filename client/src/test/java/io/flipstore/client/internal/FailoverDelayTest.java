@@ -3,17 +3,29 @@ package io.flipstore.client.internal;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** On the model's clock, because a busy machine's real delays would justify further hedges. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 class FailoverDelayTest {
+  private final ClientTransport transport;
+
+  FailoverDelayTest(ClientTransport transport) {
+    this.transport = transport;
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void stopsFailingOverWhenEveryServerAnswersLate(long seed) {
-    QueueingModel model = new QueueingModel(2, 1, 100_000, /* clientsPerZone= */ 0, seed);
+    QueueingModel model =
+        new QueueingModel(transport, 2, 1, 100_000, /* clientsPerZone= */ 0, seed);
     model.timeoutNanos = 30_000 * MILLISECOND;
     model.clientSettings.putAll(
         Map.of(
@@ -34,7 +46,7 @@ class FailoverDelayTest {
     assertThat(countHedges(model, 30)).isZero();
   }
 
-  private static long countHedges(QueueingModel model, int lookupCount) {
+  private long countHedges(QueueingModel model, int lookupCount) {
     ModelClient client = model.clients.get(0);
     for (int index = 0; index < lookupCount; index++) {
       CompletableFuture<?> lookup = client.startRequest(1);

@@ -4,6 +4,7 @@ import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static io.flipstore.client.internal.SharedSlowdownTest.assertHarmless;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.protocol.Limits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,8 @@ class HandshakeBacklogTest {
   private static final long SECOND = 1000 * MILLISECOND;
 
   private QueueingModel model =
-      new QueueingModel(1, SERVERS_PER_ZONE, 10 * LOAD, /* clientsPerZone= */ 0);
+      new QueueingModel(
+          ClientTransport.TCP, 1, SERVERS_PER_ZONE, 10 * LOAD, /* clientsPerZone= */ 0);
 
   @Test
   void repeatsNoHandshakeInABacklogOfTwentySeconds() {
@@ -49,7 +51,9 @@ class HandshakeBacklogTest {
   @Test
   void failsFastInASecondPauseAfterLateAnswers() {
     // With more servers than replicas, the IsolationDetector would fail the lookups instead.
-    model = new QueueingModel(1, /* serversPerGroup= */ 1, 10 * LOAD, /* clientsPerZone= */ 0);
+    model =
+        new QueueingModel(
+            ClientTransport.TCP, 1, /* serversPerGroup= */ 1, 10 * LOAD, /* clientsPerZone= */ 0);
     model.startClients(1);
     model.runLoad(LOAD, 1, 1);
     model.servers.forEach(server -> server.pausedUntilNanos = model.nowNanos + 3 * SECOND);

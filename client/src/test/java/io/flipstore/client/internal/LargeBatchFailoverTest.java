@@ -1,16 +1,28 @@
 package io.flipstore.client.internal;
 
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
+import static io.flipstore.client.internal.QueueingModel.expectFailureIf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two cases of {@link OverloadTest}, with seeds that leave the batches little time. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 @Execution(ExecutionMode.CONCURRENT)
 class LargeBatchFailoverTest {
+  private final ClientTransport transport;
+
+  LargeBatchFailoverTest(ClientTransport transport) {
+    this.transport = transport;
+  }
+
   private static final long SEED = 23;
 
   @Test
@@ -19,15 +31,19 @@ class LargeBatchFailoverTest {
   }
 
   @Test
-  @ExpectedToFail("One of eight batches fails")
   void failsNoBatchWhenItsZoneIsCutOffWithAnotherSeed() {
-    assertThat(measureErrorShareInCutOffZone(/* seed= */ 38)).isZero();
+    expectFailureIf(
+        transport == ClientTransport.TCP,
+        "One of eight batches fails",
+        () -> {
+          assertThat(measureErrorShareInCutOffZone(/* seed= */ 38)).isZero();
+        });
   }
 
   @Test
-  @ExpectedToFail("Two of 50 batches fail")
   void failsNoBatchWhileItsZoneIsMostlyStopped() {
-    QueueingModel model = new QueueingModel(2, 50, 300, /* clientsPerZone= */ 20, SEED);
+    expectFailureIf(transport == ClientTransport.TCP, "Two of 50 batches fail", () -> {
+    QueueingModel model = new QueueingModel(transport, 2, 50, 300, /* clientsPerZone= */ 20, SEED);
     model.roundTripNanos = MILLISECOND;
     startTransferAfterLoad(model);
     for (ModelServer server : model.findServers(candidate -> candidate.zone.equals("a"))) {
@@ -35,10 +51,12 @@ class LargeBatchFailoverTest {
       server.cycleNanos = 505 * MILLISECOND;
     }
     assertThat(model.runLoad(10, /* keyCount= */ 2000, 5).errorShare()).isZero();
+    });
   }
 
-  private static double measureErrorShareInCutOffZone(long seed) {
-    QueueingModel model = new QueueingModel(2, 4, 1_250_000, /* clientsPerZone= */ 2, seed);
+  private double measureErrorShareInCutOffZone(long seed) {
+    QueueingModel model =
+        new QueueingModel(transport, 2, 4, 1_250_000, /* clientsPerZone= */ 2, seed);
     model.roundTripNanos = 100 * MILLISECOND;
     startTransferAfterLoad(model);
     model
@@ -47,7 +65,7 @@ class LargeBatchFailoverTest {
     return model.runLoad(2, /* keyCount= */ 10_000, 4).errorShare();
   }
 
-  private static void startTransferAfterLoad(QueueingModel model) {
+  private void startTransferAfterLoad(QueueingModel model) {
     model.runLoad(3000, 1, 2);
     model.startTransfer();
   }

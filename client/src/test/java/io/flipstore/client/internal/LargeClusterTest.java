@@ -4,6 +4,7 @@ import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static io.flipstore.client.internal.SharedSlowdownTest.assertHarmless;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.QueueingModel.Result;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +36,9 @@ class LargeClusterTest {
   @Parameter(1)
   long seed;
 
+  @Parameter(2)
+  ClientTransport transport;
+
   private QueueingModel model;
 
   static Stream<Arguments> listClientCountsAndSeeds() {
@@ -43,7 +47,7 @@ class LargeClusterTest {
 
   @BeforeEach
   void startAllClientsTogether() {
-    model = new QueueingModel(1, SERVERS_PER_ZONE, LOAD, /* clientsPerZone= */ 0, seed);
+    model = new QueueingModel(transport, 1, SERVERS_PER_ZONE, LOAD, /* clientsPerZone= */ 0, seed);
     model.roundTripNanos = MILLISECOND / 5;
     model.zoneDistanceNanos = MILLISECOND;
     model.handshakePacketCount = 30 * ModelLink.PACKETS_PER_LOOKUP;

@@ -1,20 +1,32 @@
 package io.flipstore.client.internal;
 
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
+import static io.flipstore.client.internal.QueueingModel.expectFailureIf;
 import static io.flipstore.client.internal.SharedSlowdownTest.assertHarmless;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The strict limits for shared slowdowns and large clusters, of which the client misses some. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 @Execution(ExecutionMode.CONCURRENT)
 class ManyClientsLimitsTest {
+  private final ClientTransport transport;
+
+  ManyClientsLimitsTest(ClientTransport transport) {
+    this.transport = transport;
+  }
+
   private static final int LOAD = 15_000;
   private static final long SECOND = 1000 * MILLISECOND;
   private static final long SEED = 1;
@@ -30,14 +42,18 @@ class ManyClientsLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("With one of the three seeds, a few later lookups fail")
   void thousandsOfClientsRecoverWithin1500MillisOfAPause() {
-    for (long seed : new long[] {2, 1, 3}) {
-      QueueingModel model = createModelWithSharedLink(667, seed);
-      model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
-      model.sendRequests(LOAD, 1, 1.5);
-      assertHarmless(model.runLoad(LOAD, 1, 18.5));
-    }
+    expectFailureIf(
+        transport == ClientTransport.TCP,
+        "With one of the three seeds, a few later lookups fail",
+        () -> {
+          for (long seed : new long[] {2, 1, 3}) {
+            QueueingModel model = createModelWithSharedLink(667, seed);
+            model.link.blockUntil(model.nowNanos + 400 * MILLISECOND);
+            model.sendRequests(LOAD, 1, 1.5);
+            assertHarmless(model.runLoad(LOAD, 1, 18.5));
+          }
+        });
   }
 
   @Test
@@ -74,22 +90,30 @@ class ManyClientsLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("The handshakes with the own zone outlast the default bootstrap_timeout")
   void failsNoLookupTenSecondsAfterAllClientsOfALargeClusterStart() {
-    QueueingModel model = startLargeCluster();
-    model.runUntil(10 * SECOND);
-    assertThat(model.runLoad(LOAD, 1, 2).errorShare()).isZero();
+    expectFailureIf(
+        transport == ClientTransport.TCP,
+        "The handshakes with the own zone outlast the default bootstrap_timeout",
+        () -> {
+          QueueingModel model = startLargeCluster();
+          model.runUntil(10 * SECOND);
+          assertThat(model.runLoad(LOAD, 1, 2).errorShare()).isZero();
+        });
   }
 
   @Test
-  @ExpectedToFail("The standby connections are not open yet, and their handshakes cause timeouts")
   void failsNoLookupWhenAZoneOfALargeClusterFailsEarly() {
-    QueueingModel model = startLargeCluster();
-    model.runUntil(40 * SECOND);
-    model
-        .findServers(server -> server.zone.equals("a"))
-        .forEach(server -> server.isUnresponsive = true);
-    assertThat(model.runLoad(LOAD, 1, 2).errorShare()).isZero();
+    expectFailureIf(
+        transport == ClientTransport.TCP,
+        "The standby connections are not open yet, and their handshakes cause timeouts",
+        () -> {
+          QueueingModel model = startLargeCluster();
+          model.runUntil(40 * SECOND);
+          model
+              .findServers(server -> server.zone.equals("a"))
+              .forEach(server -> server.isUnresponsive = true);
+          assertThat(model.runLoad(LOAD, 1, 2).errorShare()).isZero();
+        });
   }
 
   @Test
@@ -98,13 +122,17 @@ class ManyClientsLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("A client keeps its connections to paused servers, to learn when they resume")
   void keepsItsConnectionBoundWhileItsFallbackGroupsArePaused() {
-    assertConnectionBound(server -> server.pausedUntilNanos = 60 * SECOND);
+    expectFailureIf(
+        transport == ClientTransport.TCP,
+        "A client keeps its connections to paused servers, to learn when they resume",
+        () -> {
+          assertConnectionBound(server -> server.pausedUntilNanos = 60 * SECOND);
+        });
   }
 
-  private static void assertConnectionBound(Consumer<ModelServer> fault) {
-    QueueingModel model = new QueueingModel(2, 50, LOAD, 4, SEED);
+  private void assertConnectionBound(Consumer<ModelServer> fault) {
+    QueueingModel model = new QueueingModel(transport, 2, 50, LOAD, 4, SEED);
     model.findServers(server -> !server.zone.equals("c") || server.group == 0).forEach(fault);
     model.runLoad(5000, 1, 12);
     assertThat(model.clients)
@@ -112,7 +140,7 @@ class ManyClientsLimitsTest {
             client.maxConnectionCount <= 100 + 2 * 50 + ConnectionPool.MAX_LAST_RESORT_CONNECTIONS);
   }
 
-  private static void assertFailoverAfterLateAnswers(double loadPerClient) {
+  private void assertFailoverAfterLateAnswers(double loadPerClient) {
     QueueingModel model = createModelAfterLateAnswers(1000);
     model
         .findServers(server -> server.zone.equals("a"))
@@ -121,8 +149,8 @@ class ManyClientsLimitsTest {
   }
 
   /** Returns a model whose clients' retry budgets were emptied by answers that took 3 s. */
-  private static QueueingModel createModelAfterLateAnswers(int load) {
-    QueueingModel model = new QueueingModel(1, 1, 10 * load, 1, SEED);
+  private QueueingModel createModelAfterLateAnswers(int load) {
+    QueueingModel model = new QueueingModel(transport, 1, 1, 10 * load, 1, SEED);
     model.runLoad(load, 1, 1);
     long resumeNanos = model.nowNanos + 3 * SECOND;
     model.servers.forEach(server -> server.pausedUntilNanos = resumeNanos);
@@ -132,8 +160,8 @@ class ManyClientsLimitsTest {
   }
 
   /** As in {@link SharedSlowdownTest}, with 25% spare capacity. */
-  private static QueueingModel createModelWithSharedLink(int clientsPerZone, long seed) {
-    QueueingModel model = new QueueingModel(1, 3, 4.0 * LOAD, clientsPerZone, seed);
+  private QueueingModel createModelWithSharedLink(int clientsPerZone, long seed) {
+    QueueingModel model = new QueueingModel(transport, 1, 3, 4.0 * LOAD, clientsPerZone, seed);
     model.roundTripNanos = MILLISECOND / 5;
     model.zoneDistanceNanos = MILLISECOND;
     model.runLoad(LOAD, 1, 3);
@@ -142,15 +170,15 @@ class ManyClientsLimitsTest {
   }
 
   /** As in {@link LargeClusterTest}. */
-  private static QueueingModel startLargeCluster() {
-    QueueingModel model = new QueueingModel(1, 336, LOAD, /* clientsPerZone= */ 0, SEED);
+  private QueueingModel startLargeCluster() {
+    QueueingModel model = new QueueingModel(transport, 1, 336, LOAD, /* clientsPerZone= */ 0, SEED);
     model.handshakePacketCount = 30 * ModelLink.PACKETS_PER_LOOKUP;
     setLinkCapacity(model, 1.5);
     model.startClients(20);
     return model;
   }
 
-  private static void setLinkCapacity(QueueingModel model, double factor) {
+  private void setLinkCapacity(QueueingModel model, double factor) {
     model.link.packetsPerSecond = factor * LOAD * ModelLink.PACKETS_PER_LOOKUP;
   }
 }

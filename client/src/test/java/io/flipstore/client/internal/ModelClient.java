@@ -1,16 +1,19 @@
 package io.flipstore.client.internal;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.ClientSettings;
 import io.flipstore.client.internal.retry.Dispatcher;
 import io.flipstore.client.internal.retry.Request;
 import io.flipstore.client.internal.routing.FloorMode;
+import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.transport.Connection;
 import io.flipstore.client.internal.transport.ConnectionFailure;
 import io.flipstore.client.internal.transport.ConnectionListener;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
-import io.flipstore.client.internal.transport.LookupFrame;
+import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.Frames;
@@ -19,14 +22,16 @@ import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.RoutingPush;
 import io.flipstore.protocol.wire.Subscription;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,18 +51,21 @@ final class ModelClient implements ConnectionListener {
   int connectionCount;
   int maxConnectionCount;
   int handshakeCount;
+  int ticketCount;
 
   /** The calls that failed although some server had replied in the last 450 ms. */
   int failuresDespiteRepliesCount;
 
   private final QueueingModel model;
   final ConnectionPool pool;
+  final ModelNetwork network;
   private final Dispatcher dispatcher;
 
   /** Runs the pool's reconnects. Its clock advances with each maintenance. */
   private final EmbeddedChannel timers = new EmbeddedChannel();
 
   private long timerNanos = Long.MAX_VALUE;
+  private @Nullable Endpoint routingSource;
 
   ModelClient(QueueingModel model, String zone) {
     this.model = model;
@@ -66,13 +74,16 @@ final class ModelClient implements ConnectionListener {
     values.putAll(Map.of("bootstrap", "localhost:1", "zone", zone));
     ClientSettings settings = SettingsParser.parseFile(null, values);
     state = new ClientState(settings, FloorMode.INSTANCE);
+    network = new ModelNetwork(model, zone);
     pool =
         new ConnectionPool(
             state.transport,
             timers.eventLoop(),
             this,
             (endpoint, unused, nowNanos) -> new ModelConnection(endpoint),
-            model.random.split());
+            network,
+            model.random.split(),
+            model.nowNanos);
     dispatcher =
         new Dispatcher(
             pool,
@@ -87,6 +98,10 @@ final class ModelClient implements ConnectionListener {
   void applyRouting(Routing routing) {
     state.routing.routingLog.publish(routing);
     dispatcher.refreshRouting(model.nowNanos);
+    if (model.hasDatagrams) {
+      maintainRoutingSource();
+      onReadComplete();
+    }
   }
 
   CompletableFuture<?> startRequest(int keyCount) {
@@ -94,17 +109,22 @@ final class ModelClient implements ConnectionListener {
     for (int index = 0; index < keyCount; index++) {
       keys[index] = ByteBuffer.allocate(Long.BYTES).putLong(model.random.nextLong()).array();
     }
-    Request<?> request =
+    Request<LookupResult[]> request =
         new Request<>(
             QueueingModel.TABLE,
-            keys,
+            keys.clone(),
             0,
             model.nowNanos,
             model.timeoutNanos,
             LookupResult[]::clone);
     dispatcher.startRequest(request, model.nowNanos);
     onReadComplete();
-    return request.future.whenComplete((unused, failure) -> {
+    return request.future.whenComplete((results, failure) -> {
+      for (int index = 0; results != null && index < keyCount; index++) {
+        assertThat(Arrays.equals(results[index].value(), 0, Long.BYTES, keys[index], 0, Long.BYTES))
+            .as("own value")
+            .isTrue();
+      }
       if (failure != null && pool.hasInputSince(model.nowNanos - pool.unresponsiveNanos)) {
         failuresDespiteRepliesCount++;
       }
@@ -127,6 +147,21 @@ final class ModelClient implements ConnectionListener {
   }
 
   @Override
+  public void onLongValue(LookupFrame attempt, long nowNanos) {
+    dispatcher.handleLongValue(attempt, nowNanos);
+  }
+
+  @Override
+  public void onUnanswered(LookupFrame attempt, long nowNanos) {
+    dispatcher.repeatLookup(attempt, nowNanos);
+  }
+
+  @Override
+  public void onFailure(Throwable failure) {
+    throw new AssertionError(failure);
+  }
+
+  @Override
   public void onError(Endpoint endpoint, LookupFrame attempt, ErrorReply error, long nowNanos) {
     dispatcher.handleError(attempt, error, nowNanos);
   }
@@ -138,6 +173,7 @@ final class ModelClient implements ConnectionListener {
 
   @Override
   public void onReadComplete() {
+    pool.flushOutput(model.nowNanos);
     long delayNanos = Math.max(0, dispatcher.getNanosToNextTimer(model.nowNanos));
     if (delayNanos < timerNanos - model.nowNanos) {
       timerNanos = model.nowNanos + delayNanos;
@@ -163,21 +199,32 @@ final class ModelClient implements ConnectionListener {
     timers.advanceTimeBy(MAINTENANCE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     timers.runPendingTasks();
     pool.maintainConnections(model.nowNanos);
+    if (model.hasDatagrams) {
+      maintainRoutingSource();
+      onReadComplete();
+    }
     model.schedule(MAINTENANCE_INTERVAL_NANOS, this::runMaintenance);
+  }
+
+  /** Keeps one connection, as the routing subscription does. It supplies the tickets. */
+  private void maintainRoutingSource() {
+    if (routingSource == null || routingSource.isDown()) {
+      List<Endpoint> candidates =
+          pool.listEndpoints().stream().filter(endpoint -> !endpoint.isDown()).toList();
+      routingSource =
+          candidates.isEmpty() ? null : candidates.get(model.random.nextInt(candidates.size()));
+    }
+    if (routingSource != null) {
+      routingSource.acquireConnection(model.nowNanos);
+    }
   }
 
   private final class ModelConnection implements Connection {
     private final Endpoint endpoint;
     private final ModelServer server;
     private final Set<LookupFrame> inFlight = new LinkedHashSet<>();
-    private final Map<Lane, Queue<ModelServer.Read>> queuedReads =
-        Map.of(
-            Lane.INTERACTIVE,
-            new ArrayDeque<>(),
-            Lane.BATCH,
-            new ArrayDeque<>(),
-            Lane.LARGE_VALUE,
-            new ArrayDeque<>());
+    private final ModelServer.Peer peer = new ModelServer.Peer();
+    private final ModelServer.PendingSignal pending;
     private long blockedUntilNanos;
     private boolean isEstablished;
     private long awaitingSinceNanos = Long.MAX_VALUE;
@@ -186,6 +233,7 @@ final class ModelClient implements ConnectionListener {
     ModelConnection(Endpoint endpoint) {
       this.endpoint = endpoint;
       server = model.getServer(endpoint.address);
+      pending = server.createPendingSignal(() -> sendFrame(/* isPending= */ true, unused -> {}));
       maxConnectionCount = Math.max(maxConnectionCount, ++connectionCount);
       handshakeCount++;
       model.link.transmitPackets(
@@ -201,16 +249,16 @@ final class ModelClient implements ConnectionListener {
     public void writeLookup(LookupFrame attempt, long sentNanos) {
       inFlight.add(attempt);
       server.requestCount++;
-      ByteBuf bytes = model.frameBuffer.clear();
+      ByteBuf bytes = Unpooled.buffer(64);
       attempt.writeFrame(bytes, 1);
-      long timeoutNanos = Frames.getLookupTimeoutNanos(bytes, 0);
-      long maxWaitNanos = Frames.getLookupMaxWaitNanos(bytes, 0);
-      Lane lane = Frames.getLookupLane(bytes, 0);
+      byte[] key =
+          ByteBufUtil.getBytes(
+              bytes, Frames.LOOKUP_KEY_OFFSET, Frames.getLookupKeyLength(bytes, 0));
       Runnable answer =
           () ->
               sendReply(nowNanos -> {
                 inFlight.remove(attempt);
-                onAnswer(attempt, null, nowNanos);
+                onAnswer(attempt, server.hasLongValues ? Arrays.copyOf(key, 2000) : key, nowNanos);
               });
       Runnable refusal =
           () ->
@@ -219,20 +267,19 @@ final class ModelClient implements ConnectionListener {
                 onError(endpoint, attempt, new ErrorReply(server.refusalCode, 0, 0, ""), nowNanos);
               });
       sendRequest(() -> {
-        if (server.hasLargeValues && lane != Lane.LARGE_VALUE) {
+        if (server.hasLargeValues && attempt.getLane() != Lane.LARGE_VALUE) {
           sendReply(nowNanos -> {
             inFlight.remove(attempt);
             onLargeValue(attempt, nowNanos);
           });
-        } else if (model.random.nextDouble() >= server.hungShare) {
+        } else if (model.random.nextDouble() < server.hungShare) {
+          server.hangLookup(bytes, pending);
+        } else {
           if (server.congestion.getSignal().getShare(model.nowNanos)
               > endpoint.load.getShare(model.nowNanos) + 0.05) {
             sendReply(unused -> {});
           }
-          server.admitRead(
-              queuedReads.get(lane),
-              new ModelServer.Read(model.nowNanos, timeoutNanos, lane, answer, refusal),
-              maxWaitNanos);
+          server.admitLookup(peer, bytes, pending, answer, refusal);
         }
       });
     }
@@ -243,8 +290,24 @@ final class ModelClient implements ConnectionListener {
       sendRequest(() -> sendReply(nowNanos -> {}));
     }
 
+    @Override
+    public boolean issuesTickets() {
+      return model.hasDatagrams;
+    }
+
+    @Override
+    public void writeTicketRequest(long sentNanos) {
+      ticketCount++;
+      sendRequest(() -> {
+        Ticket ticket =
+            model.codec.issueTicket(
+                server.ticketKeys.current(), new byte[32], InetAddress.getLoopbackAddress());
+        sendReply(nowNanos -> pool.acceptTicket(ticket, "", nowNanos));
+      });
+    }
+
     private long getOneWayNanos() {
-      return (model.roundTripNanos + (endpoint.isCrossZone ? model.zoneDistanceNanos : 0)) / 2;
+      return model.getOneWayNanos(state.settings.zone(), server);
     }
 
     private void sendRequest(Runnable handler) {
@@ -255,6 +318,10 @@ final class ModelClient implements ConnectionListener {
     }
 
     private void sendReply(LongConsumer handler) {
+      sendFrame(/* isPending= */ false, handler);
+    }
+
+    private void sendFrame(boolean isPending, LongConsumer handler) {
       double share = server.congestion.getSignal().getShare(model.nowNanos);
       if (model.random.nextDouble() < server.lossShare) {
         blockedUntilNanos = model.nowNanos + RETRANSMISSION_TIMEOUT_NANOS;
@@ -263,16 +330,15 @@ final class ModelClient implements ConnectionListener {
           Math.max(0, blockedUntilNanos - model.nowNanos)
               + getOneWayNanos()
               + model.link.transmitPackets(ModelLink.PACKETS_PER_LOOKUP - 1, model.nowNanos)
-              + server.replyDelayNanos
-              + (server.meanJitterNanos == 0
-                  ? 0
-                  : (long) (model.random.nextExponential() * (double) server.meanJitterNanos)),
+              + server.drawReplyDelayNanos(),
           () -> {
-            if (!server.isUnresponsive && equals(endpoint.getConnection())) {
-              awaitingSinceNanos = Long.MAX_VALUE;
+            if (server.isKilled && equals(endpoint.getConnection())) {
+              close("Connection refused");
+            } else if (!server.isUnresponsive && equals(endpoint.getConnection())) {
+              awaitingSinceNanos = isPending ? awaitingSinceNanos : Long.MAX_VALUE;
               lastInputNanos = model.nowNanos;
               pool.recordInput(model.nowNanos);
-              endpoint.recordReply();
+              endpoint.recordReply(model.nowNanos);
               endpoint.load.setShare(share, model.nowNanos);
               handler.accept(model.nowNanos);
               onReadComplete();
@@ -283,7 +349,7 @@ final class ModelClient implements ConnectionListener {
     @Override
     public void close(String reason) {
       connectionCount--;
-      endpoint.recordClose(new ConnectionFailure(reason, false), isEstablished);
+      endpoint.recordClose(new ConnectionFailure(reason, false), isEstablished, model.nowNanos);
       onClose(endpoint, List.copyOf(inFlight));
     }
 

@@ -1,10 +1,16 @@
 package io.flipstore.client.internal;
 
+import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.protocol.wire.CongestionDetector;
 import io.flipstore.protocol.wire.ErrorCode;
+import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A server of a {@link QueueingModel}. Like the real one, it serves its connections in turn, and
@@ -14,6 +20,36 @@ final class ModelServer {
   /** A queued lookup. */
   record Read(long arrivalNanos, long timeoutNanos, Lane lane, Runnable answer, Runnable refusal) {}
 
+  /** The queues of one connection, or of one client's datagrams. */
+  static final class Peer {
+    private final Map<Lane, Queue<Read>> queuedReads = new EnumMap<>(Lane.class);
+  }
+
+  /** Sends PENDING for one connection or request datagram while its reads are slow. */
+  final class PendingSignal {
+    private final Runnable sender;
+    private long lastSendNanos = -Frames.PENDING_INTERVAL_NANOS;
+
+    private PendingSignal(Runnable sender) {
+      this.sender = sender;
+    }
+
+    private void scheduleCheck(long delayNanos, AtomicBoolean isDone) {
+      model.schedule(
+          addStoppedTime(delayNanos),
+          () -> {
+            if (!isDone.get()) {
+              if (model.nowNanos - lastSendNanos >= Frames.PENDING_INTERVAL_NANOS) {
+                lastSendNanos = model.nowNanos;
+                sender.run();
+              }
+              scheduleCheck(Frames.PENDING_INTERVAL_NANOS, isDone);
+            }
+          });
+    }
+  }
+
+  final String id;
   final String zone;
   final int group;
   final CongestionDetector congestion = new CongestionDetector();
@@ -21,6 +57,16 @@ final class ModelServer {
 
   /** Whether the server and its clients receive nothing from each other. */
   boolean isUnresponsive;
+
+  /** Whether its process is gone, so that its host resets connections. */
+  boolean isKilled;
+
+  boolean blocksDatagrams;
+  boolean isDraining;
+  TicketKeys ticketKeys;
+
+  /** Whether no value fits in a datagram. */
+  boolean hasLongValues;
 
   /** Whether every lookup is refused. */
   boolean isFull;
@@ -60,6 +106,8 @@ final class ModelServer {
 
   ModelServer(QueueingModel model, String zone, int group, double lookupsPerSecond) {
     this.model = model;
+    id = "server-" + model.servers.size();
+    ticketKeys = model.firstTicketKeys;
     this.zone = zone;
     this.group = group;
     this.lookupsPerSecond = lookupsPerSecond;
@@ -71,7 +119,50 @@ final class ModelServer {
     return endNanos + Math.max(0, stoppedNanos - endNanos % cycleNanos) - model.nowNanos;
   }
 
-  void admitRead(Queue<Read> connectionQueue, Read read, long maxWaitNanos) {
+  long drawReplyDelayNanos() {
+    return replyDelayNanos
+        + (meanJitterNanos == 0
+            ? 0
+            : (long) (model.random.nextExponential() * (double) meanJitterNanos));
+  }
+
+  PendingSignal createPendingSignal(Runnable sender) {
+    return new PendingSignal(sender);
+  }
+
+  /** Starts the lookup of {@code frame}, which ends with {@code answer} or {@code refusal}. */
+  void admitLookup(
+      Peer peer, ByteBuf frame, PendingSignal pending, Runnable answer, Runnable refusal) {
+    AtomicBoolean isDone = new AtomicBoolean();
+    Lane lane = Frames.getLookupLane(frame, 0);
+    admitRead(
+        peer.queuedReads.computeIfAbsent(lane, unused -> new ArrayDeque<>()),
+        new Read(
+            model.nowNanos,
+            Frames.getLookupTimeoutNanos(frame, 0),
+            lane,
+            () -> {
+              isDone.set(true);
+              answer.run();
+            },
+            () -> {
+              isDone.set(true);
+              refusal.run();
+            }),
+        Frames.getLookupMaxWaitNanos(frame, 0));
+    if (!isDone.get() && lane != Lane.LARGE_VALUE) {
+      pending.scheduleCheck(Frames.PENDING_DELAY_NANOS, isDone);
+    }
+  }
+
+  /** Starts a read that never ends. */
+  void hangLookup(ByteBuf frame, PendingSignal pending) {
+    AtomicBoolean hasTimedOut = new AtomicBoolean();
+    model.schedule(Frames.getLookupTimeoutNanos(frame, 0), () -> hasTimedOut.set(true));
+    pending.scheduleCheck(Frames.PENDING_DELAY_NANOS, hasTimedOut);
+  }
+
+  private void admitRead(Queue<Read> connectionQueue, Read read, long maxWaitNanos) {
     if (cachedShare > 0 && model.random.nextDouble() < cachedShare) {
       read.answer().run();
       return;

@@ -2,7 +2,9 @@ package io.flipstore.client.internal;
 
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.QueueingModel.Result;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import java.util.List;
@@ -10,13 +12,22 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The client's load on saturated servers, and its failover, in a {@link QueueingModel}. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 @Execution(ExecutionMode.CONCURRENT)
 class OverloadTest {
+  private final ClientTransport transport;
+
+  OverloadTest(ClientTransport transport) {
+    this.transport = transport;
+  }
+
   /** Lookups per second that one group of each zone can answer together. */
   private static final int GROUP_CAPACITY = 15_000;
 
@@ -33,10 +44,11 @@ class OverloadTest {
       this.clientsPerZone = clientsPerZone;
     }
 
-    QueueingModel createModel(double groupCapacity, int roundTripMillis) {
+    QueueingModel createModel(
+        ClientTransport transport, double groupCapacity, int roundTripMillis) {
       QueueingModel model =
           new QueueingModel(
-              2, serversPerGroup, groupCapacity / 3 / serversPerGroup, clientsPerZone);
+              transport, 2, serversPerGroup, groupCapacity / 3 / serversPerGroup, clientsPerZone);
       model.roundTripNanos = roundTripMillis * MILLISECOND;
       model.runLoad(3000, 1, 2);
       return model;
@@ -46,7 +58,7 @@ class OverloadTest {
   @ParameterizedTest
   @CsvSource({"SPARSE,1", "SPARSE,30", "DENSE,1", "DENSE,30"})
   void sendsToTransferringGroupWhileTheOtherIsSaturated(Topology topology, int roundTripMillis) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, roundTripMillis);
+    QueueingModel model = topology.createModel(transport, GROUP_CAPACITY, roundTripMillis);
     model.startTransfer();
     Result saturated = model.runLoad(1.7 * GROUP_CAPACITY, 1, 5);
     assertThat(saturated.errorShare()).isZero();
@@ -63,7 +75,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void avoidsTransferringGroupFromTheStartOfItsTurnOnASlowNetwork(Topology topology) {
-    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 5);
+    QueueingModel model = topology.createModel(transport, 1000.0 * GROUP_CAPACITY, 5);
     model.startTransfer();
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 2).groupZeroShare()).isLessThan(0.05);
   }
@@ -71,7 +83,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void sendsFewExtraRequestsWhenAllServersAreSaturated(Topology topology) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, GROUP_CAPACITY, 1);
     assertThat(model.runLoad(2.2 * GROUP_CAPACITY, 1, 8).extraShare()).isLessThan(0.11);
     assertThat(model.clients).allMatch(client -> client.maxConnectionCount <= 232);
   }
@@ -79,7 +91,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void sendsFewRetriesWhenAllServersReportOverload(Topology topology) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, GROUP_CAPACITY, 1);
 
     Result result = model.runLoad(2.6 * GROUP_CAPACITY, 1, 5);
     assertThat(result.extraShare()).isLessThan(0.1);
@@ -93,7 +105,7 @@ class OverloadTest {
     "DENSE,a,1", "DENSE,a,10000", "DENSE,ab,1", "DENSE,ab,10000"
   })
   void failsNoLookupWhileOneZoneHasCapacity(Topology topology, String fullZones, int keyCount) {
-    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, 1000.0 * GROUP_CAPACITY, 1);
     model
         .findServers(server -> fullZones.contains(server.zone))
         .forEach(server -> server.isFull = true);
@@ -108,7 +120,7 @@ class OverloadTest {
   })
   void failsNoLookupWhileOneZoneIsMostlyStopped(
       Topology topology, int keyCount, int stoppedMillis, int capacityFactor) {
-    QueueingModel model = topology.createModel(capacityFactor * GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, capacityFactor * GROUP_CAPACITY, 1);
     model.startTransfer();
     stopZonePeriodically(model, stoppedMillis);
     assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 5).errorShare()).isZero();
@@ -118,7 +130,7 @@ class OverloadTest {
   @CsvSource({"SPARSE,1,0.15", "SPARSE,300,0.5", "DENSE,1,0.5", "DENSE,300,0.15"})
   void sendsToOtherZonesWhileItsZoneIsSaturated(
       Topology topology, int keyCount, double capacityShare) {
-    QueueingModel model = topology.createModel(100.0 * GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, 100.0 * GROUP_CAPACITY, 1);
     List<ModelServer> zoneServers = model.findServers(server -> server.zone.equals("a"));
     zoneServers.forEach(
         server -> server.lookupsPerSecond = capacityShare * 5000 / zoneServers.size());
@@ -134,7 +146,7 @@ class OverloadTest {
   @ParameterizedTest
   @CsvSource({"1,250", "1,400", "100,250", "100,400"})
   void failsNoLookupWhileTheOnlyReachableZoneIsMostlyStopped(int keyCount, int stoppedMillis) {
-    QueueingModel model = Topology.DENSE.createModel(1000.0 * GROUP_CAPACITY, 1);
+    QueueingModel model = Topology.DENSE.createModel(transport, 1000.0 * GROUP_CAPACITY, 1);
     model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
     stopZonePeriodically(model, stoppedMillis);
     markUnresponsive(model, server -> !server.zone.equals("a"));
@@ -144,7 +156,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void recoversFromPauseOfAllServersNearSaturation(Topology topology) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, GROUP_CAPACITY, 1);
     pauseServers(model, /* seconds= */ 0.4);
 
     Result recovery = model.runLoad(1.8 * GROUP_CAPACITY, 1, 8);
@@ -156,7 +168,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void staysInItsZoneWhileLatencyIsFarBelowTheTimeout(Topology topology) {
-    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 50);
+    QueueingModel model = topology.createModel(transport, 1000.0 * GROUP_CAPACITY, 50);
     model.runLoad(GROUP_CAPACITY, 1, 3);
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 2).crossZoneShare()).isLessThan(0.001);
   }
@@ -164,7 +176,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void recoversFromBacklogAtHighUtilization(Topology topology) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, GROUP_CAPACITY, 1);
     pauseServers(model, /* seconds= */ 0.6);
     model.runLoad(1.6 * GROUP_CAPACITY, 1, 6);
     assertThat(model.runLoad(1.6 * GROUP_CAPACITY, 1, 2).errorShare()).isZero();
@@ -177,7 +189,7 @@ class OverloadTest {
   })
   void failsNoLookupWhenZonesAreCutOff(
       Topology topology, String zones, int roundTripMillis, int keyCount) {
-    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, roundTripMillis);
+    QueueingModel model = topology.createModel(transport, 1000.0 * GROUP_CAPACITY, roundTripMillis);
     model.startTransfer();
     markUnresponsive(model, server -> zones.contains(server.zone));
     assertThat(model.runLoad(20_000.0 / keyCount, keyCount, 4).errorShare()).isZero();
@@ -186,7 +198,7 @@ class OverloadTest {
   @ParameterizedTest
   @CsvSource({"SPARSE,1", "SPARSE,10000", "DENSE,1", "DENSE,10000"})
   void failsNoLookupWhenServersArePausedHungOrFull(Topology topology, int keyCount) {
-    QueueingModel model = topology.createModel(1000.0 * GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, 1000.0 * GROUP_CAPACITY, 1);
     model.servers.get(0).isUnresponsive = true;
     model.servers.get(1).hungShare = 0.5;
     model.servers.get(2).isFull = true;
@@ -196,7 +208,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void leavesZoneAfterCongestionHasEmptiedTheBudgets(Topology topology) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, 400);
+    QueueingModel model = topology.createModel(transport, GROUP_CAPACITY, 400);
     model.runLoad(GROUP_CAPACITY / 2.0, 1, 3);
     model.roundTripNanos = MILLISECOND;
     markUnresponsive(model, server -> server.zone.equals("a"));
@@ -206,7 +218,7 @@ class OverloadTest {
   @ParameterizedTest
   @CsvSource({"1,0.8", "100,0.4", "100,0.6", "100,0.8", "1000,0.6"})
   void failsNoLookupOfABurstThatEndsWithinTheTimeout(int keyCount, double workSeconds) {
-    QueueingModel model = Topology.DENSE.createModel(GROUP_CAPACITY, 1);
+    QueueingModel model = Topology.DENSE.createModel(transport, GROUP_CAPACITY, 1);
     assertThat(
             model
                 .runLoad(2 * GROUP_CAPACITY * workSeconds / 0.05 / keyCount, keyCount, 0.05)
@@ -217,7 +229,7 @@ class OverloadTest {
   @ParameterizedTest
   @EnumSource
   void recoversFromBacklogOfServersThatStillAnswerPings(Topology topology) {
-    QueueingModel model = topology.createModel(GROUP_CAPACITY, 1);
+    QueueingModel model = topology.createModel(transport, GROUP_CAPACITY, 1);
     model.servers.forEach(server -> server.diskBusyUntilNanos = model.nowNanos + 600 * MILLISECOND);
     model.runLoad(1.6 * GROUP_CAPACITY, 1, 6);
     assertThat(model.runLoad(1.6 * GROUP_CAPACITY, 1, 2).errorShare()).isZero();
@@ -225,7 +237,7 @@ class OverloadTest {
 
   @Test
   void connectsToOneGroupOfAnotherZoneWhenItsZoneIsCutOff() {
-    QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
+    QueueingModel model = Topology.SPARSE.createModel(transport, 1000.0 * GROUP_CAPACITY, 1);
     markUnresponsive(model, server -> server.zone.equals("a"));
     model.runLoad(20_000, 1, 4);
     assertThat(model.clients).allMatch(client -> client.maxConnectionCount <= 100 + 50);
@@ -235,7 +247,7 @@ class OverloadTest {
 
   @Test
   void limitsConnectionsWhenEveryServerIsUnresponsive() {
-    QueueingModel model = new QueueingModel(2, 50, GROUP_CAPACITY, 1);
+    QueueingModel model = new QueueingModel(transport, 2, 50, GROUP_CAPACITY, 1);
     markUnresponsive(model, server -> true);
     model.runLoad(3, 10_000, 1);
     assertThat(model.clients)
@@ -246,7 +258,8 @@ class OverloadTest {
   /** One server answers, so the client is not isolated and tries every group. */
   @Test
   void limitsConnectionsWhenAlmostEveryServerIsUnresponsive() {
-    QueueingModel model = new QueueingModel(2, 50, GROUP_CAPACITY, 1);
+    assumeTrue(transport == ClientTransport.TCP, "Datagrams never reach the limit");
+    QueueingModel model = new QueueingModel(transport, 2, 50, GROUP_CAPACITY, 1);
     markUnresponsive(model, server -> server != model.servers.get(0));
     model.runLoad(20_000, 1, 3);
     assertThat(model.clients.stream().mapToInt(client -> client.maxConnectionCount).max())
@@ -255,39 +268,39 @@ class OverloadTest {
 
   @Test
   void sendsNoFailoverToUnresponsiveServersDuringAShortPause() {
-    QueueingModel model = Topology.DENSE.createModel(10.0 * GROUP_CAPACITY, 1);
+    QueueingModel model = Topology.DENSE.createModel(transport, 10.0 * GROUP_CAPACITY, 1);
     pauseServers(model, /* seconds= */ 0.2);
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.2).extraShare()).isLessThan(0.5);
   }
 
   @Test
   void limitsFailoversWhileEveryServerStaysUnresponsive() {
-    QueueingModel model = Topology.DENSE.createModel(GROUP_CAPACITY, 1);
+    QueueingModel model = Topology.DENSE.createModel(transport, GROUP_CAPACITY, 1);
     markUnresponsive(model, server -> true);
     assertThat(model.runLoad(GROUP_CAPACITY, 1, 0.5).extraShare()).isLessThan(0.7);
   }
 
   @Test
   void usesEveryGroupBeforeItFailsALookup() {
-    QueueingModel model = Topology.SPARSE.createModel(1000.0 * GROUP_CAPACITY, 1);
+    QueueingModel model = Topology.SPARSE.createModel(transport, 1000.0 * GROUP_CAPACITY, 1);
     markUnresponsive(model, server -> !server.zone.equals("c") || server.group == 0);
     model.runLoad(10_000, 1, 12);
     assertThat(model.runLoad(10_000, 1, 1).errorShare()).isZero();
   }
 
-  private static void stopZonePeriodically(QueueingModel model, int stoppedMillis) {
+  private void stopZonePeriodically(QueueingModel model, int stoppedMillis) {
     for (ModelServer slowServer : model.findServers(server -> server.zone.equals("a"))) {
       slowServer.stoppedNanos = stoppedMillis * MILLISECOND;
       slowServer.cycleNanos = slowServer.stoppedNanos + 5 * MILLISECOND;
     }
   }
 
-  private static void pauseServers(QueueingModel model, double seconds) {
+  private void pauseServers(QueueingModel model, double seconds) {
     model.servers.forEach(
         server -> server.pausedUntilNanos = model.nowNanos + (long) (seconds * 1e9));
   }
 
-  private static void markUnresponsive(QueueingModel model, Predicate<ModelServer> filter) {
+  private void markUnresponsive(QueueingModel model, Predicate<ModelServer> filter) {
     model.findServers(filter).forEach(server -> server.isUnresponsive = true);
   }
 }

@@ -1,15 +1,23 @@
 package io.flipstore.client.internal;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.protocol.BuildId;
+import io.flipstore.protocol.datagram.ServerCodec;
+import io.flipstore.protocol.datagram.TicketKey;
+import io.flipstore.protocol.datagram.TicketKeys;
 import io.flipstore.protocol.routing.Replica;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.routing.TableRouting;
+import io.flipstore.protocol.routing.TaggedFields;
 import io.flipstore.protocol.routing.VersionPhase;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,11 +31,13 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.params.provider.Arguments;
 
 /** A seeded discrete-event model of three zones under Poisson load. */
 final class QueueingModel {
   static final String TABLE = "table";
+  static final String CLUSTER_ID = "model";
   static final long MILLISECOND = 1_000_000;
   private static final int SEED_COUNT = Integer.getInteger("flipstore.test.model.seeds", 3);
   private static final long SECOND = 1000 * MILLISECOND;
@@ -59,6 +69,14 @@ final class QueueingModel {
   final SplittableRandom random;
   final ByteBuf frameBuffer = Unpooled.buffer();
   final ModelLink link = new ModelLink();
+  final ServerCodec codec = new ServerCodec();
+  final TicketKeys firstTicketKeys = createTicketKeys(1);
+  final DatagramFaults requestFaults = new DatagramFaults();
+  final DatagramFaults replyFaults = new DatagramFaults();
+
+  /** Whether its servers accept datagrams. The clients have their default transport. */
+  final boolean hasDatagrams;
+
   final List<ModelServer> servers = new ArrayList<>();
   final List<ModelClient> clients = new ArrayList<>();
 
@@ -83,8 +101,13 @@ final class QueueingModel {
   private long revision;
 
   QueueingModel(
-      int groupsPerZone, int serversPerGroup, double serverLookupsPerSecond, int clientsPerZone) {
+      ClientTransport transport,
+      int groupsPerZone,
+      int serversPerGroup,
+      double serverLookupsPerSecond,
+      int clientsPerZone) {
     this(
+        transport,
         groupsPerZone,
         serversPerGroup,
         serverLookupsPerSecond,
@@ -93,12 +116,14 @@ final class QueueingModel {
   }
 
   QueueingModel(
+      ClientTransport transport,
       int groupsPerZone,
       int serversPerGroup,
       double serverLookupsPerSecond,
       int clientsPerZone,
       long seed) {
     random = new SplittableRandom(seed);
+    hasDatagrams = transport == ClientTransport.UDP;
     List<List<Replica>> partitions = new ArrayList<>();
     IntStream.range(0, serversPerGroup * PARTITIONS_PER_SERVER)
         .forEach(index -> partitions.add(new ArrayList<>()));
@@ -124,7 +149,34 @@ final class QueueingModel {
   static Stream<Arguments> combineWithSeeds(Integer... clientCounts) {
     return LongStream.rangeClosed(1, SEED_COUNT)
         .boxed()
-        .flatMap(seed -> Stream.of(clientCounts).map(count -> Arguments.of(count, seed)));
+        .flatMap(seed ->
+            Stream.of(clientCounts)
+                .flatMap(count ->
+                    Stream.of(ClientTransport.TCP, ClientTransport.UDP)
+                        .map(transport -> Arguments.of(count, seed, transport))));
+  }
+
+  /** Like {@code ExpectedToFail}, for a known issue that only some parameters have. */
+  static void expectFailureIf(boolean isKnownIssue, String reason, Runnable test) {
+    if (isKnownIssue) {
+      assertThatThrownBy(test::run, "Expected to fail: %s", reason)
+          .isInstanceOf(AssertionError.class);
+      Assumptions.abort(reason);
+    }
+    test.run();
+  }
+
+  /** Returns keys of which the first is current. */
+  static TicketKeys createTicketKeys(int... ids) {
+    List<TicketKey> keys = new ArrayList<>();
+    for (int id : ids) {
+      keys.add(new TicketKey(id, ByteBuffer.allocate(TicketKey.SECRET_BYTES).putInt(id).array()));
+    }
+    return new TicketKeys(keys.get(0), keys);
+  }
+
+  long getOneWayNanos(String clientZone, ModelServer server) {
+    return (roundTripNanos + (server.zone.equals(clientZone) ? 0 : zoneDistanceNanos)) / 2;
   }
 
   void schedule(long delayNanos, Runnable action) {
@@ -212,17 +264,18 @@ final class QueueingModel {
         number,
         new ServerInfo(
             number,
-            "server-" + number,
+            server.id,
             server.zone,
             server.group,
             address,
             "",
-            ServerState.SERVING));
+            ServerState.SERVING,
+            TaggedFields.EMPTY.withValue(ServerInfo.ACCEPTS_DATAGRAMS, hasDatagrams)));
   }
 
   private void publishRouting(Map<String, Integer> transferGroups) {
     Routing routing =
-        new Routing("model", ++revision, serverInfos, transferGroups, Map.of(TABLE, table));
+        new Routing(CLUSTER_ID, ++revision, serverInfos, transferGroups, Map.of(TABLE, table));
     clients.forEach(client -> client.applyRouting(routing));
   }
 

@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.QueueingModel.Result;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,6 +41,9 @@ class SharedSlowdownTest {
   @Parameter(1)
   long seed;
 
+  @Parameter(2)
+  ClientTransport transport;
+
   private QueueingModel model;
 
   static Stream<Arguments> listClientCountsAndSeeds() {
@@ -48,7 +52,7 @@ class SharedSlowdownTest {
 
   @BeforeEach
   void createModel() {
-    model = new QueueingModel(1, 3, 4.0 * LOAD, clientsPerZone, seed);
+    model = new QueueingModel(transport, 1, 3, 4.0 * LOAD, clientsPerZone, seed);
     model.roundTripNanos = MILLISECOND / 5;
     model.zoneDistanceNanos = MILLISECOND;
     model.runLoad(LOAD, 1, 3);

@@ -1,22 +1,34 @@
 package io.flipstore.client.internal;
 
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
+import static io.flipstore.client.internal.QueueingModel.expectFailureIf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.flipstore.client.LookupTimeoutException;
+import io.flipstore.client.embedding.ClientTransport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lookups that start while the disks or processes of all servers are stalled. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 class SharedStallTest {
+  private final ClientTransport transport;
+
+  SharedStallTest(ClientTransport transport) {
+    this.transport = transport;
+  }
+
   private static final int SEED_COUNT = 6;
 
   @ParameterizedTest
@@ -26,7 +38,6 @@ class SharedStallTest {
   }
 
   @Test
-  @ExpectedToFail("A client with few lookups pings no server before 675 ms")
   void sparseClientFailsNoLookupInADiskStall() {
     assertNoFailureInDiskStall(/* serversPerZone= */ 3, /* lookupsPerSecond= */ 50);
   }
@@ -39,29 +50,33 @@ class SharedStallTest {
   }
 
   @Test
-  @ExpectedToFail("A client counts as sparse for 32 lookups after each cached answer")
   void cachedAnswersSuppressNoPingInADiskStall() {
     assertNoFailureInDiskStallWithCache(/* serversPerZone= */ 3, /* lookupsPerSecond= */ 100);
   }
 
   @Test
-  @ExpectedToFail("After several stalls, one that is shorter than the timeout fails hundreds")
   void busyClientFailsNoLookupInRepeatedDiskStallsOfLoadedServers() {
-    QueueingModel model = createModel(/* serversPerZone= */ 1, /* lookupsPerSecond= */ 500, 1);
-    Random random = new Random(1);
-    List<CompletableFuture<?>> lookups = runLookups(model, 500, 2000);
-    for (int stallIndex = 0; stallIndex < 10; stallIndex++) {
-      model.servers.forEach(
-          server -> server.diskBusyUntilNanos = model.nowNanos + 800 * MILLISECOND);
-      for (int millis = 0; millis < 1200; millis += 200) {
-        model.servers.forEach(
-            server -> server.pausedUntilNanos = model.nowNanos + random.nextInt(60) * MILLISECOND);
-        lookups.addAll(runLookups(model, 500, 200));
-      }
-    }
+    expectFailureIf(
+        transport == ClientTransport.UDP,
+        "After several stalls, one that is shorter than the timeout fails hundreds",
+        () -> {
+          QueueingModel model =
+              createModel(/* serversPerZone= */ 1, /* lookupsPerSecond= */ 500, 1);
+          Random random = new Random(1);
+          List<CompletableFuture<?>> lookups = runLookups(model, 500, 2000);
+          for (int stallIndex = 0; stallIndex < 10; stallIndex++) {
+            model.servers.forEach(
+                server -> server.diskBusyUntilNanos = model.nowNanos + 800 * MILLISECOND);
+            for (int millis = 0; millis < 1200; millis += 200) {
+              model.servers.forEach(server ->
+                  server.pausedUntilNanos = model.nowNanos + random.nextInt(60) * MILLISECOND);
+              lookups.addAll(runLookups(model, 500, 200));
+            }
+          }
 
-    assertThat(lookups.stream().filter(CompletableFuture::isCompletedExceptionally).count())
-        .isZero();
+          assertThat(lookups.stream().filter(CompletableFuture::isCompletedExceptionally).count())
+              .isZero();
+        });
   }
 
   @Test
@@ -77,7 +92,7 @@ class SharedStallTest {
         .isZero();
   }
 
-  private static void assertNoFailureInDiskStall(int serversPerZone, int lookupsPerSecond) {
+  private void assertNoFailureInDiskStall(int serversPerZone, int lookupsPerSecond) {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       QueueingModel model = createModel(serversPerZone, lookupsPerSecond, seed);
       model.servers.forEach(
@@ -86,8 +101,7 @@ class SharedStallTest {
     }
   }
 
-  private static void assertNoFailureInDiskStallWithCache(
-      int serversPerZone, int lookupsPerSecond) {
+  private void assertNoFailureInDiskStallWithCache(int serversPerZone, int lookupsPerSecond) {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       QueueingModel model = createModel(serversPerZone, lookupsPerSecond, seed);
       pauseServers(model, 1500);
@@ -104,7 +118,7 @@ class SharedStallTest {
     }
   }
 
-  private static long countTimeoutsInSecondPause(int gapMillis, int lookupsPerSecond) {
+  private long countTimeoutsInSecondPause(int gapMillis, int lookupsPerSecond) {
     return LongStream.rangeClosed(1, SEED_COUNT)
         .map(seed -> {
           QueueingModel model = createModel(/* serversPerZone= */ 2, lookupsPerSecond, seed);
@@ -122,19 +136,19 @@ class SharedStallTest {
         .sum();
   }
 
-  private static QueueingModel createModel(int serversPerZone, int lookupsPerSecond, long seed) {
-    QueueingModel model = new QueueingModel(1, serversPerZone, 100_000, 1, seed);
+  private QueueingModel createModel(int serversPerZone, int lookupsPerSecond, long seed) {
+    QueueingModel model = new QueueingModel(transport, 1, serversPerZone, 100_000, 1, seed);
     model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
     model.runLoad(lookupsPerSecond, 1, 4);
     return model;
   }
 
-  private static void pauseServers(QueueingModel model, int millis) {
+  private void pauseServers(QueueingModel model, int millis) {
     model.servers.forEach(
         server -> server.pausedUntilNanos = model.nowNanos + millis * MILLISECOND);
   }
 
-  private static List<CompletableFuture<?>> runLookups(
+  private List<CompletableFuture<?>> runLookups(
       QueueingModel model, int lookupsPerSecond, int millis) {
     List<CompletableFuture<?>> lookups = new ArrayList<>();
     for (int index = 0; index < millis * lookupsPerSecond / 1000; index++) {

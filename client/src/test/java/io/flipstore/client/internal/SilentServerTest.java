@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ class SilentServerTest {
 
   @Parameter(1)
   long seed;
+
+  @Parameter(2)
+  ClientTransport transport;
 
   static Stream<Arguments> listClientCountsAndSeeds() {
     return QueueingModel.combineWithSeeds(1, 20);
@@ -162,7 +166,8 @@ class SilentServerTest {
 
   private QueueingModel createModel(int groupsPerZone, int serversPerGroup, int capacity) {
     QueueingModel model =
-        new QueueingModel(groupsPerZone, serversPerGroup, capacity, clientsPerZone, seed);
+        new QueueingModel(
+            transport, groupsPerZone, serversPerGroup, capacity, clientsPerZone, seed);
     model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
     return model;
   }

@@ -3,14 +3,23 @@ package io.flipstore.client.internal;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A client with one lookup every two seconds, whose retry budget only time restores. */
+@ParameterizedClass
+@EnumSource(names = {"TCP", "UDP"})
 class SparseClientBudgetTest {
-  private final QueueingModel model = new QueueingModel(1, 1, 10_000, 1, /* seed= */ 1);
+  private final QueueingModel model;
+
+  SparseClientBudgetTest(ClientTransport transport) {
+    model = new QueueingModel(transport, 1, 1, 10_000, 1, /* seed= */ 1);
+  }
 
   @Test
   void leavesASlowServerAfterASharedSlowdown() {

@@ -3,6 +3,7 @@ package io.flipstore.client.internal;
 import static io.flipstore.client.internal.QueueingModel.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.client.embedding.ClientTransport;
 import io.flipstore.client.internal.QueueingModel.Result;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -44,6 +45,9 @@ class TailLatencyTest {
   @Parameter(1)
   long seed;
 
+  @Parameter(2)
+  ClientTransport transport;
+
   private QueueingModel model;
 
   static Stream<Arguments> listClientCountsAndSeeds() {
@@ -52,7 +56,9 @@ class TailLatencyTest {
 
   @BeforeEach
   void createModel() {
-    model = new QueueingModel(1, SERVER_COUNT / 3, 4.0 * LOAD_PER_SERVER, clientsPerZone, seed);
+    model =
+        new QueueingModel(
+            transport, 1, SERVER_COUNT / 3, 4.0 * LOAD_PER_SERVER, clientsPerZone, seed);
     model.roundTripNanos = MILLISECOND / 5;
     model.zoneDistanceNanos = MILLISECOND;
     model.runLoad(LOAD, 1, 2);
@@ -102,7 +108,8 @@ class TailLatencyTest {
   @EnumSource
   void hidesAFaultFromSparseClientsOnANoisyNetwork(Fault fault) {
     model =
-        new QueueingModel(1, 3, 4.0 * LOAD_PER_SERVER, LOAD / 3 / 27, 100 * seed + clientsPerZone);
+        new QueueingModel(
+            transport, 1, 3, 4.0 * LOAD_PER_SERVER, LOAD / 3 / 27, 100 * seed + clientsPerZone);
     model.clients.removeIf(client -> !"a".equals(client.state.settings.zone()));
     model.servers.forEach(server -> server.meanJitterNanos = 2 * MILLISECOND);
     model.runLoad(LOAD / 3.0, 1, 10);

@@ -31,6 +31,18 @@ record GatewayMetrics(PrometheusRegistry registry, EmbeddedClient client) {
     addCounter("retries", "Requests repeated after an error or a flip", ClientMetrics::retryCount);
     addCounter(
         "cross_zone_answers", "Answers from other zones", ClientMetrics::crossZoneAnswerCount);
+    addCounter(
+        "retransmissions",
+        "Lookups repeated after a lost datagram",
+        ClientMetrics::retransmissionCount);
+    addGauge(
+        "datagram_servers",
+        "Servers that get lookups as datagrams",
+        ClientMetrics::datagramServerCount);
+    addGauge(
+        "fallback_servers",
+        "Servers that accept datagrams, but are reached only over TCP",
+        ClientMetrics::fallbackServerCount);
     addGauge("pending_lookups", "Lookups in progress", ClientMetrics::pendingLookupCount);
     addGauge("server_connections", "Connections to servers", ClientMetrics::connectionCount);
     addGauge(

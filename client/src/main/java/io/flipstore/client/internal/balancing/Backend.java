@@ -2,6 +2,7 @@ package io.flipstore.client.internal.balancing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.wire.Lane;
 
@@ -57,6 +58,7 @@ public final class Backend<T extends TimerQueue.Entry> {
       firstLossNanos = nowNanos;
     }
     lastLossNanos = nowNanos;
+    endpoint.recordLostRace(nowNanos);
   }
 
   /** Returns whether it has given no timely answer since its last loss. */

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.balancing;
 
+import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.client.internal.transport.FallbackGroups;
@@ -19,6 +20,9 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   /** What the choice depends on in a lookup. */
   public interface Lookup {
     Lane getLane();
+
+    /** Returns whether its key or value is too long for a datagram. */
+    boolean needsConnection();
 
     boolean hasTried(Endpoint endpoint);
 
@@ -53,6 +57,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
     BLOCKED,
     SUSPECTED_ZONE,
     EJECTED,
+    GROUP_DOWN,
 
     UNREADY,
     LAST_RESORT;
@@ -137,20 +142,25 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
             >>> (Integer.SIZE - ZONE_ORDER_BITS);
     return (endpoint.isCrossZone ? zoneOrder : 0)
         | Penalty.TRANSFERRING.getCostIf(endpoint.hasTransferTurn)
-        | Penalty.NOT_CONNECTED.getCostIf(!endpoint.isEstablished())
+        | Penalty.NOT_CONNECTED.getCostIf(!endpoint.isReady(lookup.needsConnection()))
         | Penalty.WINDOW_FULL.getCostIf(isWindowFull)
         | Penalty.OTHER_ZONE.getCostIf(endpoint.isCrossZone)
         | Penalty.SECOND_FALLBACK_GROUP.getCostIf(
-            endpoint.fallbackRank == FallbackGroups.Rank.SECONDARY)
+            endpoint.getFallbackRank() == FallbackGroups.Rank.SECONDARY)
         | Penalty.SUSPECTED_ZONE.getCostIf(
             lookup.suspectsZone(endpoint.zone, failoverNanos, nowNanos))
         // One rank per call serves all replicas, so equally congested servers exchange no lookups.
-        | Penalty.SHEDDING_LOAD.getCostIf(sheddingRank < endpoint.load.getShare(nowNanos))
+        | Penalty.SHEDDING_LOAD.getCostIf(
+            sheddingRank
+                < Math.max(
+                    endpoint.load.getShare(nowNanos), endpoint.group.getAvoidedShare(nowNanos)))
         | Penalty.DRAINING.getCostIf(!endpoint.isInRotation())
         | Penalty.BLOCKED.getCostIf(isBlocked(backend, lookup, nowNanos))
         | Penalty.EJECTED.getCostIf(backend.isEjected(nowNanos))
+        | Penalty.GROUP_DOWN.getCostIf(endpoint.group.isDown())
         | Penalty.UNREADY.getCostIf(!replica.isReady())
-        | Penalty.LAST_RESORT.getCostIf(endpoint.fallbackRank == FallbackGroups.Rank.LAST_RESORT);
+        | Penalty.LAST_RESORT.getCostIf(
+            endpoint.getFallbackRank() == FallbackGroups.Rank.LAST_RESORT);
   }
 
   private boolean isBlocked(Backend<T> backend, T lookup, long nowNanos) {
@@ -183,7 +193,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
   public boolean isUnresponsive(Endpoint endpoint, long nowNanos) {
     return endpoint.isUnresponsive(nowNanos)
         && (!pool.hasInputSince(nowNanos - pool.unresponsiveNanos)
-            || endpoint.getReplyWaitNanos(nowNanos)
+            || endpoint.getSilenceNanos(nowNanos)
                 > 2 * Math.min(lastLatencyNanos, pool.unresponsiveNanos));
   }
 
@@ -202,7 +212,7 @@ public final class ReplicaSelector<T extends TimerQueue.Entry & ReplicaSelector.
         .map(replica -> pool.findEndpoint(replica.serverNumber()))
         .allMatch(endpoint ->
             endpoint == null
-                || endpoint.fallbackRank == FallbackGroups.Rank.LAST_RESORT
+                || endpoint.getFallbackRank() == FallbackGroups.Rank.LAST_RESORT
                 || endpoint.isDown()
                 || (lookup.hasPermanentError() && lookup.hasTried(endpoint)));
   }

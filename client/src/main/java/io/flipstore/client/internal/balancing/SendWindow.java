@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.balancing;
 
+import io.flipstore.client.internal.support.TimerQueue;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.internal.balancing.SendWindow;
-import io.flipstore.client.internal.balancing.TimerQueue;
 import io.flipstore.client.internal.routing.WarmUp;
+import io.flipstore.client.internal.support.LookupFrame;
+import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
-import io.flipstore.client.internal.transport.LookupFrame;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
 import io.flipstore.protocol.wire.Lane;
@@ -97,6 +97,21 @@ final class Attempt extends TimerQueue.Entry implements LookupFrame {
   @Override
   public boolean isWarmUp() {
     return lookup.version == WarmUp.VERSION;
+  }
+
+  @Override
+  public Lane getLane() {
+    return lane;
+  }
+
+  @Override
+  public boolean isNeeded() {
+    return !lookup.isDone && !isSuperseded;
+  }
+
+  @Override
+  public long getRemainingNanos(long nowNanos) {
+    return lookup.request.getRemainingNanos(nowNanos);
   }
 
   @Override

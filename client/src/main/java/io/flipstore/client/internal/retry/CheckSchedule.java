@@ -1,6 +1,6 @@
 package io.flipstore.client.internal.retry;
 
-import io.flipstore.client.internal.balancing.TimerQueue;
+import io.flipstore.client.internal.support.TimerQueue;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 

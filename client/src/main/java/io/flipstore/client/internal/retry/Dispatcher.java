@@ -3,14 +3,14 @@ package io.flipstore.client.internal.retry;
 import io.flipstore.client.FlipstoreException;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.VersionRule;
-import io.flipstore.client.internal.balancing.TimerQueue;
 import io.flipstore.client.internal.routing.FloorMode;
 import io.flipstore.client.internal.routing.RoutingState;
 import io.flipstore.client.internal.routing.RoutingView;
 import io.flipstore.client.internal.routing.TableView;
+import io.flipstore.client.internal.support.LookupFrame;
+import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
-import io.flipstore.client.internal.transport.LookupFrame;
 import io.flipstore.protocol.Limits;
 import io.flipstore.protocol.routing.VersionRouting;
 import io.flipstore.protocol.wire.ErrorCode;
@@ -18,8 +18,10 @@ import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.Lane;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -59,6 +61,7 @@ public final class Dispatcher implements Router {
   /** Lookups whose remaining replicas have not received the version yet. */
   private final TimerQueue<KeyLookup> lookupsAwaitingServers = new TimerQueue<>();
 
+  private final Map<String, ValueLengths> valueLengthsByTable = new HashMap<>();
   private final Set<Request<?>> requestsAwaitingRouting = new LinkedHashSet<>();
 
   public Dispatcher(
@@ -130,6 +133,10 @@ public final class Dispatcher implements Router {
     repeatLookup(frame, nowNanos);
   }
 
+  public void handleLongValue(LookupFrame frame, long nowNanos) {
+    retries.repeatOnConnection((Attempt) frame, nowNanos);
+  }
+
   /** Ends the request of a value that the transfer budget had no room for. */
   public void handleDroppedValue(LookupFrame frame, int valueBytes, long nowNanos) {
     Attempt attempt = (Attempt) frame;
@@ -182,6 +189,7 @@ public final class Dispatcher implements Router {
     }
     Request<?> request = lookup.request;
     request.valueBytes += value == null ? 0 : value.length;
+    Objects.requireNonNull(request.valueLengths).recordLength(value == null ? 0 : value.length);
     if (request.valueBytes > MAX_BATCH_BYTES) {
       failRequest(request, Failures.createBatchTooLarge(MAX_BATCH_BYTES));
       return;
@@ -242,10 +250,11 @@ public final class Dispatcher implements Router {
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
   public long getNanosToNextTimer(long nowNanos) {
     Request<?> earliest = deadlines.peekEarliest();
+    long transportNanos = pool.getNanosToNextTimer(nowNanos);
     return earliest == null
-        ? Long.MAX_VALUE
+        ? transportNanos
         : Math.min(
-            earliest.getRemainingNanos(nowNanos),
+            Math.min(transportNanos, earliest.getRemainingNanos(nowNanos)),
             Math.min(
                 lookupsAwaitingServers.getRemainingNanos(rerouteDelayNanos, nowNanos),
                 Math.min(
@@ -268,6 +277,7 @@ public final class Dispatcher implements Router {
     }
     sender.expireTimers(nowNanos);
     retries.expireTimers(nowNanos);
+    pool.expireTimers(nowNanos);
   }
 
   public void failAllRequests(Supplier<FlipstoreException> failureFactory) {
@@ -333,12 +343,17 @@ public final class Dispatcher implements Router {
         request.observer.recordRestart();
       }
     }
+    request.valueLengths =
+        valueLengthsByTable.computeIfAbsent(request.table, unused -> new ValueLengths());
+    boolean hasLongValues = request.valueLengths.areMostlyLong();
+    pool.hasTableOfLongValues |= hasLongValues;
     KeyLookup[] lookups = new KeyLookup[request.keys.length];
     for (int index = 0; index < lookups.length; index++) {
       int partition = table.computePartition(version, request.keys[index]);
       lookups[index] =
           new KeyLookup(
               request, index, version.version(), table.getQualifiedBuildId(version), partition);
+      lookups[index].needsConnection |= hasLongValues;
     }
     request.lookups = lookups;
     request.versionRule = table.versionRule;

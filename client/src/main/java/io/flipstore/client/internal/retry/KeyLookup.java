@@ -1,7 +1,8 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.internal.balancing.ReplicaSelector;
-import io.flipstore.client.internal.balancing.TimerQueue;
+import io.flipstore.client.internal.datagram.DatagramTransport;
+import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
@@ -17,6 +18,9 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   final int partition;
 
   Lane lane;
+
+  /** Whether its key or value is too long for a datagram, or probably is. */
+  boolean needsConnection;
 
   @Nullable Attempt lastAttempt;
 
@@ -47,6 +51,7 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
     this.buildId = buildId;
     this.partition = partition;
     lane = request.getLane();
+    needsConnection = request.keys[keyIndex].length > DatagramTransport.MAX_KEY_BYTES;
   }
 
   void markDone() {
@@ -76,6 +81,11 @@ final class KeyLookup extends TimerQueue.Entry implements ReplicaSelector.Lookup
   @Override
   public Lane getLane() {
     return lane;
+  }
+
+  @Override
+  public boolean needsConnection() {
+    return needsConnection;
   }
 
   @Override

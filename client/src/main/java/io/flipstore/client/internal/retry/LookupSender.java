@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.flipstore.client.internal.balancing.Backend;
 import io.flipstore.client.internal.balancing.ReplicaSelector;
 import io.flipstore.client.internal.balancing.SendWindow;
-import io.flipstore.client.internal.balancing.TimerQueue;
 import io.flipstore.client.internal.routing.TableView;
+import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.protocol.wire.Lane;
@@ -263,7 +263,7 @@ final class LookupSender {
     window.acquireSlot(nowNanos);
     slotHolders.startTimer(attempt, nowNanos);
     sentLookups.startTimer(lookup, nowNanos);
-    backend.endpoint.acquireConnection(lookup.lane, nowNanos).writeLookup(attempt, nowNanos);
+    backend.endpoint.writeLookup(attempt, lookup.needsConnection, nowNanos);
   }
 
   /**

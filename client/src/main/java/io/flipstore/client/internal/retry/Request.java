@@ -3,7 +3,7 @@ package io.flipstore.client.internal.retry;
 import io.flipstore.client.LookupResult;
 import io.flipstore.client.embedding.RequestObserver;
 import io.flipstore.client.embedding.VersionRule;
-import io.flipstore.client.internal.balancing.TimerQueue;
+import io.flipstore.client.internal.support.TimerQueue;
 import io.flipstore.protocol.wire.Lane;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +35,9 @@ public final class Request<T> extends TimerQueue.Entry {
 
   /** The rule of the table; null until the first lookups start. */
   @Nullable VersionRule versionRule;
+
+  /** That of the table; null until the first lookups start. */
+  @Nullable ValueLengths valueLengths;
 
   int unansweredCount;
   long valueBytes;

@@ -82,8 +82,8 @@ final class RetryPolicy {
   }
 
   /**
-   * Treats the first {@code LARGE_VALUE} reply as the end of a race. The other attempts can only
-   * bring the same reply, so the request for the value does not wait for them.
+   * Treats the first reply that redirects a lookup as the end of a race. The other attempts can
+   * only bring the same reply, so the request for the value does not wait for them.
    */
   void supersedeOtherAttempts(Attempt winner, long nowNanos) {
     KeyLookup lookup = winner.lookup;
@@ -95,6 +95,23 @@ final class RetryPolicy {
       other.isSuperseded = other != winner && other.outcome == null;
     }
     lookup.inFlightCount = 1;
+  }
+
+  /** Repeats a lookup on the connection to the same server, which has read its block already. */
+  void repeatOnConnection(Attempt attempt, long nowNanos) {
+    KeyLookup lookup = attempt.lookup;
+    if (attempt.isNeeded() && !lookup.needsConnection) {
+      lookup.needsConnection = true;
+      supersedeOtherAttempts(attempt, nowNanos);
+      attempt.isSuperseded = true;
+      lookup.inFlightCount = 0;
+      endAttempt(attempt, Attempt.Outcome.REPEATABLE, nowNanos);
+      if (!lookup.isDone) {
+        sender.sendOrQueue(lookup, attempt.window.backend, nowNanos);
+      }
+    } else {
+      endAttempt(attempt, Attempt.Outcome.REPEATABLE, nowNanos);
+    }
   }
 
   /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
@@ -181,6 +198,7 @@ final class RetryPolicy {
   }
 
   private void checkSilence(KeyLookup lookup, long nowNanos) {
+    silence.probePorts(lookup, rule.delay, nowNanos);
     silence.pingHedgedServers(lookup, nowNanos);
     TableView table =
         silence.isUnanswered(lookup, nowNanos) ? router.findTableOrReroute(lookup, nowNanos) : null;
@@ -238,7 +256,7 @@ final class RetryPolicy {
       }
     } else if (isDue
         // A TLS handshake costs as much as 30 lookups.
-        && (next.endpoint.getConnection() != null || attempt.isAtRisk(nowNanos))
+        && (next.endpoint.hasTransport(lookup.needsConnection) || attempt.isAtRisk(nowNanos))
         && (isLost || next.getWindow(lookup.lane).hasRoom())
         && !isCompetingForCapacity(attempt, next, attempt.isAtRisk(nowNanos), nowNanos)) {
       chargeDuplicate(lookup, counters.hedgeCount, nowNanos);

@@ -1,7 +1,6 @@
 package io.flipstore.client.internal.retry;
 
 import io.flipstore.client.internal.routing.TableView;
-import io.flipstore.client.internal.transport.Connection;
 import io.flipstore.client.internal.transport.ConnectionPool;
 import io.flipstore.client.internal.transport.Endpoint;
 import io.flipstore.client.internal.transport.FallbackGroups;
@@ -21,6 +20,21 @@ final class SilenceRule {
   SilenceRule(ConnectionPool pool, LookupSender sender) {
     this.pool = pool;
     this.sender = sender;
+  }
+
+  /** Probes the silent servers of {@code lookup} once a first hedge would have been answered. */
+  void probePorts(KeyLookup lookup, HedgeDelay delay, long nowNanos) {
+    Attempt first = Objects.requireNonNull(lookup.lastAttempt);
+    while (first.previous != null) {
+      first = first.previous;
+    }
+    if (nowNanos - first.sentNanos > delay.getUnsuspectedNanos() + delay.getNanos()) {
+      for (Attempt attempt = lookup.lastAttempt; attempt != null; attempt = attempt.previous) {
+        if (attempt.outcome == null) {
+          attempt.endpoint.probePortIfSilent(delay.getLosingNanos() / 2, nowNanos);
+        }
+      }
+    }
   }
 
   /**
@@ -119,10 +133,9 @@ final class SilenceRule {
   }
 
   private void pingReplica(Endpoint endpoint, long nowNanos) {
-    Connection connection = endpoint.getConnection();
-    if (connection == null
-        ? endpoint.fallbackRank != FallbackGroups.Rank.LAST_RESORT
-        : connection.getNanosSinceInput(nowNanos) > pool.unresponsiveNanos) {
+    if (endpoint.hasTransport(/* needsConnection= */ false)
+        ? endpoint.getNanosSinceInput(nowNanos) > pool.unresponsiveNanos
+        : endpoint.getFallbackRank() != FallbackGroups.Rank.LAST_RESORT) {
       endpoint.pingBeforeUnresponsive(nowNanos);
       endpoint.pingIfIdle(nowNanos);
     }

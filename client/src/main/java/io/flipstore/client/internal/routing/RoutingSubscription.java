@@ -349,7 +349,8 @@ public final class RoutingSubscription {
             .thenComparing(endpoint -> endpoint.state != ServerState.SERVING)
             .thenComparing(endpoint ->
                 endpoint.getReplyWaitNanos(nowNanos) > pool.settings.failoverDelay().toNanos())
-            .thenComparing(endpoint -> prefersEstablished && !endpoint.isEstablished())
+            .thenComparing(
+                endpoint -> prefersEstablished && !endpoint.isReady(/* needsConnection= */ false))
             // A source that also answers lookups sends no keep-alives.
             .thenComparing(endpoint -> prefersEstablished && endpoint.isCrossZone));
     int addedCount = Math.min(candidates.size(), targetCount - sources.size());

@@ -72,6 +72,9 @@ public final class Startup {
       }
       return false;
     }
+    if (pool.isSelectingTransport()) {
+      return false;
+    }
     if (pool.isPreconnecting()
         && pool.hasRecentHandshake(MAX_HANDSHAKE_GAP_FACTOR, nowNanos)
         && nowNanos - startNanos < pool.settings.bootstrapTimeout().toNanos() / 2) {

@@ -62,7 +62,9 @@ public final class WarmUp {
         routing.servers().keySet().stream()
             .filter(number -> {
               Endpoint endpoint = pool.findEndpoint(number);
-              return endpoint != null && endpoint.isEstablished() && !endpoint.isCrossZone;
+              return endpoint != null
+                  && endpoint.isReady(/* needsConnection= */ false)
+                  && !endpoint.isCrossZone;
             })
             .limit(MAX_REPLICA_COUNT)
             .map(number -> new Replica(number, true))

@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,13 +34,27 @@ final class AddressResolver {
   }
 
   synchronized CompletableFuture<InetSocketAddress> resolveAddress(String address) {
-    String host = address.substring(0, Math.max(0, address.lastIndexOf(':')));
-    if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+    if (isLiteral(address)) {
       return CompletableFuture.completedFuture(blockingResolver.apply(address));
     }
     return pendingResults.computeIfAbsent(
         address,
         unused -> CompletableFuture.supplyAsync(() -> resolveAndRemove(address), executor));
+  }
+
+  /** Resolves {@code addresses} in turn, on one thread. */
+  CompletableFuture<List<InetSocketAddress>> resolveAddresses(List<String> addresses) {
+    if (addresses.size() == 1) {
+      return resolveAddress(addresses.get(0)).thenApply(List::of);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> addresses.stream().map(blockingResolver).toList(),
+        addresses.stream().allMatch(AddressResolver::isLiteral) ? Runnable::run : executor);
+  }
+
+  private static boolean isLiteral(String address) {
+    String host = address.substring(0, Math.max(0, address.lastIndexOf(':')));
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
 
   private InetSocketAddress resolveAndRemove(String address) {

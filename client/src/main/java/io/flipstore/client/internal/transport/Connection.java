@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.transport;
 
+import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.protocol.wire.LookupReport;
 import io.flipstore.protocol.wire.Subscription;
 
@@ -26,7 +27,9 @@ public interface Connection {
 
   boolean isFull();
 
-  /** Returns the time since the first request that no input has followed, or 0 if there is none. */
+  /**
+   * Returns the time since the first request that no input other than PENDING has followed, or 0.
+   */
   long getReplyWaitNanos(long nowNanos);
 
   long getNanosSinceInput(long nowNanos);
@@ -46,6 +49,11 @@ public interface Connection {
   void writeSubscribe(Subscription subscription, long nowNanos);
 
   void writeUnsubscribe();
+
+  boolean issuesTickets();
+
+  /** Asks for a ticket for the current token. The pool's {@link TransportSelector} gets it. */
+  void writeTicketRequest(long nowNanos);
 
   boolean acceptsReports();
 

@@ -3,7 +3,10 @@ package io.flipstore.client.internal.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.flipstore.client.embedding.ClientSettings;
+import io.flipstore.client.embedding.ClientTransport;
+import io.flipstore.client.internal.datagram.DatagramNetwork;
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
+import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.routing.Routing;
 import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
@@ -15,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -36,6 +40,9 @@ public final class ConnectionPool {
 
   /** The connections outside the own zone and the fallback groups that failovers may open. */
   public static final int MAX_LAST_RESORT_CONNECTIONS = 32;
+
+  /** Silent servers get a connection only while fewer handshakes than this are in progress. */
+  private static final int MAX_CHECK_HANDSHAKES = 2;
 
   private static final long MIN_UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(450);
 
@@ -61,9 +68,23 @@ public final class ConnectionPool {
    */
   boolean isSmallCluster;
 
-  private final long fallbackSeed;
+  final TransportSelector selector;
 
-  // Separate limiters, so that a zone that is known to be dead does not delay other reconnects.
+  /** Whether connections carry many lookups even to servers that have datagrams. */
+  public boolean hasTableOfLongValues;
+
+  // As of the last maintenance.
+  boolean hasEstablishedConnection;
+  public int datagramServerCount;
+  public int fallbackServerCount;
+
+  private final long fallbackSeed;
+  private final Map<String, GroupHealth> groupsByName = new HashMap<>();
+  private Map<Integer, ServerInfo> servers = Map.of();
+
+  // They limit reconnects and the pings of silent servers. They are separate, so that a zone that
+  // is
+  // known to be dead delays no other server's return.
   private final ReconnectLimiter availableServerLimiter;
   private final ReconnectLimiter unavailableServerLimiter;
 
@@ -75,6 +96,7 @@ public final class ConnectionPool {
   private @Nullable Endpoint[] endpointsByNumber = new Endpoint[0];
   private long lastInputNanos;
   private int handshakeLimit;
+  private int checkHandshakeCount;
   private long lastHandshakeNanos;
   private long handshakeDurationNanos;
 
@@ -83,7 +105,9 @@ public final class ConnectionPool {
       EventLoop eventLoop,
       ConnectionListener listener,
       Connection.Factory connectionFactory,
-      SplittableRandom random) {
+      DatagramNetwork network,
+      SplittableRandom random,
+      long nowNanos) {
     this.state = state;
     settings = state.settings;
     unresponsiveNanos = Math.max(MIN_UNRESPONSIVE_NANOS, settings.timeout().toNanos() * 9 / 20);
@@ -93,8 +117,9 @@ public final class ConnectionPool {
     this.connectionFactory = connectionFactory;
     this.random = random;
     fallbackSeed = random.nextLong();
-    availableServerLimiter = new ReconnectLimiter(eventLoop);
-    unavailableServerLimiter = new ReconnectLimiter(eventLoop);
+    availableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
+    unavailableServerLimiter = new ReconnectLimiter(eventLoop, () -> listener.onReadComplete());
+    selector = new TransportSelector(this, network, nowNanos);
   }
 
   public @Nullable Endpoint findEndpoint(int serverNumber) {
@@ -106,8 +131,30 @@ public final class ConnectionPool {
     return new ArrayList<>(endpoints);
   }
 
+  /**
+   * Opens the first connections of the mesh, if the choice of a transport has made it necessary.
+   */
+  void startMesh(long nowNanos) {
+    preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
+  }
+
   /** Adds, updates and removes endpoints to match {@code routing}. */
   public void applyRouting(Routing routing, long nowNanos) {
+    if (endpoints.isEmpty() || !servers.equals(routing.servers())) {
+      servers = routing.servers();
+      applyServers(routing, nowNanos);
+    }
+    for (ServerInfo server : servers.values()) {
+      Endpoint endpoint = findEndpoint(server.number());
+      if (endpoint != null) {
+        endpoint.hasTransferTurn = routing.hasTransferTurn(server);
+      }
+    }
+  }
+
+  private void applyServers(Routing routing, long nowNanos) {
+    groupsByName.values().forEach(group -> group.endpoints.clear());
+    Map<Endpoint, ServerInfo> datagramServers = new HashMap<>();
     Map<String, Endpoint> unclaimed = endpointsByAddress;
     endpointsByAddress = new HashMap<>();
     for (String address : state.settings.bootstrap()) {
@@ -144,16 +191,30 @@ public final class ConnectionPool {
       endpoint.applyState(server.state(), nowNanos);
       endpoint.zone = server.zone();
       endpoint.isCrossZone = zone != null && !zone.equals(server.zone());
-      endpoint.fallbackRank =
+      endpoint.meshRank =
           isFullMesh || !endpoint.isCrossZone ? Rank.PRIMARY : fallbackGroups.getRank(server);
-      endpoint.hasTransferTurn = routing.hasTransferTurn(server);
+      endpoint.group =
+          groupsByName.computeIfAbsent(
+              server.zone() + "/" + server.group(), unused -> new GroupHealth());
+      endpoint.group.endpoints.add(endpoint);
+      if (settings.transport() != ClientTransport.TCP
+          && server.fields().getValue(ServerInfo.ACCEPTS_DATAGRAMS)) {
+        datagramServers.put(endpoint, server);
+      }
       endpoint.isPreconnected =
-          state.settings.isWarmUpEnabled() && endpoint.fallbackRank == Rank.PRIMARY;
+          state.settings.isWarmUpEnabled() && endpoint.meshRank == Rank.PRIMARY;
       endpoint.isStandby = !isFullMesh && endpoint.isCrossZone;
     }
     endpoints = new ArrayList<>(endpointsByAddress.values());
     // Clients that start together must not connect to the servers in the same order.
     Collections.rotate(endpoints, Math.floorMod(fallbackSeed, endpoints.size()));
+    groupsByName.values().removeIf(group -> group.endpoints.isEmpty());
+    for (Endpoint endpoint : endpoints) {
+      endpoint.applyDatagramServer(datagramServers.get(endpoint), routing.clusterId(), nowNanos);
+    }
+    selector.setLinks(
+        endpoints.stream().map(endpoint -> endpoint.link).filter(Objects::nonNull).toList(),
+        nowNanos);
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     // Closing retries lookups, which must not happen in the middle of a routing change.
     unclaimed.values().forEach(endpoint -> eventLoop.execute(endpoint::close));
@@ -175,8 +236,27 @@ public final class ConnectionPool {
     return lastInputNanos - nanos > 0;
   }
 
-  ReconnectLimiter getReconnectLimiter(ServerState serverState) {
-    return serverState == ServerState.UNAVAILABLE
+  /** Accepts the reply to a ticket request that was made with {@code token}. */
+  public void acceptTicket(@Nullable Ticket ticket, String token, long nowNanos) {
+    selector.acceptTicket(ticket, token, nowNanos);
+  }
+
+  /** Returns whether the client does not know yet if datagrams reach the servers. */
+  public boolean isSelectingTransport() {
+    return selector.isDeciding();
+  }
+
+  /** Returns whether a connection for a {@link FallbackCheck} may start in this maintenance. */
+  boolean tryReserveCheckConnection() {
+    return checkHandshakeCount++ < MAX_CHECK_HANDSHAKES;
+  }
+
+  List<Endpoint> listEstablishedEndpoints() {
+    return endpoints.stream().filter(Endpoint::isEstablished).toList();
+  }
+
+  ReconnectLimiter getReconnectLimiter(Endpoint endpoint) {
+    return endpoint.state == ServerState.UNAVAILABLE || endpoint.group.isDown()
         ? unavailableServerLimiter
         : availableServerLimiter;
   }
@@ -185,17 +265,25 @@ public final class ConnectionPool {
     lastHandshakeNanos = nowNanos;
     handshakeDurationNanos = Math.min(durationNanos, MIN_REPLY_TIMEOUT_NANOS);
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
+    recordRecovery();
+    if (selector.isDeciding()) {
+      selector.pollState(nowNanos);
+    }
+  }
+
+  /** Records that a reconnect or a ping has reached its server. */
+  void recordRecovery() {
     availableServerLimiter.recordHandshake();
     unavailableServerLimiter.recordHandshake();
   }
 
   /** Returns whether {@code endpoint} has a connection, or one more is within the limit. */
   public boolean isWithinConnectionLimit(Endpoint endpoint) {
-    return endpoint.fallbackRank != Rank.LAST_RESORT
+    return endpoint.getFallbackRank() != Rank.LAST_RESORT
         || endpoint.getConnection() != null
         || endpoints.stream()
                 .filter(other ->
-                    other.fallbackRank == Rank.LAST_RESORT && other.getConnection() != null)
+                    other.getFallbackRank() == Rank.LAST_RESORT && other.getConnection() != null)
                 .count()
             < MAX_LAST_RESORT_CONNECTIONS;
   }
@@ -207,7 +295,7 @@ public final class ConnectionPool {
   void evictReconnect(long nowNanos) {
     int spareCount = MAX_LAST_RESORT_CONNECTIONS;
     for (Endpoint endpoint : endpoints) {
-      spareCount += endpoint.fallbackRank == Rank.LAST_RESORT ? 0 : 1;
+      spareCount += endpoint.getFallbackRank() == Rank.LAST_RESORT ? 0 : 1;
       spareCount -= endpoint.getConnection() == null ? 0 : 1;
     }
     if (spareCount <= 0) {
@@ -224,10 +312,17 @@ public final class ConnectionPool {
   /** Runs each endpoint's periodic checks and returns the number of established connections. */
   public int maintainConnections(long nowNanos) {
     int establishedCount = 0;
+    checkHandshakeCount = (int) endpoints.stream().filter(Endpoint::hasPendingConnection).count();
+    selector.maintainTransport(nowNanos);
+    groupsByName.values().forEach(group -> group.pingIfDown(random, nowNanos));
+    datagramServerCount = (int) selector.getLinks().stream().filter(DatagramLink::isUsable).count();
+    fallbackServerCount =
+        selector.isDeciding() ? 0 : selector.getLinks().size() - datagramServerCount;
     for (Endpoint endpoint : endpoints) {
       endpoint.maintainConnection(nowNanos);
       establishedCount += endpoint.isEstablished() ? 1 : 0;
     }
+    hasEstablishedConnection = establishedCount > 0;
     preconnectEndpoints(/* isStandby= */ false, handshakeLimit, nowNanos);
     if (!hasRecentHandshake(STANDBY_DELAY_FACTOR, nowNanos)) {
       preconnectEndpoints(/* isStandby= */ true, /* maxHandshakeCount= */ 1, nowNanos);
@@ -254,8 +349,8 @@ public final class ConnectionPool {
   /** Returns whether a connection that is opened ahead of use is still in its first handshake. */
   public boolean isPreconnecting() {
     return endpoints.stream()
-        .anyMatch(
-            endpoint -> endpoint.isPreconnected && !endpoint.isStandby && endpoint.isConnecting());
+        .anyMatch(endpoint ->
+            endpoint.isConnecting() && !endpoint.isStandby && endpoint.needsPreconnection());
   }
 
   /**
@@ -270,7 +365,24 @@ public final class ConnectionPool {
     unflushedConnections.add(connection);
   }
 
-  public void flushConnections() {
+  /** Returns the time until {@link #expireTimers} has work, or {@link Long#MAX_VALUE}. */
+  public long getNanosToNextTimer(long nowNanos) {
+    return selector.getNanosToNextTimer(nowNanos);
+  }
+
+  public void expireTimers(long nowNanos) {
+    selector.expireTimers(nowNanos);
+  }
+
+  /** Closes every connection and the datagram socket, permanently. */
+  public void close() {
+    listEndpoints().forEach(Endpoint::close);
+    selector.close();
+  }
+
+  /** Sends the frames that have been written, on both transports. */
+  public void flushOutput(long nowNanos) {
+    selector.flushRequests(nowNanos);
     for (Connection connection; (connection = unflushedConnections.poll()) != null; ) {
       connection.flushOutput();
     }

@@ -1,14 +1,20 @@
 package io.flipstore.client.internal.transport;
 
+import io.flipstore.client.embedding.ClientTransport;
+import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.client.internal.transport.FallbackGroups.Rank;
 import io.flipstore.protocol.Limits;
+import io.flipstore.protocol.routing.ServerInfo;
 import io.flipstore.protocol.routing.ServerState;
 import io.flipstore.protocol.wire.Lane;
 import io.flipstore.protocol.wire.LoadSignal;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One server address: its connection, keep-alive and reconnect backoff. Confined to one loop. */
+/**
+ * One server address: whether it answers, on either transport, and its connection's keep-alive and
+ * reconnect backoff. Confined to one event loop.
+ */
 public final class Endpoint {
   /**
    * A server is congested while it asks clients to send more than this share of its load elsewhere.
@@ -29,6 +35,9 @@ public final class Endpoint {
   /** Applies to connections that open on demand, each of which costs a handshake. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+  /** Applies to a connection that has carried no lookup, because datagrams do. */
+  private static final long CONTROL_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long MAX_STALL_NANOS =
       TimeUnit.SECONDS.toNanos(Limits.HANDSHAKE_TIMEOUT_SECONDS);
 
@@ -48,7 +57,8 @@ public final class Endpoint {
   public ServerState state = ServerState.SERVING;
   public String zone = "";
   public boolean isCrossZone;
-  public Rank fallbackRank = Rank.PRIMARY;
+  public GroupHealth group = new GroupHealth();
+  Rank meshRank = Rank.PRIMARY;
   public boolean hasTransferTurn;
   boolean isPreconnected;
 
@@ -61,7 +71,11 @@ public final class Endpoint {
   /** The id in the last handshake. Another server may have had the address before. */
   public String serverId = "";
 
+  /** Null unless the server accepts datagrams, and the settings allow them. */
+  @Nullable DatagramLink link;
+
   private @Nullable Connection connection;
+  private boolean hasCarriedLookups;
   private @Nullable ConnectionFailure lastFailure;
   private boolean isDown;
   private boolean isRemoved;
@@ -83,8 +97,89 @@ public final class Endpoint {
     lastProbeNanos = nowNanos;
   }
 
+  /**
+   * Returns the time since the first request that no input other than PENDING has followed, or 0.
+   */
   public long getReplyWaitNanos(long nowNanos) {
-    return connection == null ? 0 : connection.getReplyWaitNanos(nowNanos);
+    long waitNanos = connection == null ? 0 : connection.getReplyWaitNanos(nowNanos);
+    DatagramLink usable = findUsableLink();
+    return usable == null
+        ? waitNanos
+        : Math.max(
+            usable.scope.getReplyWaitNanos(nowNanos),
+            Math.min(waitNanos, usable.getNanosSinceReply(nowNanos)));
+  }
+
+  /** Returns how long it has owed a reply and sent nothing. A slow disk does not cause that. */
+  public long getSilenceNanos(long nowNanos) {
+    long waitNanos = getReplyWaitNanos(nowNanos);
+    if (waitNanos == 0) {
+      return 0;
+    }
+    DatagramLink usable = findUsableLink();
+    return Math.min(
+        waitNanos,
+        usable != null ? usable.getNanosSinceReply(nowNanos) : getNanosSinceInput(nowNanos));
+  }
+
+  /** Returns the time since any input, or {@link Long#MAX_VALUE} if none could have arrived. */
+  public long getNanosSinceInput(long nowNanos) {
+    return Math.min(
+        connection == null ? Long.MAX_VALUE : connection.getNanosSinceInput(nowNanos),
+        link == null ? Long.MAX_VALUE : link.getNanosSinceReply(nowNanos));
+  }
+
+  /** Returns whether the lookups that fit in a datagram use one. */
+  public boolean usesDatagrams() {
+    return findUsableLink() != null;
+  }
+
+  /** Returns whether a lookup would wait for no handshake. */
+  public boolean isReady(boolean needsConnection) {
+    return isEstablished() || (!needsConnection && usesDatagrams());
+  }
+
+  /** Returns whether a lookup would start no handshake. */
+  public boolean hasTransport(boolean needsConnection) {
+    return connection != null || (!needsConnection && usesDatagrams());
+  }
+
+  /** Returns its rank for connections. Datagrams cost the same for every server. */
+  public Rank getFallbackRank() {
+    return meshRank == Rank.PRIMARY || isInMesh() ? meshRank : Rank.PRIMARY;
+  }
+
+  /** May flush. If that closes the connection, the listener is called before this returns. */
+  public void writeLookup(LookupFrame frame, boolean needsConnection, long nowNanos) {
+    DatagramLink usable =
+        needsConnection || frame.getLane() == Lane.LARGE_VALUE ? null : findUsableLink();
+    if (usable != null) {
+      usable.writeLookup(frame);
+    } else {
+      hasCarriedLookups |= frame.getLane() != Lane.LARGE_VALUE;
+      acquireConnection(frame.getLane(), nowNanos).writeLookup(frame, nowNanos);
+    }
+  }
+
+  /** Records that another replica has answered a lookup that this one got first. */
+  public void recordLostRace(long nowNanos) {
+    long waitNanos = getReplyWaitNanos(nowNanos);
+    if (waitNanos > 0 && getSilenceNanos(nowNanos) == waitNanos) {
+      recordGroupFailure(nowNanos);
+      DatagramLink usable = findUsableLink();
+      if (usable != null) {
+        usable.queueFirstProbe(); // If only a datagram was lost, the pong ends its ejection.
+      }
+    }
+  }
+
+  /** Finds out whether a server that has left datagrams unanswered for a while has stopped. */
+  public void probePortIfSilent(long minWaitNanos, long nowNanos) {
+    DatagramLink usable = findUsableLink();
+    if (usable != null && usable.getSilenceNanos(nowNanos) > minWaitNanos) {
+      boolean isOvertaken = pool.hasInputSince(nowNanos - usable.getSilenceNanos(nowNanos) / 2);
+      pool.selector.portProber.probePort(usable, isOvertaken, nowNanos);
+    }
   }
 
   /** Returns whether a lookup can be sent. */
@@ -92,9 +187,9 @@ public final class Endpoint {
     return !isDown && (connection == null || !connection.isFull());
   }
 
-  /** Returns whether it has owed a reply for almost half of the timeout. */
+  /** Returns whether it has been silent for almost half of the timeout. */
   public boolean isUnresponsive(long nowNanos) {
-    return getReplyWaitNanos(nowNanos) >= pool.unresponsiveNanos;
+    return getSilenceNanos(nowNanos) >= pool.unresponsiveNanos;
   }
 
   /** Returns whether the connection for large values is not unresponsive. */
@@ -115,12 +210,15 @@ public final class Endpoint {
   /** Sends a ping unless a reply is already awaited. */
   public void pingIfIdle(long nowNanos) {
     if (getReplyWaitNanos(nowNanos + 1) == 0) {
-      acquireConnection(nowNanos).writePing(nowNanos);
+      writePing(nowNanos);
     }
   }
 
   public boolean isInRotation() {
-    return state == ServerState.SERVING && (connection == null || !connection.isGoingAway());
+    DatagramLink usable = findUsableLink();
+    return state == ServerState.SERVING
+        && (usable == null || !usable.isGoingAway)
+        && (connection == null || !connection.isGoingAway());
   }
 
   /**
@@ -128,12 +226,10 @@ public final class Endpoint {
    * replica of a partition usable if only one read is stuck.
    */
   public void pingBeforeUnresponsive(long nowNanos) {
-    long replyWaitNanos = getReplyWaitNanos(nowNanos);
-    if (connection != null
-        && replyWaitNanos > pool.unresponsiveNanos / 2
-        && nowNanos - lastProbeNanos > replyWaitNanos) {
+    long silenceNanos = getSilenceNanos(nowNanos);
+    if (silenceNanos > pool.unresponsiveNanos / 2 && nowNanos - lastProbeNanos > silenceNanos) {
       lastProbeNanos = nowNanos;
-      connection.writePing(nowNanos);
+      writePing(nowNanos);
     }
   }
 
@@ -169,7 +265,7 @@ public final class Endpoint {
     return connection;
   }
 
-  public Connection acquireConnection(Lane lane, long nowNanos) {
+  Connection acquireConnection(Lane lane, long nowNanos) {
     if (lane != Lane.LARGE_VALUE) {
       if (connection == null) {
         pool.evictReconnect(nowNanos);
@@ -201,34 +297,85 @@ public final class Endpoint {
    * replica next.
    */
   void applyState(ServerState newState, long nowNanos) {
-    if (isDown && newState == ServerState.SERVING && state != ServerState.SERVING) {
-      isDown = false;
-      backoffNanos = MIN_BACKOFF_NANOS;
-      if (isPreconnected && !isStandby) {
+    if (newState == ServerState.SERVING && state != ServerState.SERVING) {
+      DatagramLink usable = findUsableLink();
+      if (usable != null) {
+        usable.resetState();
+        if (isDown) {
+          usable.queueProbe();
+        }
+      }
+      if (isDown && needsPreconnection() && !isStandby) {
         acquireConnection(nowNanos);
       }
+      readmitServer();
     }
     state = newState;
   }
 
-  /** Records a reply on an established connection. */
-  public void recordReply() {
+  /** Gives it a link to {@code server}, or none if that is null. */
+  void applyDatagramServer(@Nullable ServerInfo server, String clusterId, long nowNanos) {
+    DatagramLink previous = link;
+    if (server == null || previous == null || !previous.path.getServerId().equals(server.id())) {
+      // The lookups on the previous link are hedged, or repeated there until they end.
+      link = server == null ? null : new DatagramLink(this, clusterId, server.id(), pool, nowNanos);
+    }
+  }
+
+  void readmitServer() {
+    isDown = false;
+    backoffNanos = MIN_BACKOFF_NANOS;
+  }
+
+  /** Marks the server as down, and moves the lookups that it has as datagrams. */
+  void recordDatagramFailure(ConnectionFailure failure, long nowNanos) {
+    isDown = true;
+    lastFailure = failure;
+    if (link != null) {
+      link.endLookups(nowNanos);
+    }
+  }
+
+  void recordGroupFailure(long nowNanos) {
+    group.recordFailure(this, pool.random, nowNanos);
+  }
+
+  long getMaxBackoffNanos() {
+    return state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
+  }
+
+  boolean issuesTickets() {
+    return connection != null && connection.issuesTickets();
+  }
+
+  /** Returns whether its connection is opened ahead of use. */
+  boolean needsPreconnection() {
+    return isPreconnected && isInMesh() && (link == null || !pool.selector.isDeciding());
+  }
+
+  /** Records a reply on an established connection, or a datagram. */
+  public void recordReply(long nowNanos) {
     isDown = false;
     lastFailure = null;
+    group.recordReply(nowNanos);
   }
 
   public void recordHandshake(long nowNanos) {
-    recordReply();
+    recordReply(nowNanos);
     backoffNanos = MIN_BACKOFF_NANOS;
     pool.recordHandshake(nowNanos - connectStartNanos, nowNanos);
   }
 
-  public void recordClose(ConnectionFailure failure, boolean wasEstablished) {
+  public void recordClose(ConnectionFailure failure, boolean wasEstablished, long nowNanos) {
     connection = null;
+    hasCarriedLookups = false;
     lastFailure = failure;
     // The loss of an established connection does not show that the next one will fail.
     isDown |= !wasEstablished;
-    if (!isRemoved && !isReconnectScheduled && (isDown || isPreconnected)) {
+    if (!isRemoved && !wasEstablished) {
+      recordGroupFailure(nowNanos);
+    }
+    if (needsReconnect() || (!isRemoved && !isReconnectScheduled && needsPreconnection())) {
       scheduleReconnect();
     }
   }
@@ -238,8 +385,12 @@ public final class Endpoint {
     return connection != null && !connection.isEstablished() && !isDown;
   }
 
+  boolean hasPendingConnection() {
+    return connection == null ? isReconnectScheduled : !connection.isEstablished();
+  }
+
   boolean tryPreconnect(long nowNanos) {
-    if (!isPreconnected || connection != null || isReconnectScheduled) {
+    if (connection != null || isReconnectScheduled || !needsPreconnection()) {
       return false;
     }
     acquireConnection(nowNanos);
@@ -251,19 +402,21 @@ public final class Endpoint {
     if (largeValueEndpoint != null) {
       largeValueEndpoint.maintainConnection(nowNanos);
     }
+    DatagramLink usable = findUsableLink();
+    if (usable != null) {
+      maintainLink(usable, nowNanos);
+    }
     Connection current = connection;
     if (current == null) {
-      if (isDown && !isRemoved && !isReconnectScheduled) {
-        scheduleReconnect(); // An error has interrupted the last one.
+      if (needsReconnect()) {
+        scheduleReconnect();
       }
       return;
     }
     long replyWaitNanos = current.getReplyWaitNanos(nowNanos);
-    long idleTimeoutNanos =
-        fallbackRank == Rank.LAST_RESORT ? pool.replyTimeoutNanos : IDLE_TIMEOUT_NANOS;
-    if (replyWaitNanos > pool.replyTimeoutNanos) {
+    if (Math.min(replyWaitNanos, current.getNanosSinceInput(nowNanos)) > pool.replyTimeoutNanos) {
       handleStall(current, replyWaitNanos, nowNanos);
-    } else if (!isPreconnected && nowNanos - lastUseNanos > idleTimeoutNanos) {
+    } else if (!needsPreconnection() && nowNanos - lastUseNanos > getIdleTimeoutNanos()) {
       current.close("connection was idle");
     } else if (current.isEstablished()
         && nowNanos - connectStartNanos > UNEXPECTED_SERVER_TIMEOUT_NANOS
@@ -280,14 +433,77 @@ public final class Endpoint {
     }
   }
 
+  private void maintainLink(DatagramLink usable, long nowNanos) {
+    long waitNanos = usable.getSilenceNanos(nowNanos);
+    if (waitNanos > pool.replyTimeoutNanos && !isDown) {
+      recordDatagramFailure(describeSilence(waitNanos), nowNanos);
+    }
+    usable.maintainLink(nowNanos);
+    if (connection == null
+        && !isReconnectScheduled
+        && pool.settings.transport() == ClientTransport.AUTO
+        && usable.needsFallbackCheck(nowNanos)
+        && (state == ServerState.SERVING || !pool.hasEstablishedConnection)
+        && pool.tryReserveCheckConnection()) {
+      scheduleReconnect();
+    }
+  }
+
+  private long getIdleTimeoutNanos() {
+    if (getFallbackRank() == Rank.LAST_RESORT) {
+      return pool.replyTimeoutNanos;
+    }
+    // A bootstrap address that the routing lacks has no link.
+    boolean isForControl =
+        link == null ? zone.isEmpty() && pool.datagramServerCount > 0 : !isInMesh();
+    return isForControl && !isForLargeValues && !hasCarriedLookups && isEstablished()
+        ? CONTROL_IDLE_TIMEOUT_NANOS
+        : IDLE_TIMEOUT_NANOS;
+  }
+
+  private @Nullable DatagramLink findUsableLink() {
+    return link != null && link.isUsable() ? link : null;
+  }
+
+  /** Returns whether lookups regularly need its connection. */
+  private boolean isInMesh() {
+    return pool.hasTableOfLongValues || !usesDatagrams();
+  }
+
+  /**
+   * Returns whether only a new connection can readmit it. Otherwise a ping does. A refused token
+   * needs a connection too, on which its successor gets a ticket.
+   */
+  private boolean needsReconnect() {
+    return isDown
+        && !isRemoved
+        && !isReconnectScheduled
+        && (isInMesh() || (lastFailure != null && lastFailure.isTokenRefused()));
+  }
+
+  private void writePing(long nowNanos) {
+    DatagramLink usable = findUsableLink();
+    if (usable != null) {
+      usable.writePing();
+    } else {
+      acquireConnection(nowNanos).writePing(nowNanos);
+    }
+  }
+
+  private static ConnectionFailure describeSilence(long waitNanos) {
+    return new ConnectionFailure(
+        "no reply for " + TimeUnit.NANOSECONDS.toMillis(waitNanos) + " ms", false);
+  }
+
   /** Keeps the connection to a slow process, since a new one would add a handshake to its work. */
   private void handleStall(Connection current, long replyWaitNanos, long nowNanos) {
-    isDown = true;
-    lastFailure =
-        new ConnectionFailure(
-            "no reply for " + TimeUnit.NANOSECONDS.toMillis(replyWaitNanos) + " ms", false);
+    ConnectionFailure failure = describeSilence(replyWaitNanos);
+    if (getSilenceNanos(nowNanos) > pool.replyTimeoutNanos) {
+      isDown = true;
+      lastFailure = failure;
+    }
     if (!current.isHostReachable() || replyWaitNanos > MAX_STALL_NANOS) {
-      current.close(lastFailure.reason());
+      current.close(failure.reason());
       closeSilentLargeValueConnection(nowNanos);
     } else if (current.isEstablished() && nowNanos - lastProbeNanos > pool.replyTimeoutNanos / 2) {
       lastProbeNanos = nowNanos;
@@ -310,6 +526,7 @@ public final class Endpoint {
   public void close() {
     isRemoved = true;
     isDown = true;
+    link = null;
     if (largeValueEndpoint != null) {
       largeValueEndpoint.close();
     }
@@ -321,13 +538,11 @@ public final class Endpoint {
   @SuppressWarnings("FutureReturnValueIgnored") // The task checks isRemoved instead.
   private void scheduleReconnect() {
     pool.eventLoop.schedule(
-        () -> pool.getReconnectLimiter(state).submitReconnect(this::tryReconnect),
+        () -> pool.getReconnectLimiter(this).submitReconnect(this::tryReconnect),
         applyJitter(backoffNanos),
         TimeUnit.NANOSECONDS);
     isReconnectScheduled = true;
-    long limitNanos =
-        state == ServerState.UNAVAILABLE ? MAX_UNAVAILABLE_BACKOFF_NANOS : MAX_BACKOFF_NANOS;
-    backoffNanos = Math.min(limitNanos, 2 * backoffNanos);
+    backoffNanos = Math.min(getMaxBackoffNanos(), 2 * backoffNanos);
   }
 
   private boolean tryReconnect() {

@@ -1,5 +1,6 @@
 package io.flipstore.client.internal.transport;
 
+import io.flipstore.client.internal.support.LookupFrame;
 import io.flipstore.protocol.wire.ProtocolException;
 import java.util.ArrayList;
 import java.util.Arrays;

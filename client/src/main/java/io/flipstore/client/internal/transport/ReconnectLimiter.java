@@ -20,11 +20,14 @@ final class ReconnectLimiter {
   private static final int REFILLS_PER_SECOND = 4;
 
   private final EventLoop eventLoop;
+  private final Runnable flusher;
   private final ArrayDeque<BooleanSupplier> waitingReconnects = new ArrayDeque<>();
   private int tokenCount = MAX_TOKENS;
   private boolean isRefillScheduled;
 
-  ReconnectLimiter(EventLoop eventLoop) {
+  /** {@code flusher} sends what the reconnects that a refill started have written. */
+  ReconnectLimiter(EventLoop eventLoop, Runnable flusher) {
+    this.flusher = flusher;
     this.eventLoop = eventLoop;
   }
 
@@ -58,6 +61,10 @@ final class ReconnectLimiter {
 
   private void refillTokens() {
     isRefillScheduled = false;
+    boolean hasWaitingReconnects = !waitingReconnects.isEmpty();
     addTokens(TOKENS_PER_SECOND / REFILLS_PER_SECOND);
+    if (hasWaitingReconnects) {
+      flusher.run();
+    }
   }
 }

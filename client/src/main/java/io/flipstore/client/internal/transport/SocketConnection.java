@@ -1,8 +1,9 @@
 package io.flipstore.client.internal.transport;
 
 import io.flipstore.client.embedding.EmbeddedClient;
+import io.flipstore.client.internal.support.LookupFrame;
+import io.flipstore.protocol.datagram.Ticket;
 import io.flipstore.protocol.net.KeepAlive;
-import io.flipstore.protocol.wire.ErrorCode;
 import io.flipstore.protocol.wire.ErrorReply;
 import io.flipstore.protocol.wire.FrameType;
 import io.flipstore.protocol.wire.Frames;
@@ -27,6 +28,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +46,10 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   private final Endpoint endpoint;
   private final ConnectionPool pool;
   private final InFlightTable inFlight = new InFlightTable();
+
+  /** The token that was current at each unanswered ticket request. */
+  private final ArrayDeque<String> ticketTokens = new ArrayDeque<>(1);
+
   private final CompletableFuture<@Nullable Void> channelEnd = new CompletableFuture<>();
 
   private volatile @Nullable LargeValueDecoder largeValueDecoder;
@@ -55,6 +61,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   private boolean isEstablished;
   private boolean isGoingAway;
   private boolean acceptsReports;
+  private boolean issuesTickets;
   private volatile boolean isClosed;
   private boolean isAwaitingInput = true;
   private long awaitingSinceNanos;
@@ -165,6 +172,19 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   }
 
   @Override
+  public boolean issuesTickets() {
+    return issuesTickets;
+  }
+
+  @Override
+  public void writeTicketRequest(long nowNanos) {
+    refreshToken();
+    ticketTokens.add(presentedToken);
+    Frames.writeHeader(getOutput(), FrameType.TICKET_REQUEST, Frames.CONNECTION_REQUEST_ID, 0);
+    expectInput(nowNanos);
+  }
+
+  @Override
   public boolean acceptsReports() {
     return acceptsReports;
   }
@@ -212,7 +232,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
         channel.close();
       }
     } finally {
-      endpoint.recordClose(failure, isEstablished);
+      endpoint.recordClose(failure, isEstablished, System.nanoTime());
       pool.listener.onClose(endpoint, inFlight.removeAll());
     }
   }
@@ -254,11 +274,11 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     long nowNanos = System.nanoTime();
     lastInputNanos = nowNanos;
     pool.recordInput(nowNanos);
-    isAwaitingInput = false;
+    isAwaitingInput &= isOnlyPending(in);
     if (isEstablished && !isClosed) {
       // The handshake may have preceded the first routing, which sets the expected id.
       checkClusterId();
-      endpoint.recordReply();
+      endpoint.recordReply(nowNanos);
     }
     while (!isClosed) {
       int frameSize = Frames.getCompleteFrameSize(in, Frames.MAX_REPLY_BYTES);
@@ -267,7 +287,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
       }
       int frameIndex = in.readerIndex();
       in.skipBytes(frameSize);
-      handleFrame(in, frameIndex, frameSize, nowNanos);
+      handleFrame(in, frameIndex, nowNanos);
     }
     in.skipBytes(in.readableBytes());
   }
@@ -307,47 +327,59 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     close(describeFailure(cause == null ? failure : cause));
   }
 
-  private void handleFrame(ByteBuf in, int frameIndex, int frameSize, long nowNanos) {
+  private void handleFrame(ByteBuf in, int frameIndex, long nowNanos) {
     int requestId = Frames.getRequestId(in, frameIndex);
     FrameType type = Frames.getType(in, frameIndex);
     switch (type) {
-      case VALUE -> {
-        byte[] value = new byte[frameSize - Frames.HEADER_BYTES];
-        in.getBytes(frameIndex + Frames.HEADER_BYTES, value);
-        pool.listener.onAnswer(inFlight.removeFrame(requestId), value, nowNanos);
+      case VALUE, ABSENT, LARGE_VALUE -> dispatchReply(requestId, in, frameIndex, nowNanos);
+      case ERROR -> {
+        ConnectionFailure failure =
+            ConnectionFailure.fromError(
+                ErrorReply.readPayload(Frames.slicePayload(in, frameIndex)));
+        // After a revocation, the next connection rereads the token file.
+        if (failure.isTokenRefused() || requestId == Frames.CONNECTION_REQUEST_ID) {
+          close(failure);
+        } else {
+          dispatchReply(requestId, in, frameIndex, nowNanos);
+        }
       }
-      case ABSENT -> pool.listener.onAnswer(inFlight.removeFrame(requestId), null, nowNanos);
-      case ERROR ->
-          handleError(
-              requestId, ErrorReply.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
+      case PONG -> {
+        if (requestId != Frames.CONNECTION_REQUEST_ID) {
+          dispatchReply(requestId, in, frameIndex, nowNanos);
+        }
+      }
       case ROUTING ->
           pool.listener.onRouting(
               endpoint, RoutingPush.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
       case HELLO_REPLY ->
           handleHelloReply(HelloReply.readPayload(Frames.slicePayload(in, frameIndex)), nowNanos);
-      case LARGE_VALUE -> pool.listener.onLargeValue(inFlight.removeFrame(requestId), nowNanos);
+      case TICKET ->
+          pool.acceptTicket(
+              Ticket.readPayload(Frames.slicePayload(in, frameIndex)),
+              Objects.requireNonNullElse(ticketTokens.poll(), ""),
+              nowNanos);
       case LOAD -> endpoint.load.readPayload(Frames.slicePayload(in, frameIndex), nowNanos);
       case GOAWAY -> isGoingAway = true;
-      case PONG -> handlePong(requestId, nowNanos);
+      case PENDING -> {}
       default -> throw new ProtocolException("Unexpected " + type + " frame from a server");
     }
   }
 
-  private void handlePong(int requestId, long nowNanos) {
-    if (requestId != Frames.CONNECTION_REQUEST_ID) {
-      LookupFrame frame = inFlight.removeFrame(requestId);
-      if (frame.isWarmUp()) {
-        pool.listener.onAnswer(frame, null, nowNanos);
-      } else {
-        pool.listener.onError(
-            endpoint, frame, new ErrorReply(ErrorCode.PROTOCOL_ERROR, 0, 0, ""), nowNanos);
-      }
-    }
+  private static boolean isOnlyPending(ByteBuf in) {
+    return in.readableBytes() == Frames.HEADER_BYTES
+        && in.getInt(in.readerIndex()) == Frames.HEADER_BYTES
+        && Frames.getType(in, in.readerIndex()) == FrameType.PENDING;
+  }
+
+  private void dispatchReply(int requestId, ByteBuf in, int frameIndex, long nowNanos) {
+    ReplyFrames.dispatchReply(
+        pool.listener, endpoint, inFlight.removeFrame(requestId), in, frameIndex, nowNanos);
   }
 
   private void handleHelloReply(HelloReply reply, long nowNanos) {
     serverClusterId = reply.clusterId();
     acceptsReports = reply.acceptsReports();
+    issuesTickets = reply.issuesTickets();
     checkClusterId();
     isEstablished = true;
     endpoint.serverId = reply.serverId();
@@ -360,16 +392,6 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
       throw new ProtocolException(
           "server belongs to cluster '%s', expected '%s'. If the cluster was re-created, restart this client with the new configuration"
               .formatted(serverClusterId, expectedId));
-    }
-  }
-
-  private void handleError(int requestId, ErrorReply error, long nowNanos) {
-    // After a revocation, the next connection rereads the token file.
-    boolean isTokenRefused = error.code() == ErrorCode.UNAUTHENTICATED;
-    if (isTokenRefused || requestId == Frames.CONNECTION_REQUEST_ID) {
-      close(new ConnectionFailure((error.code() + " " + error.message()).strip(), isTokenRefused));
-    } else {
-      pool.listener.onError(endpoint, inFlight.removeFrame(requestId), error, nowNanos);
     }
   }
 
@@ -429,7 +451,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
 
   private void writeHello(ByteBuf out) {
     presentedToken = pool.state.credentials.getToken();
-    new Hello(presentedToken).writeFrame(out);
+    new Hello(presentedToken, /* acceptsPending= */ !endpoint.isForLargeValues).writeFrame(out);
   }
 
   private ByteBuf getOutput() {

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class TransportState {
   public final Credentials credentials;
   public final LongAdder pingCount = new LongAdder();
+  public final LongAdder retransmissionCount = new LongAdder();
   public volatile TransferBudget transferBudget = TransferBudget.UNLIMITED;
   final ClientSettings settings;
   final TransferMeter transferMeter = new TransferMeter();

@@ -1,2 +1,2 @@
-/** Connections to servers: sockets, handshakes, keep-alives and reconnects. */
+/** Servers as a client reaches them: their health, connections, and the choice of a transport. */
 package io.flipstore.client.internal.transport;

@@ -58,7 +58,9 @@ class DroppedFlowTest {
             new EmbeddedChannel().eventLoop(),
             /* listener= */ null,
             (opened, unusedPool, unusedNanos) -> createConnection(opened.isForLargeValues),
-            new SplittableRandom(1));
+            /* network= */ null,
+            new SplittableRandom(1),
+            /* nowNanos= */ 0);
     Endpoint endpoint = new Endpoint(ADDRESS, /* isForLargeValues= */ false, pool, 0);
     endpoint.acquireConnection(0);
     endpoint.acquireConnection(Lane.LARGE_VALUE, 0);

@@ -63,7 +63,13 @@ class LargeValueCloseTest {
                 new Class<?>[] {ConnectionListener.class},
                 (proxy, method, arguments) -> null);
     return new ConnectionPool(
-        state, loop, listener, SocketConnection::openConnection, new SplittableRandom(1));
+        state,
+        loop,
+        listener,
+        SocketConnection::openConnection,
+        /* network= */ null,
+        new SplittableRandom(1),
+        /* nowNanos= */ 0);
   }
 
   private static int countPendingTasks(List<EventLoop> loops) {

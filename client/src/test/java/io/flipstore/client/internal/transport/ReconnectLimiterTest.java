@@ -12,7 +12,7 @@ class ReconnectLimiterTest {
   private static final int SERVER_COUNT = 999;
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final ReconnectLimiter limiter = new ReconnectLimiter(channel.eventLoop());
+  private final ReconnectLimiter limiter = new ReconnectLimiter(channel.eventLoop(), () -> {});
   private IntPredicate isServerUp = server -> false;
   private int attemptCount;
   private int handshakeCount;

@@ -34,7 +34,9 @@ class ServerIdMismatchTest {
           new EmbeddedChannel().eventLoop(),
           /* listener= */ null,
           (endpoint, unusedPool, unusedNanos) -> createConnection(endpoint),
-          new SplittableRandom(1));
+          /* network= */ null,
+          new SplittableRandom(1),
+          /* nowNanos= */ 0);
   private String mainServerId = "server-0";
   private String largeValueServerId = "server-0";
 

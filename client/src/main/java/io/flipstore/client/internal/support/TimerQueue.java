@@ -1,4 +1,4 @@
-package io.flipstore.client.internal.balancing;
+package io.flipstore.client.internal.support;
 
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ public final class TimerQueue<T extends TimerQueue.Entry> {
     return getRemainingNanos(delayNanos, nowNanos) <= 0 ? pollOldest() : null;
   }
 
-  @Nullable T pollOldest() {
+  private @Nullable T pollOldest() {
     T oldest = peekOldest();
     if (oldest != null) {
       oldest.cancelTimer();

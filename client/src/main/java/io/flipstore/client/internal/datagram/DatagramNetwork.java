@@ -1,0 +1,51 @@
+package io.flipstore.client.internal.datagram;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * What the datagram transport needs of the operating system. Tests substitute a simulated network.
+ * Confined to one event loop, on which it also makes its callbacks. These never run inside the call
+ * that takes them, and get the current time.
+ */
+public interface DatagramNetwork {
+  interface Receiver {
+    /** {@code bytes} is valid only during the call. */
+    void onDatagram(byte[] bytes, int length, long nowNanos);
+
+    /** Follows the datagrams of one socket read, and every other callback. */
+    void onReadComplete();
+
+    /** Reports what a callback has thrown. */
+    void onFailure(Throwable failure);
+  }
+
+  /** Opens the socket unless it is open. After a failure, sent datagrams are lost. */
+  void openSocket(Receiver receiver);
+
+  /** Returns the memory in which the kernel queues received datagrams, with their overhead. */
+  int getReceiveBufferBytes();
+
+  /** Copies {@code bytes}, and sends them at the next {@link #flushDatagrams} at the latest. */
+  void writeDatagram(InetSocketAddress address, byte[] bytes, int length);
+
+  void flushDatagrams();
+
+  /** Resolves {@code HOST:PORT} texts in turn. An unknown host gives an unresolved address. */
+  void resolveAddresses(List<String> addresses, ObjLongConsumer<List<InetSocketAddress>> callback);
+
+  /**
+   * Starts a TCP connection and resets it at once. {@code callback} gets whether the host refused
+   * it, or is never called if the host does not reply.
+   */
+  void probeTcpPort(InetSocketAddress address, ObjLongConsumer<Boolean> callback);
+
+  /**
+   * Sends one byte from a connected UDP socket. {@code callback} gets true if the host reports a
+   * closed port, and is otherwise never called.
+   */
+  void probeUdpPort(InetSocketAddress address, ObjLongConsumer<Boolean> callback);
+
+  void close();
+}

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two cases of {@link OverloadTest}, with seeds that leave the batches little time. */
 @ParameterizedClass
@@ -42,16 +41,20 @@ class LargeBatchFailoverTest {
 
   @Test
   void failsNoBatchWhileItsZoneIsMostlyStopped() {
-    expectFailureIf(transport == ClientTransport.TCP, "Two of 50 batches fail", () -> {
-    QueueingModel model = new QueueingModel(transport, 2, 50, 300, /* clientsPerZone= */ 20, SEED);
-    model.roundTripNanos = MILLISECOND;
-    startTransferAfterLoad(model);
-    for (ModelServer server : model.findServers(candidate -> candidate.zone.equals("a"))) {
-      server.stoppedNanos = 500 * MILLISECOND;
-      server.cycleNanos = 505 * MILLISECOND;
-    }
-    assertThat(model.runLoad(10, /* keyCount= */ 2000, 5).errorShare()).isZero();
-    });
+    expectFailureIf(
+        transport == ClientTransport.TCP,
+        "Two of 50 batches fail",
+        () -> {
+          QueueingModel model =
+              new QueueingModel(transport, 2, 50, 300, /* clientsPerZone= */ 20, SEED);
+          model.roundTripNanos = MILLISECOND;
+          startTransferAfterLoad(model);
+          for (ModelServer server : model.findServers(candidate -> candidate.zone.equals("a"))) {
+            server.stoppedNanos = 500 * MILLISECOND;
+            server.cycleNanos = 505 * MILLISECOND;
+          }
+          assertThat(model.runLoad(10, /* keyCount= */ 2000, 5).errorShare()).isZero();
+        });
   }
 
   private double measureErrorShareInCutOffZone(long seed) {

@@ -375,6 +375,10 @@ public final class Endpoint {
     if (!isRemoved && !wasEstablished) {
       recordGroupFailure(nowNanos);
     }
+    DatagramLink usable = findUsableLink();
+    if (usable != null && failure.isReset()) {
+      pool.selector.portProber.probeAfterReset(usable);
+    }
     if (needsReconnect() || (!isRemoved && !isReconnectScheduled && needsPreconnection())) {
       scheduleReconnect();
     }

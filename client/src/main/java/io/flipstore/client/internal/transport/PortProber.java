@@ -71,6 +71,14 @@ final class PortProber {
     }
   }
 
+  /** Probes a server that has closed or refused a connection, which no slowdown causes. */
+  void probeAfterReset(DatagramLink link) {
+    InetSocketAddress address = link.path.getSocketAddress();
+    if (address != null) {
+      probeTcpPort(link, address);
+    }
+  }
+
   private void probeTcpPort(DatagramLink link, InetSocketAddress address) {
     link.portState = State.TCP_PROBED;
     network.probeTcpPort(
@@ -80,6 +88,7 @@ final class PortProber {
             return; // The server has replied since.
           }
           if (isRefused) {
+            lastProbeNanos = nowNanos;
             tokenCount = Math.min(MAX_TOKENS, tokenCount + TOKENS_PER_CLOSED_PORT);
             link.endpoint.recordGroupFailure(nowNanos);
             link.endpoint.recordDatagramFailure(

@@ -27,6 +27,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -218,6 +219,10 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     close(new ConnectionFailure(reason, false));
   }
 
+  private void closeAfterReset(String reason) {
+    close(new ConnectionFailure(reason, /* isTokenRefused= */ false, /* isReset= */ true));
+  }
+
   private void close(ConnectionFailure failure) {
     if (isClosed) {
       return;
@@ -307,7 +312,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    close(
+    closeAfterReset(
         isEstablished
             ? "connection closed by the server"
             : "connection closed during the handshake; check that both ends agree on TLS");
@@ -324,7 +329,11 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     Throwable cause = failure instanceof DecoderException ? failure.getCause() : null;
-    close(describeFailure(cause == null ? failure : cause));
+    if (failure instanceof IOException) {
+      closeAfterReset(describeFailure(failure));
+    } else {
+      close(describeFailure(cause == null ? failure : cause));
+    }
   }
 
   private void handleFrame(ByteBuf in, int frameIndex, long nowNanos) {
@@ -414,7 +423,7 @@ public final class SocketConnection extends ByteToMessageDecoder implements Conn
     channel = connected.channel();
     connected.addListener(result -> {
       if (!result.isSuccess()) {
-        pool.eventLoop.execute(() -> close(describeFailure(result.cause())));
+        pool.eventLoop.execute(() -> closeAfterReset(describeFailure(result.cause())));
       }
     });
   }

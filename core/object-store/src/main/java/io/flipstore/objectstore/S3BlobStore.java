@@ -68,7 +68,7 @@ final class S3BlobStore implements BlobStore {
   @Override
   public void putFile(String key, Path file, Sha256 sha256) throws IOException {
     try (FileHandle handle = FileHandle.open(file)) {
-      putVerifiedFile(key, handle, sha256, Set.of(PutOption.LONG_RETRIES));
+      putVerifiedFile(key, handle, sha256, Set.of(PutOption.LONG_RETRIES, PutOption.UNSIGNED_BODY));
     }
   }
 
@@ -146,7 +146,11 @@ final class S3BlobStore implements BlobStore {
     }
 
     try {
-      putVerifiedFile(key, file, sha256, Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES));
+      putVerifiedFile(
+          key,
+          file,
+          sha256,
+          Set.of(PutOption.IF_ABSENT, PutOption.LONG_RETRIES, PutOption.UNSIGNED_BODY));
       return true;
     } catch (S3Errors.ObjectExistsException e) {
       return false;

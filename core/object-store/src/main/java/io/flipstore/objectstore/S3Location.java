@@ -42,7 +42,9 @@ record S3Location(
   /** How an object is written. */
   enum PutOption {
     IF_ABSENT,
-    LONG_RETRIES
+    LONG_RETRIES,
+    /** The caller reads the object back unless the store confirms its SHA-256. */
+    UNSIGNED_BODY
   }
 
   /** Consumes the body of a reply. */
@@ -97,6 +99,9 @@ record S3Location(
       request.ifNoneMatch("*");
       // MinIO drops the connection after status 412, so it must not return to the pool.
       overrides.putHeader("Connection", "close");
+    }
+    if (options.contains(PutOption.UNSIGNED_BODY)) {
+      overrides.addPlugin(service -> service.putAuthScheme(UnsignedBodyScheme.INSTANCE));
     }
     PutObjectResponse response =
         sendRequest(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -84,6 +85,25 @@ class S3FaultTest {
     addError(status, code);
     addReply(200, "");
     assertThat(store.putIfAbsent("key", new byte[1])).isTrue();
+  }
+
+  @Test
+  void fileIsSignedThroughItsChecksumHeaderAlone(@TempDir Path directory) throws IOException {
+    Path file = Files.write(directory.resolve("file"), new byte[1000]);
+    Sha256 sha256 = Sha256.hashFile(file);
+    Headers headers = new Headers();
+    replies.add(exchange -> {
+      headers.putAll(exchange.getRequestHeaders());
+      exchange.getResponseHeaders().set("x-amz-checksum-sha256", S3Location.encodeChecksum(sha256));
+      exchange.sendResponseHeaders(200, -1);
+      exchange.close();
+    });
+
+    store.putFile("key", file, sha256);
+
+    assertThat(headers.getFirst("x-amz-content-sha256")).isEqualTo("UNSIGNED-PAYLOAD");
+    assertThat(headers.getFirst("Content-Length")).isEqualTo("1000");
+    assertThat(headers.getFirst("Authorization")).contains("x-amz-checksum-sha256");
   }
 
   @Test

@@ -140,8 +140,8 @@
                   <artifact>io.flipstore:flipstore-input</artifact>
                   <excludes>
                     <!-- Spark reads these formats, and the jar lacks their libraries. -->
-                    <exclude>io/flipstore/input/Avro*</exclude>
-                    <exclude>io/flipstore/input/Parquet*</exclude>
+                    <exclude>io/flipstore/input/avro/**</exclude>
+                    <exclude>io/flipstore/input/parquet/**</exclude>
                   </excludes>
                 </filter>
                 <filter>

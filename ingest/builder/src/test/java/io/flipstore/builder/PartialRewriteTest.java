@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.format.Manifest;
-import io.flipstore.input.FileSource;
 import io.flipstore.input.InputExpectations;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.reader.FileSource;
 import io.flipstore.objectstore.BlobStoreSettings;
 import io.flipstore.objectstore.BuildRepository;
 import io.flipstore.objectstore.InMemoryBlobStore;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.flipstore.format.Manifest;
-import io.flipstore.input.FileSource;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.reader.FileSource;
 import io.flipstore.objectstore.BlobInfo;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BlobStoreSettings;

@@ -68,7 +68,7 @@ public record CsvSettings(
   }
 
   /** Returns whether a delimiter or null text suggests the text format of PostgreSQL's COPY. */
-  static boolean mayBePostgresText(char delimiter, @Nullable List<String> nullTexts) {
+  public static boolean mayBePostgresText(char delimiter, @Nullable List<String> nullTexts) {
     return (delimiter != ',' && delimiter != ';')
         || (nullTexts != null && nullTexts.contains("\\N"));
   }

@@ -13,13 +13,17 @@ public enum InputFormat {
   PARQUET("PAR1", "parquet|parq|pq"),
   AVRO("Obj\1", "avro");
 
+  /** Matches the extensions of the compression formats that the readers support. */
+  public static final String COMPRESSION_EXTENSIONS = "\\.gz|\\.gzip|\\.zst|\\.zstd";
+
   private final String signature;
   private final Pattern fileNamePattern;
 
   InputFormat(String signature, String extensions) {
     this.signature = signature;
     fileNamePattern =
-        Pattern.compile("(?i)\\.(" + extensions + ")(" + Decompression.EXTENSIONS + ")?$");
+        Pattern.compile(
+            "(?i)\\.(" + extensions + ")(" + InputFormat.COMPRESSION_EXTENSIONS + ")?$");
   }
 
   /** Returns whether {@code fileName} has an extension of this format. */
@@ -28,7 +32,7 @@ public enum InputFormat {
   }
 
   /** Selects the format by the file's extension, else by its first bytes, else CSV. */
-  static InputFormat selectFormat(String fileName, byte[] firstBytes) {
+  public static InputFormat selectFormat(String fileName, byte[] firstBytes) {
     String start = new String(firstBytes, ISO_8859_1);
     return Stream.concat(
             Stream.of(values()).filter(format -> format.matchesFileName(fileName)),

@@ -1,6 +1,5 @@
 package io.flipstore.input;
 
-import io.flipstore.input.history.ListedFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

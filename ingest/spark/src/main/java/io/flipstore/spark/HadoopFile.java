@@ -1,6 +1,6 @@
 package io.flipstore.spark;
 
-import io.flipstore.input.StreamedFile;
+import io.flipstore.input.file.StreamedFile;
 import io.flipstore.protocol.PrintableText;
 import java.io.BufferedInputStream;
 import java.io.IOException;

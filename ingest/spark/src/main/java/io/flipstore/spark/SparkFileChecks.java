@@ -1,7 +1,7 @@
 package io.flipstore.spark;
 
-import io.flipstore.input.FileCalendar;
 import io.flipstore.input.InputException;
+import io.flipstore.input.decoder.FileCalendar;
 import io.flipstore.input.row.Header;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,11 +3,11 @@ package io.flipstore.spark;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.InputException;
-import io.flipstore.input.StreamedFile;
-import io.flipstore.input.StreamedInput;
+import io.flipstore.input.ListedFile;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.directory.PartitionTypes;
-import io.flipstore.input.history.ListedFile;
+import io.flipstore.input.file.StreamedFile;
+import io.flipstore.input.reader.StreamedInput;
 import io.flipstore.input.row.ColumnSelection;
 import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;

@@ -3,12 +3,12 @@ package io.flipstore.spark;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.InputException;
-import io.flipstore.input.StreamedFile;
 import io.flipstore.input.directory.AncestorChecks;
 import io.flipstore.input.directory.DirectoryChecks;
 import io.flipstore.input.directory.ExportMetadata;
 import io.flipstore.input.directory.LocalNames;
 import io.flipstore.input.directory.PartitionPath;
+import io.flipstore.input.file.StreamedFile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

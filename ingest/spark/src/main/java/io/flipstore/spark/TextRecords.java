@@ -3,7 +3,7 @@ package io.flipstore.spark;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.SplitReader;
-import io.flipstore.input.StreamedInput;
+import io.flipstore.input.reader.StreamedInput;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;

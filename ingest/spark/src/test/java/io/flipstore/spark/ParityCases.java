@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.input.CsvEscape;
 import io.flipstore.input.CsvSettings;
-import io.flipstore.input.FileSource;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.reader.FileSource;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

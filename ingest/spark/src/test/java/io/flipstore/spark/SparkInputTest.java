@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.flipstore.input.FileSource;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.reader.FileSource;
 import io.flipstore.input.row.ColumnMapping;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStoreSettings;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
-import io.flipstore.input.StreamedInput;
+import io.flipstore.input.reader.StreamedInput;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.flipstore.input.directory;
 
+import io.flipstore.input.ListedFile;
 import io.flipstore.objectstore.BlobAccessDeniedException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.ListedFile;
 import io.flipstore.input.history.InputListStore.InputList;
 import io.flipstore.objectstore.BlobAccessDeniedException;
 import io.flipstore.objectstore.BlobStore;

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SequenceWriter;
+import io.flipstore.input.ListedFile;
 import io.flipstore.objectstore.BlobStore;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.UnreadableRecordException;

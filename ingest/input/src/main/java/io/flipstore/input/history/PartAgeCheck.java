@@ -3,6 +3,7 @@ package io.flipstore.input.history;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.ListedFile;
 import io.flipstore.protocol.PrintableText;
 import java.time.Duration;
 import java.util.List;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.ListedFile;
 import io.flipstore.objectstore.BucketLayout;
 import io.flipstore.objectstore.InMemoryBlobStore;
 import io.flipstore.objectstore.UnreadableRecordException;

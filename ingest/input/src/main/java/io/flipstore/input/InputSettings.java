@@ -4,19 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How to read input files.
  *
- * @param keyColumn null selects the column named "key", else the first
+ * @param key null selects the column named "key", else the live version's key
  * @param valueColumns empty selects the column named "value", else all the others
  * @param format null selects the format of each file by its name
  * @param skippedLineCount the number of lines to ignore at the start of each text file
  * @param zeroPadding null refuses a value that it would affect
  */
 public record InputSettings(
-    @Nullable String keyColumn,
+    @Nullable KeyDefinition key,
     List<String> valueColumns,
     @Nullable InputFormat format,
     Charset encoding,
@@ -34,7 +35,7 @@ public record InputSettings(
     }
   }
 
-  /** Creates settings without {@code zeroPadding}, which only Parquet files need. */
+  /** Creates settings with at most one key column, and without {@code zeroPadding}. */
   public InputSettings(
       @Nullable String keyColumn,
       List<String> valueColumns,
@@ -42,6 +43,20 @@ public record InputSettings(
       Charset encoding,
       int skippedLineCount,
       CsvSettings csv) {
-    this(keyColumn, valueColumns, format, encoding, skippedLineCount, csv, null);
+    this(
+        keyColumn == null ? null : KeyDefinition.ofColumn(keyColumn),
+        valueColumns,
+        format,
+        encoding,
+        skippedLineCount,
+        csv,
+        null);
+  }
+
+  /** Returns the names that the user gave for the key and the value. */
+  public List<String> getRequestedNames() {
+    return key == null
+        ? valueColumns
+        : Stream.concat(key.names().stream(), valueColumns.stream()).toList();
   }
 }

@@ -61,7 +61,10 @@ public final class SparkBuildMain implements Callable<Integer> {
   private Map<String, String> readerOptions = new HashMap<>();
 
   @Option(names = "--key", paramLabel = "COLUMN", description = "As for 'flipstore build'.")
-  private Optional<String> keyColumn;
+  private List<String> keyNames = new ArrayList<>();
+
+  @Option(names = "--key-separator", paramLabel = "TEXT", description = "As for 'flipstore build'.")
+  private Optional<String> keySeparator;
 
   @Option(names = "--value", paramLabel = "COLUMN", description = "As for 'flipstore build'.")
   private List<String> valueColumns = new ArrayList<>();
@@ -102,7 +105,8 @@ public final class SparkBuildMain implements Callable<Integer> {
   public Integer call() throws IOException {
     Limits.checkTableName(table);
     SparkTableBuilder builder = new SparkTableBuilder(configurationFile);
-    keyColumn.ifPresent(builder::keyColumn);
+    keyNames.forEach(builder::addKeyColumn);
+    keySeparator.ifPresent(builder::keySeparator);
     valueColumns.forEach(builder::valueColumn);
     partitionCount.ifPresent(builder::partitionCount);
     base.ifPresent(builder::base);

@@ -3,6 +3,7 @@ package io.flipstore.spark;
 import static java.util.Objects.requireNonNull;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.ListedFile;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.directory.PartitionTypes;
@@ -124,15 +125,16 @@ final class SparkInput {
   }
 
   /** Reads text with Flipstore's readers, and the other formats with Spark's. */
-  Selected selectRecords(@Nullable String keyColumn, List<String> valueColumns) throws IOException {
+  Selected selectRecords(@Nullable KeyDefinition key, List<String> valueColumns)
+      throws IOException {
     if (textOptions == null) {
-      return selectRows(keyColumn, valueColumns);
+      return selectRows(key, valueColumns);
     }
     Map<StreamedFile, String> files = listing.createStreamedFiles();
     StreamedInput input =
         new StreamedInput(
             files,
-            textOptions.createSettings(files.keySet(), keyColumn, valueColumns),
+            textOptions.createSettings(files.keySet(), key, valueColumns),
             textOptions.getDirectoryNullTexts(),
             liveManifest);
     return new Selected(input.getSelection(), TextRecords.distributeFiles(session, input));
@@ -230,17 +232,16 @@ final class SparkInput {
         listing.getRelativePaths().values().stream()
             .map(PartitionPath::parsePath)
             .collect(Collectors.toSet()),
-        "",
+        List.of(),
         liveManifest);
   }
 
-  private Selected selectRows(@Nullable String keyColumn, List<String> valueColumns)
+  private Selected selectRows(@Nullable KeyDefinition key, List<String> valueColumns)
       throws IOException {
     Dataset<Row> rows = loadRows();
     Header header = new Header("DataFrame", List.of(rows.columns()), "");
     ColumnSelection selection =
-        sortDefaultValues(
-            ColumnSelection.selectColumns(header, keyColumn, valueColumns, liveManifest));
+        sortDefaultValues(ColumnSelection.selectColumns(header, key, valueColumns, liveManifest));
     List<String> addedColumns = new ArrayList<>(listing.findDirectoryColumns());
     if (selection.valueRule() == ColumnSelection.ValueRule.REQUESTED) {
       checkInputDirectoryColumns(selection.valueColumns());
@@ -256,7 +257,7 @@ final class SparkInput {
               .withColumns(addedColumns.stream().distinct().toList()));
     }
     Set<String> selectedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    selectedNames.add(selection.keyColumn());
+    selectedNames.addAll(selection.key().getColumns());
     selectedNames.addAll(selection.valueColumns());
     schemas.checkFooterSchemas(selectedNames::contains);
     SparkFileChecks.checkTimestamps(session, schemas, selectedNames::contains);
@@ -282,7 +283,7 @@ final class SparkInput {
         .next()
         .forEach(name -> indexesByName.putIfAbsent(name, indexesByName.size()));
     return new ColumnSelection(
-        selection.keyColumn(),
+        selection.key(),
         selection.valueColumns().stream()
             .sorted(
                 Comparator.comparingInt(
@@ -312,7 +313,7 @@ final class SparkInput {
   private void checkAvroFiles(Dataset<Row> rows, ColumnSelection selection) throws IOException {
     List<AvroSummary> summaries = SparkFileChecks.readAvroSummaries(session, listing);
     if (!options.containsKey("avroSchema") && !options.containsKey("avroSchemaUrl")) {
-      AvroSummary.checkTypes(summaries, List.of(selection.keyColumn()));
+      AvroSummary.checkTypes(summaries, selection.key().getColumns());
       AvroSummary.checkTypes(summaries, selection.valueColumns());
     }
     AvroSummary.checkRowCount(summaries, rows::count);
@@ -439,7 +440,8 @@ final class SparkInput {
       fileTexts.add(texts);
       integerColumns.addAll(texts.keySet());
     }
-    PartitionTypes.findStringColumns(fileTexts, "", liveManifest).forEach(integerColumns::remove);
+    PartitionTypes.findStringColumns(fileTexts, List.of(), liveManifest)
+        .forEach(integerColumns::remove);
     sharedColumns.forEach(integerColumns::remove);
     Dataset<Row> converted = rows;
     for (StructField field : rows.schema().fields()) {

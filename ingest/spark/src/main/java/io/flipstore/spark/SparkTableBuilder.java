@@ -5,6 +5,7 @@ import io.flipstore.format.Manifest;
 import io.flipstore.format.PartitionCounts;
 import io.flipstore.input.InputException;
 import io.flipstore.input.InputExpectations;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.ListedFile;
 import io.flipstore.input.history.InputHistory;
 import io.flipstore.input.row.ColumnSelection;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class SparkTableBuilder {
   private final StoreConnector connector;
   private final List<String> valueColumns = new ArrayList<>();
-  private @Nullable String keyColumn;
+  private final List<String> keyNames = new ArrayList<>();
+  private @Nullable String keySeparator;
   private @Nullable Integer partitionCount;
   private @Nullable Long hashSeed;
   private @Nullable BuildId buildId;
@@ -52,7 +54,19 @@ public final class SparkTableBuilder {
 
   /** Default: the column named "key", else the live version's key column. */
   public SparkTableBuilder keyColumn(String name) {
-    keyColumn = name;
+    keyNames.clear();
+    return addKeyColumn(name);
+  }
+
+  /** Appends a part to the key. As in {@link #keyColumn}, it can be a path such as {@code a.b}. */
+  public SparkTableBuilder addKeyColumn(String name) {
+    keyNames.add(name);
+    return this;
+  }
+
+  /** Joins the parts of the key. Default: a colon. */
+  public SparkTableBuilder keySeparator(String separator) {
+    keySeparator = separator;
     return this;
   }
 
@@ -110,7 +124,10 @@ public final class SparkTableBuilder {
     Header header = new Header("DataFrame", List.of(rows.columns()), "");
     ColumnSelection selection =
         ColumnSelection.selectColumns(
-            header, keyColumn, valueColumns, () -> findLiveManifest(table));
+            header,
+            KeyDefinition.fromOptions(keyNames, keySeparator),
+            valueColumns,
+            () -> findLiveManifest(table));
     return runBuild(
         table, EncodedRows.selectRows(rows, selection.mapColumns(header)), selection, null);
   }
@@ -129,7 +146,8 @@ public final class SparkTableBuilder {
     try {
       SparkInput input =
           new SparkInput(session, format, options, () -> findLiveManifest(table), paths);
-      SparkInput.Selected selected = input.selectRecords(keyColumn, valueColumns);
+      SparkInput.Selected selected =
+          input.selectRecords(KeyDefinition.fromOptions(keyNames, keySeparator), valueColumns);
       return runBuild(table, selected.records(), selected.selection(), input);
     } catch (InputException e) {
       throw TextOptions.translateOptions(e);
@@ -210,7 +228,7 @@ public final class SparkTableBuilder {
             new BuildId(target.buildId()),
             target.hashSeed(),
             startTime,
-            selection.keyColumn(),
+            selection.key().definition().formatKeyColumn(),
             selection.valueColumns(),
             results.stream().map(PartitionTask.Result::partition).toList())
         .withStatistics(summary.statistics());

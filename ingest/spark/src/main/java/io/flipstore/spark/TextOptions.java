@@ -5,6 +5,7 @@ import io.flipstore.input.CsvSettings;
 import io.flipstore.input.InputException;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.directory.PartitionPath;
 import io.flipstore.input.file.StreamedFile;
 import io.flipstore.input.reader.StreamedInput;
@@ -98,14 +99,14 @@ final class TextOptions {
 
   /** Reads the first row of {@code files} if the options name the columns by their position. */
   InputSettings createSettings(
-      Iterable<StreamedFile> files, @Nullable String keyColumn, List<String> valueColumns)
+      Iterable<StreamedFile> files, @Nullable KeyDefinition key, List<String> valueColumns)
       throws IOException {
-    InputSettings settings = createSettings(keyColumn, valueColumns, List.of());
+    InputSettings settings = createSettings(key, valueColumns, List.of());
     if (!isCsv || (hasHeader() && !isEnabled("enforceSchema"))) {
       return settings;
     }
     return createSettings(
-        keyColumn, valueColumns, nameColumns(StreamedInput.readFirstRow(files, settings)));
+        key, valueColumns, nameColumns(StreamedInput.readFirstRow(files, settings)));
   }
 
   /** Returns the names that Spark gives to the columns, which are distinct and not empty. */
@@ -138,7 +139,7 @@ final class TextOptions {
 
   /** {@code columnNames} is empty unless the columns are positional. */
   private InputSettings createSettings(
-      @Nullable String keyColumn, List<String> valueColumns, List<String> columnNames) {
+      @Nullable KeyDefinition key, List<String> valueColumns, List<String> columnNames) {
     String delimiter = options.getOrDefault("sep", options.getOrDefault("delimiter", ","));
     Character character = delimiter.equals("\\t") ? '\t' : delimiter.charAt(0);
     boolean hasQuoting = options.getOrDefault("quote", "\"").equals("\"");
@@ -151,7 +152,7 @@ final class TextOptions {
     boolean replacesHeader =
         hasHeader() && !columnNames.stream().allMatch(GENERATED_NAME.asMatchPredicate());
     return new InputSettings(
-        keyColumn,
+        key,
         valueColumns,
         isCsv ? InputFormat.CSV : InputFormat.JSONL,
         Charset.forName(options.getOrDefault("encoding", options.getOrDefault("charset", "UTF-8"))),
@@ -164,7 +165,8 @@ final class TextOptions {
             hasQuoting || escape == null ? escape : CsvEscape.NONE,
             nullText == null ? null : List.of(nullText),
             options.containsKey("enforceSchema"),
-            replacesHeader));
+            replacesHeader),
+        /* zeroPadding= */ null);
   }
 
   /** Any value of the option nullValue decides whether a name=NULL directory is null. */

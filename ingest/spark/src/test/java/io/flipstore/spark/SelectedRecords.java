@@ -3,6 +3,7 @@ package io.flipstore.spark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.history.InputHistory;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.InMemoryBlobStore;
@@ -21,13 +22,16 @@ final class SelectedRecords {
       String format,
       Map<String, String> options,
       String input,
-      String keyColumn)
+      String... keyNames)
       throws IOException {
     SparkRecords records;
     try {
       SparkInput files = new SparkInput(session, format, options, LiveManifestLookup.NONE, input);
       new InputHistory(new InMemoryBlobStore(), "table").checkFiles(files.describeFiles());
-      records = files.selectRecords(keyColumn, List.of()).records();
+      records =
+          files
+              .selectRecords(KeyDefinition.fromOptions(List.of(keyNames), null), List.of())
+              .records();
       records.validateRows(0);
     } catch (InputException e) {
       throw TextOptions.translateOptions(e);

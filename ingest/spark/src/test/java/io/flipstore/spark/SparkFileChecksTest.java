@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.flipstore.input.InputException;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -129,7 +130,7 @@ class SparkFileChecksTest {
         .hasMessageContainingAll("b.parquet", "'value'", "nanoseconds");
     assertThatCode(() ->
             new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, input)
-                .selectRecords("key", List.of("key")))
+                .selectRecords(KeyDefinition.ofColumn("key"), List.of("key")))
         .doesNotThrowAnyException();
   }
 
@@ -261,7 +262,9 @@ class SparkFileChecksTest {
             directory + "/venue_manifest");
 
     assertThat(
-            HashShuffle.sortRecords(input.selectRecords("key", List.of()).records(), 0, 1).count())
+            HashShuffle.sortRecords(
+                    input.selectRecords(KeyDefinition.ofColumn("key"), List.of()).records(), 0, 1)
+                .count())
         .isEqualTo(1);
   }
 
@@ -300,7 +303,7 @@ class SparkFileChecksTest {
     SparkInput input =
         new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, directory + "/day=*");
 
-    assertThatThrownBy(() -> input.selectRecords("key", List.of("day")))
+    assertThatThrownBy(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("day")))
         .hasMessageContainingAll("day=1", "other files have");
   }
 
@@ -312,10 +315,11 @@ class SparkFileChecksTest {
     SparkInput input = new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, file);
 
     for (String column : List.of("amount", "address")) {
-      assertThatThrownBy(() -> input.selectRecords("key", List.of(column)))
+      assertThatThrownBy(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of(column)))
           .hasMessageContainingAll("outdated-spark-schema.parquet", column, "outdated type");
     }
-    assertThatCode(() -> input.selectRecords("key", List.of("key"))).doesNotThrowAnyException();
+    assertThatCode(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("key")))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -452,7 +456,7 @@ class SparkFileChecksTest {
     String file = Path.of("src/test/resources/dropped-column.parquet").toAbsolutePath().toString();
     SparkInput input = new SparkInput(SESSION, "parquet", Map.of(), LiveManifestLookup.NONE, file);
 
-    assertThatThrownBy(() -> input.selectRecords("key", List.of("x", "y")))
+    assertThatThrownBy(() -> input.selectRecords(KeyDefinition.ofColumn("key"), List.of("x", "y")))
         .hasMessageContainingAll("'x'", "outdated type");
   }
 
@@ -487,7 +491,11 @@ class SparkFileChecksTest {
             directory + "/z",
             directory + "/b");
 
-    assertThat(input.selectRecords("key", List.of()).selection().valueColumns())
+    assertThat(
+            input
+                .selectRecords(KeyDefinition.ofColumn("key"), List.of())
+                .selection()
+                .valueColumns())
         .containsExactly("x", "y");
   }
 

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.reader.FileSource;
 import io.flipstore.input.row.ColumnMapping;
+import io.flipstore.input.row.ColumnSelection;
+import io.flipstore.input.row.Header;
 import io.flipstore.input.row.LiveManifestLookup;
 import io.flipstore.objectstore.BlobStoreSettings;
 import java.io.File;
@@ -121,11 +124,30 @@ class SparkInputTest {
   }
 
   @Test
+  void joinsNestedAndPlainKeyColumns() throws IOException {
+    for (String format : List.of("parquet", "json")) {
+      String output = directory.resolve(format).toString();
+      SESSION
+          .sql("SELECT named_struct('id', 7) AS user, 'US' AS country, 'x' AS value")
+          .write()
+          .format(format)
+          .save(output);
+
+      assertThat(
+              SelectedRecords.readRecords(SESSION, format, Map.of(), output, "country", "user.id"))
+          .containsExactly("US:7=x");
+    }
+  }
+
+  @Test
   void refusesColumnOrientedJson() throws IOException {
     Dataset<Row> rows =
         SESSION.read().json(writeFile("a.json", "{\"id\":{\"0\":\"a\"},\"v\":{\"0\":5}}"));
+    Header header = new Header("DataFrame", List.of("id", "v"), "");
     ColumnMapping mapping =
-        new ColumnMapping(List.of("id", "v"), 0, List.of(1), List.of("v"), true);
+        ColumnSelection.selectColumns(
+                header, KeyDefinition.ofColumn("id"), List.of(), LiveManifestLookup.NONE)
+            .mapColumns(header);
     assertThatThrownBy(() -> EncodedRows.selectRows(rows, mapping).validateRows(0))
         .hasMessageContaining("orient='records'");
     assertThatThrownBy(() -> readJson(Map.of(), directory + "/a.json"))
@@ -291,7 +313,7 @@ class SparkInputTest {
     SparkInput input = new SparkInput(SESSION, "json", Map.of(), LiveManifestLookup.NONE, output);
     assertThat(
             input
-                .selectRecords("value", List.of())
+                .selectRecords(KeyDefinition.ofColumn("value"), List.of())
                 .records()
                 .validateRows(0)
                 .totals()

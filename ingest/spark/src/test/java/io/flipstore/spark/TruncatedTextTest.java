@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.reader.StreamedInput;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.ByteArrayOutputStream;
@@ -65,7 +66,7 @@ class TruncatedTextTest {
             SparkListing.listInputs(SESSION, Map.of(), List.of(file.toString()))
                 .createStreamedFiles(),
             new TextOptions(/* isCsv= */ true, Map.of("enforceSchema", "false"))
-                .createSettings(List.of(), "key", List.of()),
+                .createSettings(List.of(), KeyDefinition.ofColumn("key"), List.of()),
             null,
             LiveManifestLookup.NONE)
         .createGroups()

@@ -127,6 +127,22 @@ class BuildCommandsTest {
   }
 
   @Test
+  void laterPushInheritsJoinedKeyAndRefusesAnotherSeparator() throws Exception {
+    Path rows = Files.writeString(directory.resolve("rows.csv"), "country,id,score\nUS,7,x\n");
+    CLUSTER.runInProcess("push joined " + rows + " --key country --key id --wait").assertSuccess();
+
+    assertThat(CLUSTER.runInProcess("get joined US:7").assertSuccess().stdout()).contains("x");
+    assertThat(CLUSTER.runInProcess("build joined " + rows).assertSuccess().stdout())
+        .contains("[\"country\",\":\",\"id\"]");
+    assertThat(
+            CLUSTER
+                .runInProcess("push joined " + rows + " --key country --key id --key-separator /")
+                .assertExitCode(1)
+                .stderr())
+        .contains("the key column changed");
+  }
+
+  @Test
   void readsPartitionedPrefixUnlessTableLogIsAboveIt() throws Exception {
     BlobStoreSettings settings =
         CLUSTER

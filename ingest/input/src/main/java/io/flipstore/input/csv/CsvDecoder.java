@@ -61,8 +61,9 @@ public final class CsvDecoder extends TextDecoder {
       CsvHeaderChecks.checkDefaultColumns(header, mapping, settings);
     }
     int columnCount = header.getColumnNames().size();
-    if (repeatedHeader != null && mapping.keyIndex() < columnCount) {
-      totalsRow = new TotalsRow(columnCount, mapping.keyIndex(), syntax);
+    int keyIndex = mapping.keyIndexes().get(0);
+    if (repeatedHeader != null && keyIndex < columnCount) {
+      totalsRow = new TotalsRow(columnCount, keyIndex, syntax);
     }
     // Only a JSON value distinguishes a string from a number with the same text.
     if (mapping.valueIndexes().size() > 1) {
@@ -80,7 +81,7 @@ public final class CsvDecoder extends TextDecoder {
     CsvTokenizer tokenizer = new CsvTokenizer(syntax, split);
 
     int columnCount = header.getColumnNames().size();
-    int keyIndex = output.encoder().getMapping().keyIndex();
+    int keyIndex = output.encoder().getMapping().keyIndexes().get(0);
     CsvRowParser parser =
         new CsvRowParser(settings.csv(), syntax, tokenizer, output.encoder(), columnCount);
     TotalsRow totals = totalsRow;

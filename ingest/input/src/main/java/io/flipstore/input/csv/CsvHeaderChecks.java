@@ -63,15 +63,10 @@ final class CsvHeaderChecks {
   static void checkDefaultColumns(Header header, ColumnMapping mapping, InputSettings settings)
       throws InputException {
     // A name that the user gave, or the name "key", proves that the row is the header.
-    boolean isConfirmed =
-        settings.keyColumn() != null
-            || !settings.valueColumns().isEmpty()
-            || header.hasColumn("key");
+    boolean isConfirmed = !settings.getRequestedNames().isEmpty() || header.hasColumn("key");
     for (int index : mapping.getSelectedIndexes(header)) {
       String name = header.getColumnNames().get(index);
-      if (name.isEmpty()
-          && !name.equals(settings.keyColumn())
-          && !settings.valueColumns().contains(name)) {
+      if (name.isEmpty() && !settings.getRequestedNames().contains(name)) {
         throw header.createError(
             "column "
                 + (index + 1)

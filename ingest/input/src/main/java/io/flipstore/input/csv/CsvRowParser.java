@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.flipstore.input.CsvEscape;
 import io.flipstore.input.CsvSettings;
 import io.flipstore.input.row.RowEncoder;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the records of one split to rows, and refuses fields whose dialect is ambiguous. */
@@ -15,7 +16,7 @@ final class CsvRowParser {
   private final CsvTokenizer tokenizer;
   private final RowEncoder encoder;
   private final int columnCount;
-  private final int keyIndex;
+  private final BitSet keyColumns = new BitSet();
   private final boolean areNullsSpecified;
   private final byte[][] nullTexts;
   private final boolean mayBePostgresText;
@@ -30,7 +31,7 @@ final class CsvRowParser {
     this.tokenizer = tokenizer;
     this.encoder = encoder;
     this.columnCount = columnCount;
-    keyIndex = encoder.getMapping().keyIndex();
+    encoder.getMapping().keyIndexes().forEach(keyColumns::set);
     areNullsSpecified = settings.nullTexts() != null;
     nullTexts =
         settings.nullTexts() == null
@@ -81,7 +82,7 @@ final class CsvRowParser {
   }
 
   private @Nullable String parseField(int column) {
-    if (column == keyIndex && tokenizer.isFieldEmpty(column)) {
+    if (keyColumns.get(column) && tokenizer.isFieldEmpty(column)) {
       return "the key is empty, which means null in CSV";
     }
     for (byte[] nullText : nullTexts) {

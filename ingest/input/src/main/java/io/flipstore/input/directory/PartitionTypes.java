@@ -4,6 +4,7 @@ import io.flipstore.input.row.ColumnType;
 import io.flipstore.input.row.LiveManifestLookup;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,14 +31,16 @@ public final class PartitionTypes {
    * @param fileTexts the result of {@link PartitionPath#parsePath} for each file
    */
   public static Set<String> findStringColumns(
-      Collection<Map<String, String>> fileTexts, String keyColumn, LiveManifestLookup liveManifest)
+      Collection<Map<String, String>> fileTexts,
+      List<String> keyColumns,
+      LiveManifestLookup liveManifest)
       throws IOException {
     Map<String, String> liveTypes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     if (!fileTexts.stream().allMatch(Map::isEmpty)) {
       liveManifest.findManifest().stream()
           .flatMap(manifest -> manifest.statistics().values().stream())
           .forEach(column -> liveTypes.put(column.name(), column.type()));
-      liveTypes.remove(keyColumn);
+      keyColumns.forEach(liveTypes::remove);
     }
     Set<String> stringColumns = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (Map<String, String> texts : fileTexts) {

@@ -227,7 +227,7 @@ final class JsonLinesParser {
   private @Nullable String fillMissingColumns(long line) {
     for (int column = 0; column < lastLineByColumn.length; column++) {
       if (lastLineByColumn[column] != line && encoder.isSelected(column)) {
-        if (column == mapping.keyIndex()) {
+        if (mapping.keyIndexes().contains(column)) {
           return "column " + Header.quoteName(mapping.columnNames().get(column)) + " is missing";
         }
         encoder.getField(column).setNull();

@@ -66,9 +66,12 @@ final class FileColumns {
     return statistics;
   }
 
-  /** Returns the types known so far of the key and then the values; empty for an absent column. */
+  /**
+   * Returns the types known so far of the key columns and then the values; empty for an absent
+   * column.
+   */
   List<Optional<ColumnType>> getTypes() {
-    return Stream.concat(Stream.of(mapping.keyIndex()), mapping.valueIndexes().stream())
+    return Stream.concat(mapping.keyIndexes().stream(), mapping.valueIndexes().stream())
         .map(this::findType)
         .toList();
   }

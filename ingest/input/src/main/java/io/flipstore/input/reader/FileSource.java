@@ -72,7 +72,7 @@ public final class FileSource implements RecordSource {
 
   @Override
   public String getKeyColumn() {
-    return selection.keyColumn();
+    return selection.key().definition().formatKeyColumn();
   }
 
   @Override
@@ -140,7 +140,7 @@ public final class FileSource implements RecordSource {
         if (selected == null) {
           selected =
               ColumnSelection.selectColumns(
-                  header, settings.keyColumn(), settings.valueColumns(), liveManifest);
+                  header, settings.key(), settings.valueColumns(), liveManifest);
         }
         allColumns = allColumns == null ? header : allColumns.withColumns(header.getColumnNames());
         if (!isHeaderComplete || selected.valueColumns().stream().allMatch(allColumns::hasColumn)) {

@@ -44,9 +44,8 @@ final class PartitionColumns implements Serializable {
       Map<String, String> texts = PartitionPath.parsePath(file.name());
       texts
           .keySet()
-          .removeIf(name ->
-              !name.equalsIgnoreCase(settings.keyColumn())
-                  && settings.valueColumns().stream().noneMatch(name::equalsIgnoreCase));
+          .removeIf(
+              name -> settings.getRequestedNames().stream().noneMatch(name::equalsIgnoreCase));
       texts.putAll(PartitionPath.parsePath(relativePath));
       if (nullTexts != null && nullTexts.contains(DUCKDB_NULL_TEXT)) {
         texts.replaceAll((name, text) -> text.equals(DUCKDB_NULL_TEXT) ? NULL_TEXT : text);
@@ -64,7 +63,8 @@ final class PartitionColumns implements Serializable {
 
   void resolveTypes(ColumnSelection selection, LiveManifestLookup liveManifest) throws IOException {
     stringColumns =
-        PartitionTypes.findStringColumns(textsByFile.values(), selection.keyColumn(), liveManifest);
+        PartitionTypes.findStringColumns(
+            textsByFile.values(), selection.key().getColumns(), liveManifest);
   }
 
   /** Fails if {@code constant}, a selected column of {@code file}, may be null or text. */

@@ -60,13 +60,13 @@ final class StatisticsCollector implements Serializable {
     }
   }
 
-  private final Column key;
+  private final List<Column> keys;
   private final List<Column> values;
   private final RowStatistics totals;
   private @Nullable String lastFileName;
 
   StatisticsCollector(ColumnSelection selection) {
-    key = new Column(selection.keyColumn());
+    keys = selection.key().getColumns().stream().map(Column::new).toList();
     values = selection.valueColumns().stream().map(Column::new).toList();
     totals = new RowStatistics(values.size());
   }
@@ -78,14 +78,17 @@ final class StatisticsCollector implements Serializable {
     RowStatistics statistics = columns.getStatistics();
     totals.addStatistics(statistics);
     // A key from a text file is stored as written, whether or not it is in quotes.
-    key.addType(
-        types
-            .get(0)
-            .filter(type -> statistics.hasRows() && !type.isInferred())
-            .orElse(ColumnType.UNKNOWN),
-        fileName);
+    for (int index = 0; index < keys.size(); index++) {
+      keys.get(index)
+          .addType(
+              types
+                  .get(index)
+                  .filter(type -> statistics.hasRows() && !type.isInferred())
+                  .orElse(ColumnType.UNKNOWN),
+              fileName);
+    }
     for (int index = 0; index < values.size(); index++) {
-      Optional<ColumnType> type = types.get(index + 1);
+      Optional<ColumnType> type = types.get(keys.size() + index);
       if (type.isPresent()) {
         values.get(index).addType(statistics.getEffectiveType(index, type.get()), fileName);
       }
@@ -96,7 +99,9 @@ final class StatisticsCollector implements Serializable {
   synchronized void addFiles(StatisticsCollector other) throws InputException {
     lastFileName = other.lastFileName != null ? other.lastFileName : lastFileName;
     totals.addStatistics(other.totals);
-    key.addTypes(other.key);
+    for (int index = 0; index < keys.size(); index++) {
+      keys.get(index).addTypes(other.keys.get(index));
+    }
     for (int index = 0; index < values.size(); index++) {
       values.get(index).addTypes(other.values.get(index));
     }

@@ -7,6 +7,7 @@ import io.flipstore.input.CsvSettings;
 import io.flipstore.input.InputException;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.RecordSink;
 import io.flipstore.input.SplitReader;
 import io.flipstore.input.csv.CsvSyntax;
@@ -145,7 +146,7 @@ public final class StreamedInput {
     private final String encodingName;
     private final int skippedLineCount;
     private final CsvSettings csv;
-    private final @Nullable String requestedKey;
+    private final @Nullable KeyDefinition requestedKey;
     private final List<String> requestedValues;
 
     private Group(StreamedInput input, List<InputFile> files) {
@@ -156,7 +157,7 @@ public final class StreamedInput {
       encodingName = input.settings.encoding().name();
       skippedLineCount = input.settings.skippedLineCount();
       csv = input.settings.csv();
-      requestedKey = input.settings.keyColumn();
+      requestedKey = input.settings.key();
       requestedValues = input.settings.valueColumns();
     }
 
@@ -181,7 +182,8 @@ public final class StreamedInput {
               format,
               Charset.forName(encodingName),
               skippedLineCount,
-              csv);
+              csv,
+              /* zeroPadding= */ null);
       return new FileSplitReader(
           new FileScheduler(files),
           new DecoderFactory(settings, FileDecoder.SPLIT_BYTES),

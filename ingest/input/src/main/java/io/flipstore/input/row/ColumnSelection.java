@@ -2,6 +2,7 @@ package io.flipstore.input.row;
 
 import io.flipstore.format.Manifest;
 import io.flipstore.input.InputException;
+import io.flipstore.input.KeyDefinition;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The key and value columns of a build, by name. */
-public record ColumnSelection(String keyColumn, List<String> valueColumns, ValueRule valueRule)
+public record ColumnSelection(KeySelection key, List<String> valueColumns, ValueRule valueRule)
     implements Serializable {
   /** How the value columns were selected. */
   public enum ValueRule {
@@ -37,36 +38,42 @@ public record ColumnSelection(String keyColumn, List<String> valueColumns, Value
   /**
    * Applies the defaults. The key is the column named "key", else the live version's key column.
    * The value is the column named "value", else all the others except a producer's metadata
-   * columns.
+   * columns. A column whose member is in the key is among the others.
    */
   public static ColumnSelection selectColumns(
       Header header,
-      @Nullable String requestedKey,
+      @Nullable KeyDefinition requestedKey,
       List<String> requestedValues,
       LiveManifestLookup liveManifest)
       throws IOException {
-    String key = requestedKey != null ? requestedKey : selectDefaultKey(header, liveManifest);
-    int keyIndex = header.getColumnIndex(key);
+    KeySelection key =
+        KeySelection.resolveNames(
+            requestedKey != null ? requestedKey : selectDefaultKey(header, liveManifest), header);
+    Set<Integer> keyIndexes = findWholeKeyColumns(header, key);
     if (!requestedValues.isEmpty()) {
       return new ColumnSelection(
           key, requestedValues.stream().distinct().toList(), ValueRule.REQUESTED);
     }
-    if (header.hasColumn(DEFAULT_VALUE) && header.getColumnIndex(DEFAULT_VALUE) != keyIndex) {
+    if (header.hasColumn(DEFAULT_VALUE)
+        && !keyIndexes.contains(header.getColumnIndex(DEFAULT_VALUE))) {
       return new ColumnSelection(key, List.of(DEFAULT_VALUE), ValueRule.NAMED_VALUE);
     }
     return new ColumnSelection(
         key,
-        findOtherColumns(header, keyIndex).stream().map(header.getColumnNames()::get).toList(),
+        findOtherColumns(header, keyIndexes).stream().map(header.getColumnNames()::get).toList(),
         ValueRule.ALL_OTHERS);
   }
 
-  private static String selectDefaultKey(Header header, LiveManifestLookup liveManifest)
+  private static KeyDefinition selectDefaultKey(Header header, LiveManifestLookup liveManifest)
       throws IOException {
     if (header.hasColumn(DEFAULT_KEY)) {
-      return DEFAULT_KEY;
+      return KeyDefinition.ofColumn(DEFAULT_KEY);
     }
     Optional<String> key = liveManifest.findManifest().map(Manifest::keyColumn);
-    return key.filter(header::hasColumn)
+    return key.map(KeyDefinition::parseKeyColumn)
+        .filter(live ->
+            KeySelection.resolveNames(live, header).getColumns().stream()
+                .allMatch(header::hasColumn))
         .orElseThrow(() ->
             header.createColumnError(
                 "no column is named 'key'"
@@ -75,11 +82,24 @@ public record ColumnSelection(String keyColumn, List<String> valueColumns, Value
                     + "; name the key column with --key"));
   }
 
-  private static List<Integer> findOtherColumns(Header header, int keyIndex) {
+  /** Returns the columns that are parts of the key, as opposed to those that contain a part. */
+  private static Set<Integer> findWholeKeyColumns(Header header, KeySelection key)
+      throws InputException {
+    Set<Integer> indexes = new HashSet<>();
+    for (KeySelection.Part part : key.parts()) {
+      int index = header.getColumnIndex(part.column());
+      if (part.memberPath() == null) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  private static List<Integer> findOtherColumns(Header header, Set<Integer> keyIndexes) {
     List<String> names = header.getColumnNames();
     // pandas and R write the row index as a first column without a name.
     return IntStream.range(names.get(0).isEmpty() ? 1 : 0, names.size())
-        .filter(index -> index != keyIndex && !isMetadataColumn(names.get(index)))
+        .filter(index -> !keyIndexes.contains(index) && !isMetadataColumn(names.get(index)))
         .boxed()
         .toList();
   }
@@ -90,7 +110,10 @@ public record ColumnSelection(String keyColumn, List<String> valueColumns, Value
 
   /** Finds the selected columns in {@code header}, which may have them in any order. */
   public ColumnMapping mapColumns(Header header) throws InputException {
-    int keyIndex = header.getColumnIndex(keyColumn);
+    List<Integer> keyIndexes = new ArrayList<>();
+    for (String column : key.getColumns()) {
+      keyIndexes.add(header.getColumnIndex(column));
+    }
     List<Integer> valueIndexes = new ArrayList<>();
     for (String column : valueColumns) {
       if (valueRule != ValueRule.REQUESTED && !header.hasColumn(column)) {
@@ -104,14 +127,19 @@ public record ColumnSelection(String keyColumn, List<String> valueColumns, Value
     boolean isExhaustive = valueRule == ValueRule.ALL_OTHERS;
     if (isExhaustive) {
       Set<Integer> selectedIndexes = new HashSet<>(valueIndexes);
-      for (int index : findOtherColumns(header, keyIndex)) {
+      for (int index : findOtherColumns(header, Set.copyOf(keyIndexes))) {
         if (!selectedIndexes.contains(index)) {
           throw header.createError(describeExtraColumn(header.getColumnNames().get(index)));
         }
       }
     }
     return new ColumnMapping(
-        header.getColumnNames(), keyIndex, List.copyOf(valueIndexes), valueColumns, isExhaustive);
+        header.getColumnNames(),
+        key,
+        List.copyOf(keyIndexes),
+        List.copyOf(valueIndexes),
+        valueColumns,
+        isExhaustive);
   }
 
   public static String describeExtraColumn(String name) {

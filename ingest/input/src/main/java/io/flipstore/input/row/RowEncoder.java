@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowEncoder {
   private final ColumnMapping mapping;
   private final @Nullable Field[] fieldsByColumn;
+  private final KeyEncoder keyEncoder;
   private final Field key;
   private final Field[] values;
   private final byte[][] memberPrefixes;
@@ -25,7 +26,10 @@ public final class RowEncoder {
     this.mapping = mapping;
     fieldsByColumn = new Field[mapping.columnNames().size()];
     mapping.getSelectedIndexes().forEach(column -> fieldsByColumn[column] = new Field());
-    key = getField(mapping.keyIndex());
+    keyEncoder =
+        new KeyEncoder(
+            mapping.key(), mapping.keyIndexes().stream().map(this::getField).toArray(Field[]::new));
+    key = keyEncoder.getKey();
     values = mapping.valueIndexes().stream().map(this::getField).toArray(Field[]::new);
     storedValue = values.length == 1 ? values[0] : new Field();
     statistics = new RowStatistics(values.length);
@@ -71,20 +75,9 @@ public final class RowEncoder {
    * @return null, or why the row is malformed
    */
   public @Nullable String emitRow(RecordSink sink, long line) throws IOException {
-    if (key.type == Field.Type.NULL) {
-      return "the key is null";
-    }
-    if (key.type == Field.Type.FLOATING_POINT) {
-      return "the key is a floating-point number, which has no exact text; convert it to an integer or a string";
-    }
-    if (key.length > Limits.MAX_KEY_BYTES) {
-      return "the key has "
-          + key.length
-          + " bytes; the limit is "
-          + Limits.MAX_KEY_BYTES
-          + (ValueForm.classifyField(key) == ValueForm.NESTED
-              ? "; " + RowStatistics.COLUMN_ORIENTED_HINT
-              : "");
+    String problem = keyEncoder.encodeKey();
+    if (problem != null) {
+      return problem;
     }
     if (values.length > 1) {
       encodeJsonObject();

@@ -15,6 +15,7 @@ import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.SchemaElement;
 import io.flipstore.input.CsvSettings;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.file.InputLister;
 import io.flipstore.input.reader.FileSource;
@@ -83,7 +84,13 @@ class ParquetDecoderTest {
 
   private static InputSettings selectPaddedBytes(ZeroPadding zeroPadding) {
     return new InputSettings(
-        "id", List.of("bytes"), null, UTF_8, 0, CsvSettings.DEFAULTS, zeroPadding);
+        KeyDefinition.ofColumn("id"),
+        List.of("bytes"),
+        null,
+        UTF_8,
+        0,
+        CsvSettings.DEFAULTS,
+        zeroPadding);
   }
 
   @Test

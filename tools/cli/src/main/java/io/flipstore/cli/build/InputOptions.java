@@ -5,6 +5,7 @@ import io.flipstore.input.CsvEscape;
 import io.flipstore.input.CsvSettings;
 import io.flipstore.input.InputFormat;
 import io.flipstore.input.InputSettings;
+import io.flipstore.input.KeyDefinition;
 import io.flipstore.input.RecordSource;
 import io.flipstore.input.ZeroPadding;
 import io.flipstore.input.reader.FileSource;
@@ -24,8 +25,14 @@ public final class InputOptions {
       names = "--key",
       paramLabel = "COLUMN",
       description =
-          "Key column. Default: the column named 'key', else the live version's key column.")
-  private @Nullable String keyColumn;
+          "Key column, or column.member. Repeatable; several are joined. Default: the column named 'key', else the live version's key.")
+  private List<String> keyNames = new ArrayList<>();
+
+  @Option(
+      names = "--key-separator",
+      paramLabel = "TEXT",
+      description = "Joins several --key columns. Default: a colon.")
+  private @Nullable String keySeparator;
 
   @Option(
       names = "--value",
@@ -121,7 +128,13 @@ public final class InputOptions {
               escape,
               areNullsDisabled ? List.of() : nullTexts);
       return new InputSettings(
-          keyColumn, valueColumns, format, encoding, skippedLineCount, csv, zeroPadding);
+          KeyDefinition.fromOptions(keyNames, keySeparator),
+          valueColumns,
+          format,
+          encoding,
+          skippedLineCount,
+          csv,
+          zeroPadding);
     } catch (IllegalArgumentException e) {
       throw new UsageException(e);
     }

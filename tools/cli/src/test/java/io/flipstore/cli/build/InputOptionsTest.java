@@ -54,7 +54,13 @@ class InputOptionsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"--delimiter=||", "--delimiter=é", "--delimiter=\\x0a", "--skip-lines=-1"})
+      strings = {
+        "--delimiter=||",
+        "--delimiter=é",
+        "--delimiter=\\x0a",
+        "--skip-lines=-1",
+        "--key-separator=-"
+      })
   void invalidValueIsUsageError(String argument) {
     InputOptions options = CommandLine.populateCommand(new InputOptions(), argument);
     assertThatThrownBy(() ->

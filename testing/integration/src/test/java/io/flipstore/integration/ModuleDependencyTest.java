@@ -62,7 +62,8 @@ class ModuleDependencyTest {
 
   @Test
   void clientPackagesImportOnlyEarlierOnes() throws Exception {
-    List<String> packages = List.of("support", "datagram", "transport", "routing", "balancing", "retry");
+    List<String> packages =
+        List.of("support", "datagram", "transport", "routing", "balancing", "retry");
     Pattern internalImport =
         Pattern.compile("import (?:static )?io[.]flipstore[.]client[.]internal[.](\\w+)");
     for (String name : packages) {

@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,7 +83,7 @@ public final class LookupServer implements AutoCloseable {
       LookupEndpoint endpoint,
       RoutingLog routingLog,
       BiConsumer<OpenPartition, IOException> damageListener) {
-    this(settings, endpoint, routingLog, damageListener, IoUring::open);
+    this(settings, endpoint, routingLog, damageListener, IoUring::open, BootClock::readNanos);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the event loops.
@@ -91,11 +92,12 @@ public final class LookupServer implements AutoCloseable {
       LookupEndpoint endpoint,
       RoutingLog routingLog,
       BiConsumer<OpenPartition, IOException> damageListener,
-      Callable<IoUring> ringOpener) {
+      Callable<IoUring> ringOpener,
+      LongSupplier clock) {
     this.settings = settings;
     shared =
         new SharedState(
-            BootClock::readNanos,
+            clock,
             endpoint,
             new RoutingRelay(routingLog),
             new RecordCache(settings.cacheSize().bytes()),

@@ -19,6 +19,8 @@ import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
+import io.flipstore.server.lookup.system.BootClock;
+import io.flipstore.server.lookup.system.IoUring;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -28,13 +30,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Loads and compiles the read path before the first real lookup, by sending lookups of generated
@@ -49,12 +54,29 @@ final class WarmUp {
   /** Requests of several clients in flight give the server batches, and changes of key. */
   private static final int DATAGRAM_CLIENT_COUNT = 4;
 
+  /**
+   * One round in this many is an overload, since the compiler discards code at the first use of a
+   * branch that it has never seen taken. See journal/datagram-server.md.
+   */
+  private static final int OVERLOAD_INTERVAL = 100;
+
+  /** Of each client. Together they exceed a batch of packets and the read slots. */
+  private static final int OVERLOAD_REQUEST_COUNT = 10;
+
+  private static final long OVERLOAD_CLOCK_STEP_NANOS = 1_000_000;
+
+  /** Longer than a load signal lasts. */
+  private static final long RECOVERY_NANOS = 3_000_000_000L;
+
   private static final HelloReply IDENTITY = new HelloReply("", "");
   private static final String TABLE = "warm-up";
   private static final long QUALIFIED_BUILD_ID = SPEC.buildId().getQualifiedId(TABLE);
 
   private final SplittableRandom random = new SplittableRandom(0);
   private final String token = UUID.randomUUID().toString();
+
+  private final AtomicLong clockOffsetNanos = new AtomicLong();
+  private volatile long clockStepNanos;
 
   private WarmUp() {}
 
@@ -80,7 +102,13 @@ final class WarmUp {
             0,
             settings.datagrams());
     try (LookupServer server =
-        new LookupServer(privateSettings, endpoint, new RoutingLog(), (partition, failure) -> {})) {
+        new LookupServer(
+            privateSettings,
+            endpoint,
+            new RoutingLog(),
+            (partition, failure) -> {},
+            IoUring::open,
+            warmUp::readClock)) {
       InetSocketAddress address = server.listen();
       warmUp.queryPartition(server, address, true, settings.warmUpLookups() / 2);
       warmUp.queryPartition(server, address, false, settings.warmUpLookups() / 2);
@@ -147,27 +175,56 @@ final class WarmUp {
       List<Map.Entry<byte[], byte[]>> records,
       int lookupCount)
       throws IOException {
-    List<BlockingDatagramClient> clients = new ArrayList<>();
+    ArrayDeque<BlockingDatagramClient> clients = new ArrayDeque<>();
     try {
-      while (clients.size() < DATAGRAM_CLIENT_COUNT) {
-        Ticket ticket = requestTicket(connection);
-        clients.add(new BlockingDatagramClient(new DatagramSocket(), address, IDENTITY, ticket));
-      }
-      for (int sent = 0; sent < lookupCount; ) {
-        int depth = random.nextInt(8) == 0 ? MAX_PIPELINE_DEPTH : 1;
-        for (BlockingDatagramClient client : clients) {
-          client.sendPacket(client.sealRequest(out -> writeLookups(out, records, depth)));
+      for (int round = 0, sent = 0; sent < lookupCount; round++) {
+        while (clients.size() < DATAGRAM_CLIENT_COUNT) {
+          Ticket ticket = requestTicket(connection);
+          clients.add(new BlockingDatagramClient(new DatagramSocket(), address, IDENTITY, ticket));
         }
-        for (BlockingDatagramClient client : clients) {
-          for (int answered = 0; answered < depth; ) {
-            answered += countAnswers(client.openReply(client.receivePacket()));
-          }
-          sent += depth;
+        if (round % OVERLOAD_INTERVAL == OVERLOAD_INTERVAL - 1) {
+          clockStepNanos = OVERLOAD_CLOCK_STEP_NANOS;
+          exchangeRequests(clients, records, OVERLOAD_REQUEST_COUNT, MAX_PIPELINE_DEPTH);
+          clockStepNanos = 0;
+          clockOffsetNanos.addAndGet(RECOVERY_NANOS);
+          clients.removeFirst().close();
+        } else {
+          sent += exchangeRequests(clients, records, 1, 1);
         }
       }
     } finally {
       clients.forEach(BlockingDatagramClient::close);
     }
+  }
+
+  /** Sends {@code requestCount} requests of {@code depth} lookups from each client. */
+  private int exchangeRequests(
+      Collection<BlockingDatagramClient> clients,
+      List<Map.Entry<byte[], byte[]>> records,
+      int requestCount,
+      int depth)
+      throws IOException {
+    List<Map.Entry<BlockingDatagramClient, byte[]>> requests = new ArrayList<>();
+    for (BlockingDatagramClient client : clients) {
+      for (int count = 0; count < requestCount; count++) {
+        requests.add(
+            Map.entry(client, client.sealRequest(out -> writeLookups(out, records, depth))));
+      }
+    }
+    for (Map.Entry<BlockingDatagramClient, byte[]> request : requests) {
+      request.getKey().sendPacket(request.getValue());
+    }
+    for (BlockingDatagramClient client : clients) {
+      for (int answered = 0; answered < requestCount * depth; ) {
+        answered += countAnswers(client.openReply(client.receivePacket()));
+      }
+    }
+    return requests.size() * depth;
+  }
+
+  /** Returns a time that makes every read slow while {@link #clockStepNanos} is positive. */
+  private long readClock() {
+    return BootClock.readNanos() + clockOffsetNanos.addAndGet(clockStepNanos);
   }
 
   private static Ticket requestTicket(BlockingConnection connection) throws IOException {

@@ -134,7 +134,8 @@ class LookupLoopsTest {
                 authorizer),
             routingLog,
             (file, failure) -> {},
-            ringOpener);
+            ringOpener,
+            BootClock::readNanos);
     Path file = directory.resolve("partition");
     PartitionFiles.write(
         file,

@@ -9,7 +9,6 @@ import io.flipstore.server.lookup.socket.PacketSocket.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class DatagramWriter {
-  private final LongSupplier clock;
   private final BooleanSupplier isDraining;
   private final ServerCodec codec = new ServerCodec();
   private final byte[] datagram = new byte[Datagrams.MAX_BYTES];
@@ -28,15 +26,15 @@ public final class DatagramWriter {
   /** The highest of the loop's disks. */
   private final LoadSignal load = new LoadSignal();
 
-  private boolean hasLoad;
+  /** The time of the last request or disk read, at which replies report the load. */
+  private long loadTimeNanos;
 
   // The request that the frames answer.
   private @Nullable ClientSession session;
   private @Nullable Peer peer;
   private long counter;
 
-  public DatagramWriter(LongSupplier clock, BooleanSupplier isDraining) {
-    this.clock = clock;
+  public DatagramWriter(BooleanSupplier isDraining) {
     this.isDraining = isDraining;
   }
 
@@ -55,11 +53,10 @@ public final class DatagramWriter {
     return frames;
   }
 
-  public void raiseLoad(double share, long nowNanos) {
-    if (share > load.getShare(nowNanos)) {
-      load.setShare(share, nowNanos);
-      hasLoad = true;
-    }
+  /** Raises the load to at least {@code share}, and lets it decay until {@code nowNanos}. */
+  public void updateLoad(double share, long nowNanos) {
+    loadTimeNanos = nowNanos;
+    load.setShare(Math.max(share, load.getShare(nowNanos)), nowNanos);
   }
 
   /** Encrypts the collected frames, if there are any, and passes them to their socket. */
@@ -78,10 +75,8 @@ public final class DatagramWriter {
   }
 
   private void writeSignals() {
-    if (hasLoad) {
-      long nowNanos = clock.getAsLong();
-      hasLoad = load.getShare(nowNanos) > 0;
-      load.writeFrame(frames, nowNanos);
+    if (load.getShare(loadTimeNanos) > 0) {
+      load.writeFrame(frames, loadTimeNanos);
     }
     if (isDraining.getAsBoolean()) {
       Frames.writeHeader(frames, FrameType.GOAWAY, Frames.CONNECTION_REQUEST_ID, 0);

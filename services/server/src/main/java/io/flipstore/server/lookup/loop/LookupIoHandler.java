@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * PENDING frames and all reply datagrams. Confined to that loop.
  */
 final class LookupIoHandler implements IoHandler {
-  /** The result of {@link IoHandlerContext#deadlineNanos} without a scheduled task. */
-  private static final long NO_DEADLINE = -1;
-
   private final IoHandler sockets;
   private final SocketContext socketContext = new SocketContext();
   private @Nullable IoUring ring;
@@ -76,7 +73,9 @@ final class LookupIoHandler implements IoHandler {
     flushDatagrams();
     int eventCount = sockets.run(socketContext);
     if (ring != null && ringReader != null && ring.getPendingCount() > 0) {
-      ring.submitReads();
+      if (ring.getQueuedCount() > 0 || ring.getCompletionCount() == 0) {
+        ring.submitReads();
+      }
       eventCount += ring.handleCompletions(ringReader);
       flushDatagrams();
     }
@@ -153,7 +152,8 @@ final class LookupIoHandler implements IoHandler {
         return deadlineNanos;
       }
       long noticeNanos = Ticker.systemTicker().nanoTime() + maxWaitNanos;
-      return deadlineNanos == NO_DEADLINE ? noticeNanos : Math.min(deadlineNanos, noticeNanos);
+      // Without a scheduled task the deadline is -1, which the mask turns into the maximum.
+      return Math.min(deadlineNanos & Long.MAX_VALUE, noticeNanos);
     }
   }
 }

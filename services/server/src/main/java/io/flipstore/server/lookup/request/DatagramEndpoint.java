@@ -34,7 +34,7 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
     this.sockets = sockets.toArray(PacketSocket[]::new);
     authenticator =
         new RequestAuthenticator(shared.endpoint, sessionCount, shared.statistics.packets);
-    writer = new DatagramWriter(shared.clock, () -> shared.isDraining);
+    writer = new DatagramWriter(() -> shared.isDraining);
   }
 
   @Override
@@ -44,6 +44,7 @@ public final class DatagramEndpoint implements PacketSocket.Receiver {
     if (session == null) {
       return;
     }
+    writer.updateLoad(0, nowNanos);
     ReadableTables tables = shared.endpoint.authorizer().findReadableTables(session.tokenHash);
     DatagramRequester requester =
         pool.isEmpty() ? new DatagramRequester(writer, pool) : pool.removeLast();

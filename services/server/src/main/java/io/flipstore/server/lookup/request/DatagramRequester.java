@@ -85,7 +85,7 @@ final class DatagramRequester extends Requester {
 
   @Override
   void reportLoad(LoadSignal signal, long nowNanos) {
-    writer.raiseLoad(signal.getShare(nowNanos), nowNanos);
+    writer.updateLoad(signal.getShare(nowNanos), nowNanos);
   }
 
   @Override

@@ -145,6 +145,13 @@ public final class IoUring implements AutoCloseable {
     return submissionTail - completionHead;
   }
 
+  /**
+   * Returns the count of finished reads that {@link #handleCompletions} gets without a system call.
+   */
+  public int getCompletionCount() {
+    return (int) RING_INDEX.getAcquire(rings, completionTailOffset) - completionHead;
+  }
+
   public int getQueuedCount() {
     return queuedCount;
   }
@@ -204,7 +211,7 @@ public final class IoUring implements AutoCloseable {
 
   /** Passes the collected completions to {@code handler}, and returns their count. */
   public int handleCompletions(CompletionHandler handler) {
-    int count = (int) RING_INDEX.getAcquire(rings, completionTailOffset) - completionHead;
+    int count = getCompletionCount();
     for (int i = 0; i < count; i++) {
       long entry =
           completionsOffset + (completionHead++ & (COMPLETION_COUNT - 1)) * COMPLETION_BYTES;

@@ -19,6 +19,7 @@ import io.flipstore.server.lookup.catalog.ServedVersion;
 import io.flipstore.server.lookup.disk.Disk;
 import io.flipstore.server.lookup.disk.OpenPartition;
 import io.flipstore.server.lookup.endpoint.LookupEndpoint;
+import io.flipstore.server.lookup.request.LookupStatistics;
 import io.flipstore.server.lookup.system.BootClock;
 import io.flipstore.server.lookup.system.IoUring;
 import io.netty.buffer.ByteBuf;
@@ -80,7 +81,8 @@ final class WarmUp {
 
   private WarmUp() {}
 
-  static void runLookups(LookupSettings settings) throws IOException {
+  /** Returns the counts of the private server. */
+  static LookupStatistics runLookups(LookupSettings settings) throws IOException {
     WarmUp warmUp = new WarmUp();
     String tokenHash = TokenSet.hashToken(warmUp.token);
     TicketKey key = TicketKey.generateKey(new SecureRandom());
@@ -112,6 +114,7 @@ final class WarmUp {
       InetSocketAddress address = server.listen();
       warmUp.queryPartition(server, address, true, settings.warmUpLookups() / 2);
       warmUp.queryPartition(server, address, false, settings.warmUpLookups() / 2);
+      return server.getStatistics();
     }
   }
 

@@ -13,3 +13,33 @@ A moved partition also loses the base of its patch.
 
 In the simulation, with every fourth server at 30% of the others' rate, the old rule downloaded 23% more than needed, and the new one
 under 2% more. The cost is that such a swap now lasts as long as its slowest healthy server.
+
+## The long tail
+
+**Problem.** On 300 servers, half had finished at 60 s, 90% at 80 s and the last at 120 s. The last were on four slow machines, too fast to be stragglers.
+Six of them had also been given 12 to 29% more work, probably because a straggler's partitions went to the servers with the fewest partitions, whatever their speed.
+
+| Option | Result |
+|---|---|
+| A lower threshold for stragglers | Rejected above: repeats cost 23% more bytes |
+| Place partitions by each server's speed | Not built: speed depends on the lookups and on the other servers of the machine, and the placement also decides the lookups' balance |
+| Even out all predicted finish times | Not built: half of the servers would lose patch bases in every swap, for time that the deadline does not need |
+| Give a straggler's work to the server that would finish it first | Kept. Alone it gains 3 to 8 s when servers stall, and nothing otherwise |
+| **Servers that are about to be idle take partitions from those that will finish after 90% of the fleet** | Chosen (`TailBalancer`) |
+
+The partition changes its owner at once, which is safe because the owner does not have the file. Waiting until the target is nearly idle means that only the slow server's rate must hold for long.
+
+`DownloadTailSimulationTest` with `-Dsimulation.serverCount=300 -Dsimulation.seedCount=3` has five servers per machine, machine speeds between 0.74 and 1.35, and four slow machines. With those at half speed, the old rules give the measured tail.
+Times are simulated seconds, as ranges over the seeds.
+
+| Slow machines | Before: 90%; last | Choice of target alone | After: 90%; last | Bytes over the need, before; after, in the swap |
+|---|---|---|---|---|
+| None | 76-78; 83-84 | the same | 74-76; 77-79 | 0; 0.1% |
+| Half speed | 80-81; **123-125** | the same | 78-79; **81** | 0; 0.4% |
+| A fifth | 80-81; **304-308** | the same | 77-78; **80-81** | 0; 0.5% |
+| Half speed, and four others stall for 21 s | 87-100; 130-134 | 88-97; 126-127 | 82-91; 86-97 | 3.6-4.7%; 3.4-4.5% |
+
+The last table was live within 3 s of the last download in every run, without lookups and so without a soak. Placement was not a cause: the fullest server held 1.015 times the mean.
+
+**Costs.** The rebalancer moves the partitions back afterward: 3% more bytes at half speed, and 6% at a fifth. The fullest server then holds 1.05 times the mean, but up to 1.35 times for the first minutes.
+The model downloads one file at a time, and a server four, so a real move discards more partial files. Nothing moves if over a tenth of the servers are equally slow, or in a fleet of fewer than ten.

@@ -26,6 +26,7 @@ import io.flipstore.reconciler.placement.Rebalancer;
 import io.flipstore.reconciler.placement.Repairer;
 import io.flipstore.reconciler.placement.RetainedFiles;
 import io.flipstore.reconciler.placement.StragglerDetector;
+import io.flipstore.reconciler.placement.TailBalancer;
 import io.flipstore.reconciler.placement.TurnScheduler;
 import io.flipstore.reconciler.rollout.Dataset;
 import io.flipstore.reconciler.rollout.DatasetJoins;
@@ -71,6 +72,7 @@ public final class Reconciler {
   private final FailureDetector failures;
   private final TurnScheduler turns;
   private final StragglerDetector stragglers;
+  private final TailBalancer tailBalancer;
   private final RetainedFiles retainedFiles;
   private final Repairer repairer;
   private final Rebalancer rebalancer;
@@ -106,6 +108,7 @@ public final class Reconciler {
     heartbeats = new HeartbeatProcessor(cluster, failures);
     turns = new TurnScheduler(cluster);
     stragglers = new StragglerDetector(cluster, turns);
+    tailBalancer = new TailBalancer(cluster);
     retainedFiles = new RetainedFiles(cluster);
     repairer = new Repairer(cluster, retainedFiles);
     rebalancer = new Rebalancer(cluster, retainedFiles);
@@ -164,6 +167,7 @@ public final class Reconciler {
     if (cluster.isSoftStateRebuilt) {
       stragglers.detectStragglers();
       repairer.repairAssignments();
+      tailBalancer.moveLateDownloads();
       rebalancer.rebalanceGroups();
       retainedFiles.evictForRequests();
       serverOperations.updateDrainProgress();

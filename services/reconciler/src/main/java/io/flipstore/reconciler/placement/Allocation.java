@@ -45,8 +45,17 @@ public final class Allocation {
 
   /** Returns the highest partition that has no candidate, or null if all have one. */
   @Nullable PartitionAssignment findMovableAssignment() {
-    for (int index = partitions.getSize() - 1; index >= 0; index--) {
-      PartitionAssignment assignment = getAssignment(partitions.getValue(index));
+    return findLastWithoutCandidate(partitions);
+  }
+
+  /** Like {@link #findMovableAssignment}, among the partitions that are not ready. */
+  @Nullable PartitionAssignment findLastPendingAssignment() {
+    return findLastWithoutCandidate(pendingPartitions);
+  }
+
+  private @Nullable PartitionAssignment findLastWithoutCandidate(SortedIntSet choices) {
+    for (int index = choices.getSize() - 1; index >= 0; index--) {
+      PartitionAssignment assignment = getAssignment(choices.getValue(index));
       if (assignment.findCandidate() == null) {
         return assignment;
       }

@@ -44,12 +44,16 @@ public final class Rebalancer {
         List<Server> servers = group.getPlacementTargets();
         if (zone.isReachable && !servers.isEmpty()) {
           addMissingCopies(group);
-          if (!zone.isUnstable && servers.stream().allMatch(Server::isEligible)) {
+          if (!zone.isUnstable && servers.stream().allMatch(this::allowsRebalancing)) {
             balanceLoads(group, servers);
           }
         }
       }
     }
+  }
+
+  private boolean allowsRebalancing(Server server) {
+    return server.isEligible() && cluster.nowMillis >= server.progress.rebalanceStartMillis;
   }
 
   private void addMissingCopies(ReplicaGroup group) {

@@ -53,11 +53,13 @@ public final class Repairer {
 
   /**
    * Returns the best server to take over a partition, other than its owner and its candidate, or
-   * null if none is eligible and has disk space.
+   * null if none is eligible and has disk space. What a swap needs from a slow or failed server goes
+   * where it will be finished first, and anything else where it balances the group.
    */
   public @Nullable Server findTarget(PartitionAssignment assignment) {
     Allocation owner = assignment.getOwner();
     Allocation candidate = assignment.findCandidate();
+    boolean isDelayingSwap = owner.placement.getRole().isSwapping() && owner.server.isExpected();
     return owner.server.group.servers.stream()
         .filter(server ->
             !server.equals(owner.server) && (candidate == null || !server.equals(candidate.server)))
@@ -66,6 +68,10 @@ public final class Repairer {
         .min(
             Comparator.<Server, Boolean>comparing(server -> server.progress.isStraggler)
                 .thenComparing(this::isPenalized)
+                .thenComparingLong(server ->
+                    isDelayingSwap
+                        ? TailBalancer.predictFinishMillis(server, assignment.getSizeBytes())
+                        : 0)
                 .thenComparingInt(
                     server -> server.allocations.getProjectedCount(owner.placement.buildId))
                 .thenComparingLong(server -> server.allocations.getLoadBytes()))

@@ -6,6 +6,7 @@ import io.flipstore.adminapi.admin.CoordinatorRole;
 import io.flipstore.adminapi.admin.CoordinatorStatus;
 import io.flipstore.adminapi.admin.DatasetDefinition;
 import io.flipstore.adminapi.admin.DatasetPublishRequest;
+import io.flipstore.adminapi.admin.DrainRequest;
 import io.flipstore.adminapi.admin.DropResult;
 import io.flipstore.adminapi.admin.IdempotencyKey;
 import io.flipstore.adminapi.admin.PublishRequest;
@@ -302,6 +303,15 @@ public final class CoordinatorClient {
 
   public void drainServer(String serverId) {
     sendCommand(getServerPath(serverId) + "/drain");
+  }
+
+  /** Drains all of the servers or none. A leader of release 0.4.0 accepts only one. */
+  public void drainServers(DrainRequest request) {
+    if (request.serverIds().size() == 1) {
+      drainServer(request.serverIds().getFirst());
+    } else {
+      connection.sendChange(CoordinatorApi.DRAIN_PATH, request, retryTimeout);
+    }
   }
 
   public void undrainServer(String serverId) {

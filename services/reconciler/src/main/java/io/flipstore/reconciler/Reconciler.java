@@ -395,7 +395,11 @@ public final class Reconciler {
 
   /** Starts moving a server's partitions away, unless its zone would lose coverage. */
   public void drainServer(String id) {
-    serverOperations.drainServer(cluster.fleet.getServer(id));
+    drainServers(List.of(id));
+  }
+
+  public void drainServers(List<String> ids) {
+    serverOperations.drainServers(ids.stream().map(cluster.fleet::getServer).toList());
     cluster.requestRevision();
   }
 

@@ -316,6 +316,34 @@ class FleetScenarioTest extends ScenarioFixture {
   }
 
   @Test
+  void serversThatAreDrainedTogetherMoveEachByteOnce() {
+    cluster.addServers(List.of("a"), 8);
+    cluster.scheduler.runFor(2 * MINUTE_MILLIS);
+    List<SimulatedServer> leaving = getServersOfZone("a").subList(0, 6);
+    long heldBytes = leaving.stream().mapToLong(drained -> drained.disk.getUsedBytes()).sum();
+    long startBytes = cluster.getDownloadedBytes();
+
+    getReconciler().drainServers(leaving.stream().map(drained -> drained.id).toList());
+    cluster.scheduler.runFor(5 * MINUTE_MILLIS);
+
+    assertThat(leaving).extracting(this::getHealth).containsOnly(ServerHealth.DRAINED);
+    assertThat(cluster.getDownloadedBytes() - startBytes).isPositive().isEqualTo(heldBytes);
+    assertTwoReplicasInEveryZone();
+  }
+
+  @Test
+  void drainOfSeveralServersChangesNothingIfItIsRefused() {
+    List<String> zoneIds = getServersOfZone("b").stream().map(drained -> drained.id).toList();
+
+    assertThatThrownBy(() -> getReconciler().drainServers(zoneIds))
+        .hasMessageContaining("without a replica in zone 'b'");
+    assertThatThrownBy(() -> getReconciler().drainServers(List.of(server.id, "unknown")))
+        .hasMessageContaining("unknown");
+
+    assertThat(cluster.servers).extracting(this::getHealth).containsOnly(ServerHealth.SERVING);
+  }
+
+  @Test
   void drainRightAfterAFailoverIsRetryable() {
     cluster.electLeader();
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.flipstore.adminapi.CoordinatorApi;
 import io.flipstore.adminapi.admin.AdminException;
 import io.flipstore.adminapi.admin.DatasetDefinition;
+import io.flipstore.adminapi.admin.DrainRequest;
 import io.flipstore.adminapi.admin.DropResult;
 import io.flipstore.adminapi.admin.PurgeRequest;
 import io.flipstore.adminapi.admin.PurgeResult;
@@ -53,6 +54,7 @@ final class AdminRoutes {
           return getDropResult(table);
         });
     addServerCommand(router, "drain", Reconciler::drainServer);
+    router.addRoute("POST", CoordinatorApi.DRAIN_PATH, this::drainServers);
     addServerCommand(router, "undrain", Reconciler::undrainServer);
     addServerCommand(router, "decommission", Reconciler::decommissionServer);
     addServerCommand(router, "disk-erased", Reconciler::markDiskErased);
@@ -108,15 +110,29 @@ final class AdminRoutes {
         CoordinatorApi.SERVERS_PATH + "{id}/" + action,
         exchange -> {
           String id = Limits.checkName("server id", exchange.getPathParameter("id"));
-          Object result = runCommand(exchange, Change.createForNode(action, id, Map.of()), command);
-          leader
-              .requireTerm()
-              .recorder()
-              .confirmServers(
-                  "Command %s has taken effect for server '%s'".formatted(action, id)
-                      + LeaderAccess.NOT_RECORDED);
-          return result;
+          return runServerCommand(exchange, Change.createForNode(action, id, Map.of()), command);
         });
+  }
+
+  private Object drainServers(Exchange exchange) throws Exception {
+    audit.requireRight(exchange, Change.createForNode("drain", "", Map.of()));
+    List<String> ids = exchange.readJson(DrainRequest.class).serverIds();
+    return runServerCommand(
+        exchange,
+        Change.createForNode("drain", String.join(",", ids), Map.of()),
+        (reconciler, _) -> reconciler.drainServers(ids));
+  }
+
+  private Object runServerCommand(
+      Exchange exchange, Change change, BiConsumer<Reconciler, String> command) throws Exception {
+    Object result = runCommand(exchange, change, command);
+    leader
+        .requireTerm()
+        .recorder()
+        .confirmServers(
+            "Command %s has taken effect for server '%s'".formatted(change.action(), change.target())
+                + LeaderAccess.NOT_RECORDED);
+    return result;
   }
 
   private Object runCommand(

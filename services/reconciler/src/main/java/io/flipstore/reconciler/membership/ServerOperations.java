@@ -10,7 +10,10 @@ import io.flipstore.reconciler.placement.Repairer;
 import io.flipstore.reconciler.placement.RetainedFiles;
 import io.flipstore.reconciler.state.ServerRecord;
 import io.flipstore.reconciler.state.ServerRecord.Membership;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,25 +27,44 @@ public final class ServerOperations {
     this.repairer = repairer;
   }
 
-  public void drainServer(Server server) {
-    if (server.isDrainRequested()) {
+  /** Drains all of {@code servers} or, if a zone would then lack a partition, none. */
+  public void drainServers(List<Server> servers) {
+    List<Server> added = servers.stream().filter(server -> !server.isDrainRequested()).toList();
+    if (added.isEmpty()) {
       return;
     }
     if (!cluster.isSoftStateRebuilt) {
       throw new AdminException(
           AdminException.Code.UNAVAILABLE, "The leader is still waiting for servers to report");
     }
-    if (!hasSpaceInGroup(server)
-        && !getServedAssignments(server)
-            .allMatch(assignment -> isServedByOther(assignment, server))) {
+    Set<Server> leaving = Set.copyOf(added);
+    added.stream()
+        .collect(Collectors.groupingBy(server -> server.group, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .forEach(groupServers -> checkDrain(groupServers, leaving));
+    for (Server server : added) {
+      server.setMembership(Membership.DRAINING);
+      server.drainState = DrainState.DRAINING;
+      cluster.events.addInfo("Server %s is draining", server.id);
+    }
+  }
+
+  /** {@code servers} are those of {@code leaving} in one group. */
+  private static void checkDrain(List<Server> servers, Set<Server> leaving) {
+    Server first = servers.getFirst();
+    List<PartitionAssignment> assignments =
+        servers.stream().flatMap(ServerOperations::getServedAssignments).toList();
+    if (getFreeBytes(first.group, leaving)
+            < assignments.stream().mapToLong(PartitionAssignment::getSizeBytes).sum()
+        && !assignments.stream().allMatch(assignment -> isServedByOther(assignment, leaving))) {
       throw new AdminException(
           AdminException.Code.REJECTED,
-          "Draining server '%s' would leave partitions without a replica in zone '%s': no other server of its group has disk space for them, and no other group serves them all"
-              .formatted(server.id, server.zone.name));
+          "Draining %s '%s' would leave partitions without a replica in zone '%s': no other server of the group has disk space for them, and no other group serves them all"
+              .formatted(
+                  servers.size() == 1 ? "server" : "servers",
+                  servers.stream().map(server -> server.id).collect(Collectors.joining("', '")),
+                  first.zone.name));
     }
-    server.setMembership(Membership.DRAINING);
-    server.drainState = DrainState.DRAINING;
-    cluster.events.addInfo("Server %s is draining", server.id);
   }
 
   public void undrainServer(Server server) {
@@ -127,7 +149,7 @@ public final class ServerOperations {
         server.isDraining()
             && getServedAssignments(server)
                 .allMatch(assignment ->
-                    !isBeingCopied(assignment) && isServedByOther(assignment, server));
+                    !isBeingCopied(assignment) && isServedByOther(assignment, Set.of(server)));
     return isDrained ? DrainState.DRAINED : DrainState.DRAINING;
   }
 
@@ -165,15 +187,12 @@ public final class ServerOperations {
     return candidate != null && candidate.server.isEligible();
   }
 
-  private static boolean hasSpaceInGroup(Server server) {
-    long freeBytes =
-        server.group.servers.stream()
-            .filter(other -> !other.equals(server) && other.isEligible())
-            .mapToLong(other ->
-                Math.max(0, other.getUnassignedBytes() + RetainedFiles.getRetainedBytes(other)))
-            .sum();
-    return freeBytes
-        >= getServedAssignments(server).mapToLong(PartitionAssignment::getSizeBytes).sum();
+  private static long getFreeBytes(ReplicaGroup group, Set<Server> leaving) {
+    return group.servers.stream()
+        .filter(other -> !leaving.contains(other) && other.isEligible())
+        .mapToLong(other ->
+            Math.max(0, other.getUnassignedBytes() + RetainedFiles.getRetainedBytes(other)))
+        .sum();
   }
 
   private static Stream<PartitionAssignment> getServedAssignments(Server server) {
@@ -182,10 +201,11 @@ public final class ServerOperations {
         .flatMap(allocation -> allocation.getAssignments().stream());
   }
 
-  private static boolean isServedByOther(PartitionAssignment assignment, Server server) {
-    return assignment.getOwner().placement.getCopies(server.zone).stream()
+  private static boolean isServedByOther(PartitionAssignment assignment, Set<Server> leaving) {
+    Allocation owner = assignment.getOwner();
+    return owner.placement.getCopies(owner.server.zone).stream()
         .anyMatch(copy ->
             copy.getAssignment(assignment.partition)
-                .isServedBy(other -> !other.equals(server) && !other.isDraining()));
+                .isServedBy(other -> !leaving.contains(other) && !other.isDraining()));
   }
 }

@@ -223,6 +223,7 @@ class AdminCommandsTest {
   void drainKeepsZoneCoverageAndPrecedesDecommission() throws Exception {
     pushValue("drained", "value").assertSuccess();
     assertFailure(runCommand("decommission server-a-0"), "still serving");
+    assertFailure(runCommand("drain server-a-0 server-a-1"), "without a replica");
 
     assertThat(runCommand("drain server-a-1 --wait").assertSuccess().stdout()).contains("drained");
     assertFailure(runCommand("drain server-a-0"), "without a replica");

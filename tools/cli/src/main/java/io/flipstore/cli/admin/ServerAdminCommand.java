@@ -10,7 +10,10 @@ abstract class ServerAdminCommand extends AdminCommand {
   String serverId;
 
   final void printHealth(ServerStatus status) {
-    output.printResult(
-        status, () -> "Server %s is %s".formatted(serverId, EnumNames.formatName(status.health())));
+    output.printResult(status, () -> describeHealth(status));
+  }
+
+  static String describeHealth(ServerStatus status) {
+    return "Server %s is %s".formatted(status.id(), EnumNames.formatName(status.health()));
   }
 }

@@ -112,7 +112,9 @@ class DownloadTailSimulationTest {
       boolean isSlow = index % SLOW_MACHINE_INTERVAL == 0;
       machines.add(
           new Machine(
-              IntStream.range(0, SERVERS_PER_MACHINE).mapToObj(_ -> cluster.addServer(zone)).toList(),
+              IntStream.range(0, SERVERS_PER_MACHINE)
+                  .mapToObj(_ -> cluster.addServer(zone))
+                  .toList(),
               isSlow ? slowSpeed : Math.exp(cluster.random.nextDouble(-0.3, 0.3)),
               hasStalls && index % SLOW_MACHINE_INTERVAL == 3
                   ? cluster.random.nextLong(30_000)

@@ -130,7 +130,8 @@ final class AdminRoutes {
         .requireTerm()
         .recorder()
         .confirmServers(
-            "Command %s has taken effect for server '%s'".formatted(change.action(), change.target())
+            "Command %s has taken effect for server '%s'"
+                    .formatted(change.action(), change.target())
                 + LeaderAccess.NOT_RECORDED);
     return result;
   }

@@ -39,7 +39,8 @@ public final class ServerOperations {
     }
     Set<Server> leaving = Set.copyOf(added);
     added.stream()
-        .collect(Collectors.groupingBy(server -> server.group, LinkedHashMap::new, Collectors.toList()))
+        .collect(
+            Collectors.groupingBy(server -> server.group, LinkedHashMap::new, Collectors.toList()))
         .values()
         .forEach(groupServers -> checkDrain(groupServers, leaving));
     for (Server server : added) {

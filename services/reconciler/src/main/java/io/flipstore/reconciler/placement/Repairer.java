@@ -53,8 +53,8 @@ public final class Repairer {
 
   /**
    * Returns the best server to take over a partition, other than its owner and its candidate, or
-   * null if none is eligible and has disk space. What a swap needs from a slow or failed server goes
-   * where it will be finished first, and anything else where it balances the group.
+   * null if none is eligible and has disk space. What a swap needs from a slow or failed server
+   * goes where it will be finished first, and anything else where it balances the group.
    */
   public @Nullable Server findTarget(PartitionAssignment assignment) {
     Allocation owner = assignment.getOwner();

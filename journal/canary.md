@@ -85,3 +85,6 @@ On real processes: `run-scenario swap-tables` with TLS, 48 servers in three JVMs
 Three cores cannot carry that cluster through a swap, so 63,000 to 141,000 lookups failed in every run of both.
 
 **What remains.** After a new seed, a table with a hit rate of a few percent still connects every pair of servers in a group. Any design must read 50 divided by the hit rate keys on their old holders.
+
+The two known issues stay open. For rare hits, one server would have to keep and read 50,000 keys for a hit rate of 0.1%; the shares grow only up to its 8,192. Probing the old version's recent hits would need no more memory,
+but it would reject a dataset that renumbers its keys, unless a second statistic confirmed it. For skewed traffic, unbiased estimates by lookup and by key both need each sampled key's lookup count, which costs a hash and a map update in every lookup. Neither was built.

@@ -79,4 +79,7 @@ a counted series had to be written. Four patterns for the position of a part num
 The rule that the highest parts must not be an hour older than the others stays, for files that no build has read. Without it, a first build would accept what 0.4.0 refused, and so would a
 build after a day whose export was never built. It still refuses a slow first writer, and now also a first build of hourly files whose first hour was rewritten last. Both need the option.
 
+For 100,000 local files with names of 48 characters, the list has 2.8 MB. On three shared cores with a mock bucket, alternating builds took 11.6, 11.8 and 12.1 s with 0.4.0, and 10.0, 11.1 and 12.0 s
+with the list, as the earlier lists grew from none to two. A heap of 256 MB was enough. A 0.4.0 cluster published such a build, and its purge deleted the list.
+
 Still undetected: a recent stale part that no finished build has read, and a stale `name=value` directory, which looks like one that a job had no need to rewrite. `--expect-rows` finds both.

@@ -204,9 +204,11 @@ class BlobStoreContractTest {
         .startsWith("0000")
         .endsWith("2299");
     BlobListing firstEntries = store.listFirstEntries("paging/", 1_000);
-    assertThat(firstEntries.directoryKeys()).hasSize(2_000).contains("paging/0000/");
+    assertThat(firstEntries.directoryKeys())
+        .hasSize(1_000 * settings.endpoints().size())
+        .contains("paging/0000/");
     assertThat(firstEntries.isTruncated()).isTrue();
-    assertThat(store.listFirstEntries("paging/", 2_000).isTruncated()).isFalse();
+    assertThat(store.listFirstEntries("paging/", 3_000).isTruncated()).isFalse();
     for (String endpoint : settings.endpoints()) {
       try (BlobStore shard =
           BlobStore.open(TestBlobService.createSettings(settings.prefix(), List.of(endpoint)))) {

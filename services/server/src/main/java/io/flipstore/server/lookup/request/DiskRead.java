@@ -24,6 +24,10 @@ public final class DiskRead extends SlowReadNotifier.Node {
   int keyLength;
   long hash;
   long arrivalNanos;
+
+  /** When the loop read the request. A datagram arrived earlier, in its socket's buffer. */
+  long admissionNanos;
+
   long timeoutNanos;
   long maxWaitNanos;
   Lane lane;

@@ -73,6 +73,7 @@ public final class ReadScheduler implements DiskReader.Listener {
 
   /** Starts, queues or refuses the first read of a lookup. */
   void admitRead(DiskRead read, long nowNanos) {
+    read.admissionNanos = nowNanos;
     read.requester.pendingLookupCount++;
     read.requester.reportLoad(congestion.getSignal(), nowNanos);
     int aheadCount =
@@ -139,8 +140,9 @@ public final class ReadScheduler implements DiskReader.Listener {
 
   private void recordLookup(DiskRead read, long nowNanos) {
     if (read.lane != Lane.LARGE_VALUE) {
+      // With the wait in the socket's buffer, one pause of the loop would look like a queue.
       congestion.recordRead(
-          read.lane, read.arrivalNanos, read.startNanos, isBacklogged(), nowNanos);
+          read.lane, read.admissionNanos, read.startNanos, isBacklogged(), nowNanos);
     }
   }
 

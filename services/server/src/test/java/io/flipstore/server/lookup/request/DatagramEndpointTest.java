@@ -278,6 +278,25 @@ class DatagramEndpointTest {
         .containsExactly(FrameType.LOAD, FrameType.PONG, FrameType.LOAD, FrameType.PONG);
   }
 
+  @Test
+  void pauseOfTheLoopRaisesNoLoad() throws IOException {
+    for (int fastReadCount = 20; fastReadCount < 40; fastReadCount++) {
+      for (int count = 0; count < fastReadCount; count++) {
+        nowMillis++;
+        client.sendLookups(1);
+        completeReads(1);
+      }
+      nowMillis += 30;
+      for (int waitMillis = 30; waitMillis > 10; waitMillis--) {
+        byte[] request = client.sealRequest(createLookups(1));
+        endpoint.handlePacket(request, request.length, client, MILLISECONDS.toNanos(waitMillis));
+      }
+      completeOldestReads(20);
+    }
+
+    assertThat(client.getReplyTypes()).containsOnly(FrameType.VALUE);
+  }
+
   private static byte[] createKey(int keyIndex) {
     return ("key-" + keyIndex).getBytes(UTF_8);
   }

@@ -37,6 +37,7 @@ public final class Configuration {
           "coordinator",
           "coordinators",
           "gateway",
+          "hide_unreadable_tables",
           "lookup",
           "server",
           "swap",

@@ -1,5 +1,6 @@
 package io.flipstore.runtime;
 
+import io.flipstore.runtime.auth.TokenStore;
 import io.flipstore.runtime.http.Exchange;
 import io.flipstore.runtime.http.HttpException;
 import io.flipstore.runtime.http.HttpService;
@@ -10,7 +11,10 @@ import java.util.function.BooleanSupplier;
 
 /** The metrics, liveness and readiness endpoints. Health checks never need a token. */
 record MonitoringRoutes(
-    PrometheusRegistry registry, BooleanSupplier isReady, boolean isMetricsTokenRequired) {
+    PrometheusRegistry registry,
+    BooleanSupplier isReady,
+    TokenStore tokens,
+    boolean isMetricsTokenRequired) {
   void addTo(HttpService service) {
     service.addRoute("GET", "/metrics", this::sendMetrics);
     service.addJsonRoute("GET", "/health/live", _ -> Map.of("status", "live"));
@@ -19,7 +23,7 @@ record MonitoringRoutes(
 
   private void sendMetrics(Exchange exchange) throws IOException {
     if (isMetricsTokenRequired) {
-      exchange.authenticate();
+      tokens.checkMetricsAccess(exchange.authenticate());
     }
     exchange.sendBytes(200, MetricsExporter.CONTENT_TYPE, MetricsExporter.scrapeMetrics(registry));
   }

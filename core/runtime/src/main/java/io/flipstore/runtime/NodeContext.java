@@ -131,6 +131,7 @@ public final class NodeContext implements AutoCloseable {
     new MonitoringRoutes(
             metricsRegistry,
             () -> isReady.getAsBoolean() && findReadinessFailure().isEmpty(),
+            tokenStore,
             isLookupTokenRequired())
         .addTo(service);
     return service;

@@ -40,7 +40,7 @@ final class MonitoringEndpoints {
         yield () -> HttpResponses.createJsonResponse(200, Map.of("status", "ready"));
       }
       case "/metrics" -> {
-        session.requireAuthentication();
+        session.requireMetricsAccess();
         // Only the next reply of a connection holds a scrape.
         CompletableFuture<byte[]> metrics = new CompletableFuture<>();
         reply.prerequisite = () -> startScrape().thenAccept(metrics::complete);

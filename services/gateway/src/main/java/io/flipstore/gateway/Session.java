@@ -62,6 +62,13 @@ final class Session {
         token.isEmpty() ? "Authentication required" : "The token is unknown or revoked");
   }
 
+  void requireMetricsAccess() {
+    requireAuthentication();
+    if (tokenStore != null && principal != null) {
+      tokenStore.checkMetricsAccess(principal);
+    }
+  }
+
   void requireReadRight(String table) {
     requireAuthentication();
     if (principal != null && !principal.hasRight(Right.READ, table)) {

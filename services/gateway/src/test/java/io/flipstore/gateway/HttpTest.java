@@ -2,6 +2,7 @@ package io.flipstore.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.flipstore.runtime.auth.TokenStore;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,13 @@ class HttpTest {
     gateway.startListeners(null, GatewayFixture.TOKENS, true);
     assertThat(sendRequest("GET " + path, "", "Authorization: Bearer " + token))
         .startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  @Test
+  void refusesMetricsToLimitedTokenIfUnreadableTablesAreHidden() throws IOException {
+    gateway.startListeners(null, new TokenStore(GatewayFixture.TOKENS.getSnapshot(), true), true);
+    assertThat(sendRequest("GET /metrics", "", "Authorization: Bearer secret"))
+        .startsWith("HTTP/1.1 403");
   }
 
   private String sendRequest(String request, String body, String... headers) throws IOException {

@@ -32,13 +32,21 @@ final class LookupEndpoints {
             /* issuesTickets= */ true),
         node.findCertificate().map(HostCertificate::createNettyContext).orElse(null),
         node.isLookupTokenRequired()
-            ? tokenHash -> findReadableTables(node.getTokenStore(), tokenHash)
+            ? new TokenAuthorizer(node.getTokenStore())
             : ReadAuthorizer.ALLOW_ALL,
         ticketKeys);
   }
 
-  private static @Nullable ReadableTables findReadableTables(TokenStore tokens, String tokenHash) {
-    Principal principal = tokens.getSnapshot().findPrincipal(tokenHash).orElse(null);
-    return principal == null ? null : new ReadableTables(principal.listTables(Right.READ));
+  private record TokenAuthorizer(TokenStore tokens) implements ReadAuthorizer {
+    @Override
+    public @Nullable ReadableTables findReadableTables(String tokenHash) {
+      Principal principal = tokens.getSnapshot().findPrincipal(tokenHash).orElse(null);
+      return principal == null ? null : new ReadableTables(principal.listTables(Right.READ));
+    }
+
+    @Override
+    public boolean hidesUnreadableTables() {
+      return tokens.hidesUnreadableTables();
+    }
   }
 }

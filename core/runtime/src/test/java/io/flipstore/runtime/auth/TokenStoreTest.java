@@ -2,6 +2,7 @@ package io.flipstore.runtime.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.flipstore.runtime.Configuration;
@@ -52,6 +53,23 @@ class TokenStoreTest {
       createTokens("new-secret").write(file);
       await().until(() -> store.getSnapshot().authenticate("new-secret").isPresent());
       assertThat(store.getSnapshot().authenticate("old-secret")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, cookies, true", "true, cookies, false", "true, *, true", "true, none, true"})
+  void limitsMetricsIfUnreadableTablesAreHidden(boolean hides, String table, boolean isAllowed) {
+    Principal principal =
+        TokenSet.EMPTY
+            .withToken("holder", "secret", List.of(Right.READ), List.of(table))
+            .authenticate("secret")
+            .orElseThrow();
+    try (TokenStore store =
+        TokenStore.open(
+            Configuration.createEmpty()
+                .withOverrides(List.of("hide_unreadable_tables=" + hides)))) {
+      assertThat(catchThrowable(() -> store.checkMetricsAccess(principal)) == null)
+          .isEqualTo(isAllowed);
     }
   }
 

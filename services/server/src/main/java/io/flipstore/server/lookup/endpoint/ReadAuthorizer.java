@@ -10,4 +10,9 @@ public interface ReadAuthorizer {
 
   /** Returns null unless {@code tokenHash} is the hexadecimal SHA-256 of an accepted token. */
   @Nullable ReadableTables findReadableTables(String tokenHash);
+
+  /** Returns whether only a token for all tables may receive the full routing. */
+  default boolean hidesUnreadableTables() {
+    return false;
+  }
 }

@@ -152,15 +152,7 @@ public final class Connection extends ByteToMessageDecoder {
       case PING -> Frames.writeHeader(replies.getBuffer(), FrameType.PONG, requestId, 0);
       case SUBSCRIBE -> {
         if (subscriber == null) {
-          subscriber =
-              new RoutingSubscriber(
-                  channel,
-                  replies,
-                  shared.relay,
-                  () ->
-                      renewAuthorization(shared.clock.getAsLong())
-                          ? requester.readableTables
-                          : null);
+          subscriber = new RoutingSubscriber(channel, replies, shared.relay, this::authorizePush);
         }
         subscriber.start(Subscription.readPayload(payload));
       }
@@ -190,6 +182,19 @@ public final class Connection extends ByteToMessageDecoder {
     return tokenHash == null
         || nowNanos < authorizationExpiryNanos
         || authorizeToken(tokenHash, nowNanos);
+  }
+
+  /** Returns null, having closed the connection, if its token may not receive the routing. */
+  private @Nullable ReadableTables authorizePush(boolean isView) {
+    if (renewAuthorization(shared.clock.getAsLong())
+        && !isView
+        && shared.endpoint.authorizer().hidesUnreadableTables()
+        && !requester.readableTables.equals(ReadableTables.ALL)) {
+      closeWithError(
+          ErrorCode.PERMISSION_DENIED,
+          "With hide_unreadable_tables, a client of release 0.4.0 needs a token for all tables. Upgrade the client");
+    }
+    return requester.isClosed ? null : requester.readableTables;
   }
 
   private boolean authorizeToken(String presentedHash, long nowNanos) {

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks fail only once the event loop has stopped.
 public final class RoutingSubscriber {
+  /** Checks the connection's token before each push. */
+  public interface Authorizer {
+    /** Returns the token's tables, or null if nothing may be sent. */
+    @Nullable ReadableTables authorizePush(boolean isView);
+  }
+
   private static final long BACKLOG_RETRY_MICROS = 1000;
   private static final long KEEP_ALIVE_MILLIS = 1000;
 
@@ -35,7 +40,7 @@ public final class RoutingSubscriber {
   private final EventLoop eventLoop;
   private final ReplyWriter replies;
   private final RoutingRelay relay;
-  private final Supplier<@Nullable ReadableTables> authorizer;
+  private final Authorizer authorizer;
   private LargeUpdateMode mode = LargeUpdateMode.OMIT;
   private volatile SubscriberState state =
       new SubscriberState(true, ViewPosition.NONE, ReadableTables.of());
@@ -51,12 +56,8 @@ public final class RoutingSubscriber {
   private boolean isKeepAliveScheduled;
   private boolean isCancelled;
 
-  /** Before each push, {@code authorizer} checks the token, and returns null if it was revoked. */
   public RoutingSubscriber(
-      Channel channel,
-      ReplyWriter replies,
-      RoutingRelay relay,
-      Supplier<@Nullable ReadableTables> authorizer) {
+      Channel channel, ReplyWriter replies, RoutingRelay relay, Authorizer authorizer) {
     this.channel = channel;
     eventLoop = channel.eventLoop();
     this.replies = replies;
@@ -127,7 +128,7 @@ public final class RoutingSubscriber {
     boolean isUpToDate =
         wasLastPushFresh
             && state.position().revision() == relay.getRevision()
-            && state.readable().equals(authorizer.get())
+            && state.readable().equals(authorizer.authorizePush(state.wantsView()))
             && relay.getAgeMillis() <= RoutingPush.MAX_FRESH_AGE_MILLIS;
     if (!(acceptsRepliesAsKeepAlives && hasSentReplies && isUpToDate)) {
       startPush();
@@ -138,7 +139,9 @@ public final class RoutingSubscriber {
   private void startPush() {
     isPushDue = isPushing;
     ReadableTables readable =
-        !isPushing && !isCancelled && channel.isWritable() ? authorizer.get() : null;
+        !isPushing && !isCancelled && channel.isWritable()
+            ? authorizer.authorizePush(state.wantsView())
+            : null;
     if (readable != null) {
       state = state.withReadableTables(readable);
       isPushing = true;

@@ -1,8 +1,8 @@
-# A routing subscription names the tables that its token cannot read (open)
+# A routing subscription names the tables that its token cannot read
 
 **Found by** reading the lookup port.
 
-**How it shows.** A token that is limited to one table receives the names, versions and placements of all tables. It gets no key or value of them. `/metrics` shows it the names too.
+**How it showed.** A token that is limited to one table received the names, versions and placements of all tables. It got no key or value of them. `/metrics` showed it the names too.
 
 **Cause.** All subscribers share one sequence of revisions, so that a client can follow one server's deltas with another's.
 
@@ -27,7 +27,7 @@ An idle cluster issues no revision, so these lookups can fail for hours. The fil
 
 A filter that only new clients request would hide nothing, because the token's holder can run an old one.
 
-**What a fix needs.** A protocol version whose `SUBSCRIBE` names the client's tables and whose client accepts a snapshot at its own revision, servers that refuse version 2 from limited tokens, and a filter on `/metrics`.
-A sidecar must then recover the floor of each table that becomes visible, as it does at its start.
+**Fix.** Clients now get [a view](../routing-view.md) with only their token's tables. `hide_unreadable_tables` refuses the full routing and `/metrics` to limited tokens.
+Without that setting, a token's holder can still see the names through either.
 
-**Tests.** `RoutingVisibilityTest`, which is expected to fail.
+**Tests.** `RoutingVisibilityTest`, `RoutingViewTest` and `TokenStoreTest`.

@@ -74,12 +74,15 @@ public final class VersionRule {
    */
   public @Nullable VersionRouting selectVersion(
       TableRouting table, @Nullable String zone, long minVersion) {
+    return selectVersionFrom(table, Math.max(getActiveVersion(table, zone), minVersion));
+  }
+
+  /**
+   * Like {@link #selectVersion}, for a {@code minVersion} of at least {@link #getActiveVersion}.
+   */
+  public @Nullable VersionRouting selectVersionFrom(TableRouting table, long minVersion) {
     long delivered = floor.get();
-    Long active = zone == null ? null : table.activeVersions().get(zone);
-    long lowerBound =
-        Math.max(
-            Math.max(delivered, minVersion),
-            active != null ? active : getLowestActiveVersion(table));
+    long lowerBound = Math.max(delivered, minVersion);
     for (VersionRouting candidate : table.versions()) {
       if (candidate.version() >= lowerBound && isRequestable(candidate, delivered)) {
         return candidate;
@@ -126,7 +129,12 @@ public final class VersionRule {
     datasetRule.tryDeliver(floor.getAndSet(Long.MAX_VALUE));
   }
 
-  private static long getLowestActiveVersion(TableRouting table) {
+  /** Returns the active version of {@code zone}, else the lowest of all zones, else 0. */
+  public static long getActiveVersion(TableRouting table, @Nullable String zone) {
+    Long active = zone == null ? null : table.activeVersions().get(zone);
+    if (active != null) {
+      return active;
+    }
     return table.activeVersions().isEmpty() ? 0 : Collections.min(table.activeVersions().values());
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableView {
   public final TableRouting routing;
   public final VersionRule versionRule;
-  private final @Nullable String zone;
+  private final long activeVersion;
   private @Nullable KeyHasher hasher;
   private long hashSeed;
   private @Nullable BuildId buildId;
@@ -26,7 +26,7 @@ public final class TableView {
   TableView(TableRouting routing, VersionRule versionRule, @Nullable String zone) {
     this.routing = routing;
     this.versionRule = versionRule;
-    this.zone = zone;
+    activeVersion = VersionRule.getActiveVersion(routing, zone);
   }
 
   /**
@@ -42,7 +42,7 @@ public final class TableView {
   }
 
   public @Nullable VersionRouting selectDeliverableVersion(long minVersion) {
-    return versionRule.selectVersion(routing, zone, minVersion);
+    return versionRule.selectVersionFrom(routing, Math.max(activeVersion, minVersion));
   }
 
   public int computePartition(VersionRouting version, byte[] key) {
